@@ -1,0 +1,53 @@
+package api
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var reasonCodes = map[Reason]codes.Code{
+	Reason_REASON_NO_SUCH_KEY:     codes.NotFound,
+	Reason_REASON_NO_SUCH_TABLE:   codes.NotFound,
+	Reason_REASON_NO_SUCH_JOB:     codes.NotFound,
+	Reason_REASON_BEING_RESTORED:  codes.FailedPrecondition,
+	Reason_REASON_REFUSED:         codes.FailedPrecondition,
+	Reason_REASON_UNAVAILABLE:     codes.Unavailable,
+	Reason_REASON_NOT_LEADER:      codes.Unavailable,
+	Reason_REASON_WRONG_NODE:      codes.Unavailable,
+	Reason_REASON_OUTCOME_UNKNOWN: codes.Unknown,
+	Reason_REASON_INVALID:         codes.InvalidArgument,
+}
+
+// Errorf returns a gRPC status error that carries reason.
+func Errorf(reason Reason, format string, args ...any) error {
+	return failure(&Failure{Reason: reason}, fmt.Sprintf(format, args...))
+}
+
+// NotLeader returns the error that sends a caller on to leader, which may be empty.
+func NotLeader(leader string) error {
+	return failure(&Failure{Reason: Reason_REASON_NOT_LEADER, Leader: leader}, "unavailable: not the leader")
+}
+
+func failure(f *Failure, message string) error {
+	s, err := status.New(reasonCodes[f.Reason], message).WithDetails(f)
+	if err != nil {
+		panic(err) // only a reason without a code gets here
+	}
+	return s.Err()
+}
+
+// FailureOf returns the Failure that err carries. It is nil, and its reason
+// unspecified, if err did not come from a Longshore server.
+func FailureOf(err error) *Failure {
+	for _, detail := range status.Convert(err).Details() {
+		if f, ok := detail.(*Failure); ok {
+			return f
+		}
+	}
+	return nil
+}
+
+// ReasonOf returns the reason that err carries.
+func ReasonOf(err error) Reason { return FailureOf(err).GetReason() }

@@ -1,0 +1,2 @@
+// Package pb holds the messages that coordinators and nodes exchange and store.
+package pb

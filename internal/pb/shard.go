@@ -1,0 +1,46 @@
+package pb
+
+import (
+	"math"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// Tombstone is the fence version of a dropped table.
+const Tombstone = math.MaxUint64
+
+// Span returns the keys that the record gives the shard.
+func (s *Shard) Span() keys.Span { return keys.Span{Start: s.Start, End: s.End} }
+
+// Members returns the shard's replicas, then the leaving ones. The caller must not change it.
+func (s *Shard) Members() []*Replica {
+	if len(s.GetLeaving()) == 0 {
+		return s.GetReplicas()
+	}
+	return slices.Concat(s.Replicas, s.Leaving)
+}
+
+// Member returns the replica with the given id, leaving or not, or nil.
+func (s *Shard) Member(id uint64) *Replica {
+	for _, r := range s.Members() {
+		if r.Id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+// ReplicaOn returns the replica that a node's disk should host, or nil. A
+// new replica displaces a leaving one.
+func (s *Shard) ReplicaOn(node string, disk uint64) *Replica {
+	for _, r := range s.Members() {
+		if r.Node == node && r.Disk == disk {
+			return r
+		}
+	}
+	return nil
+}
+
+// Reshaping reports whether a split or merge is under way.
+func (s *Shard) Reshaping() bool { return s.Split != nil || s.Freeze != nil || s.Absorb != nil }
