@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+const clusterVariable = "LONGSHORE_CLUSTER"
+
+// environment is what every command shares: its streams and the global flags.
+type environment struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+	json           bool
+	cluster        string // the flag alone; use clusterDir
+}
+
+// clusterDir returns the cluster folder that the user named.
+func (env *environment) clusterDir() (string, error) {
+	if env.cluster != "" {
+		return env.cluster, nil
+	}
+	if dir := os.Getenv(clusterVariable); dir != "" {
+		return dir, nil
+	}
+	return "", usagef("no cluster is named: pass --cluster DIR or set %s (`longshore up --dir DIR` starts a local one)", clusterVariable)
+}
+
+// folder loads the cluster folder that the user named.
+func (env *environment) folder() (*trust.Folder, error) {
+	dir, err := env.clusterDir()
+	if err != nil {
+		return nil, err
+	}
+	return trust.Load(dir)
+}
+
+// printJSON writes value to stdout as one line.
+func (env *environment) printJSON(value any) error {
+	encoder := json.NewEncoder(env.stdout)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// printf writes a line to stdout.
+func (env *environment) printf(format string, args ...any) error {
+	_, err := fmt.Fprintf(env.stdout, format+"\n", args...)
+	return err
+}
+
+// result writes value under --json, and otherwise the line.
+func (env *environment) result(value any, format string, args ...any) error {
+	if env.json {
+		return env.printJSON(value)
+	}
+	return env.printf(format, args...)
+}
+
+// logf writes a line to stderr.
+func (env *environment) logf(format string, args ...any) {
+	_, _ = fmt.Fprintf(env.stderr, format+"\n", args...)
+}
+
+// listing prints rows: as JSON objects under --json, and otherwise in aligned columns.
+type listing struct {
+	env     *environment
+	columns *tabwriter.Writer
+	header  []string // nil once written
+}
+
+// list starts a listing, which the caller must flush.
+func (env *environment) list(header ...string) *listing {
+	return &listing{env: env, columns: tabwriter.NewWriter(env.stdout, 0, 0, 2, ' ', 0), header: header}
+}
+
+// row adds value under --json, and otherwise the cells, made printable.
+func (l *listing) row(value any, cells ...any) error {
+	if l.env.json {
+		return l.env.printJSON(value)
+	}
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = printable(fmt.Sprint(cell))
+	}
+	if err := l.writeHeader(); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(l.columns, strings.Join(texts, "\t"))
+	return err
+}
+
+func (l *listing) writeHeader() error {
+	if l.header == nil || l.env.json {
+		return nil
+	}
+	_, err := fmt.Fprintln(l.columns, strings.Join(l.header, "\t"))
+	l.header = nil
+	return err
+}
+
+func (l *listing) flush() error {
+	if err := l.writeHeader(); err != nil {
+		return err
+	}
+	return l.columns.Flush()
+}
+
+// printable escapes what a terminal would act on and not show: control characters, changes of
+// direction, and bytes that are not UTF-8.
+func printable(text string) string {
+	var out strings.Builder
+	for len(text) > 0 {
+		r, size := utf8.DecodeRuneInString(text)
+		if (r == utf8.RuneError && size == 1) || unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
+			out.WriteString(strings.Trim(strconv.QuoteToASCII(text[:size]), `"`))
+		} else {
+			out.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return out.String()
+}
+
+// isTerminal reports whether a stream is a terminal.
+func isTerminal(stream any) bool {
+	file, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand(env *environment) *cobra.Command {
+	root := &cobra.Command{
+		Use:   "longshore",
+		Short: "A sharded, replicated key-value cluster that restores large backups quickly",
+		Example: `  longshore demo
+  longshore up --dir cluster --nodes 6
+  longshore restore s3://backups/monday --cluster cluster`,
+		Version:       buildVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetUsageTemplate(examplesLast(root.UsageTemplate()))
+	root.PersistentFlags().BoolVar(&env.json, "json", false, "print one JSON object per line")
+	root.PersistentFlags().StringVar(&env.cluster, "cluster", "", "`folder` with the cluster's addresses and credentials (default $"+clusterVariable+")")
+
+	group := func(title string, commands []*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	group("On one machine", []*cobra.Command{
+		// demo, up, down
+	})
+	group("Backups", []*cobra.Command{
+		// import, inspect, backup
+	})
+	group("Restores", []*cobra.Command{
+		// plan, restore, jobs, job
+	})
+	group("Data", []*cobra.Command{
+		// get, put, delete, scan, export, tables
+	})
+	group("Operations", []*cobra.Command{
+		// nodes, shards, init, cert, serve
+	})
+	root.AddCommand(newLabCommand(env), newVersionCommand(env))
+	return root
+}
+
+// examplesLast moves the examples in cobra's help to the end, where they stay on the screen.
+func examplesLast(template string) string {
+	const examples = "{{if .HasExample}}\n\nExamples:\n{{.Example}}{{end}}"
+	return strings.TrimSuffix(strings.Replace(template, examples, "", 1), "\n") + examples + "\n"
+}

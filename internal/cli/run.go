@@ -1,0 +1,103 @@
+// Package cli is the longshore command line, with one file for each command.
+//
+// Results go to stdout, and progress and logs to stderr. The exit status is 0 for success, 1 for
+// failure and 2 for bad usage.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"regexp"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// Main runs the process's command line and returns its exit status. The first interrupt cancels the
+// command's context, and a second ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run runs one command line and returns its exit status.
+func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	env := &environment{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := newRootCommand(env)
+	root.SetArgs(append([]string{}, args...)) // Given nil, cobra would read os.Args.
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	root.InitDefaultCompletionCmd()
+	started := false
+	noteStart(root, &started)
+
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	env.logf("longshore: %s", describe(err))
+	if _, usage := errors.AsType[usageError](err); usage || !started {
+		env.logf("Run `%s --help` for usage and examples.", command.CommandPath())
+		return exitUsage
+	}
+	return exitFailure
+}
+
+// noteStart sets started when a command's own code begins: any earlier error is bad usage. It also
+// makes a command that only groups others refuse a word that it does not know.
+func noteStart(command *cobra.Command, started *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, args []string) error {
+			*started = true
+			return run(command, args)
+		}
+	} else if command.HasParent() && command.HasSubCommands() {
+		command.RunE = needSubcommand
+	}
+	for _, child := range command.Commands() {
+		noteStart(child, started)
+	}
+}
+
+func needSubcommand(command *cobra.Command, args []string) error {
+	var names []string
+	for _, child := range command.Commands() {
+		if child.IsAvailableCommand() {
+			names = append(names, child.Name())
+		}
+	}
+	if len(args) > 0 {
+		return usagef("unknown command %q: `%s` takes one of %s", args[0], command.CommandPath(), strings.Join(names, ", "))
+	}
+	return usagef("`%s` takes one of %s", command.CommandPath(), strings.Join(names, ", "))
+}
+
+// usageError is an error in the command line itself.
+type usageError struct{ error }
+
+// usagef returns an error that makes the exit status 2.
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+var grpcPrefix = regexp.MustCompile(`rpc error: code = \w+ desc = `)
+
+// describe returns an error's text for people: without gRPC's framing, and safe for a terminal.
+func describe(err error) string {
+	lines := strings.Split(grpcPrefix.ReplaceAllString(err.Error(), ""), "\n")
+	for i, line := range lines {
+		lines[i] = printable(line)
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,176 @@
+package trust
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	year              = 365 * 24 * time.Hour
+	authorityLifetime = 30 * year
+	holderLifetime    = 5 * year
+	// backdate lets a machine whose clock is behind accept a new certificate.
+	backdate = 24 * time.Hour
+)
+
+// Init makes a new authority in dir, with operator credentials. It refuses, with fs.ErrExist, a
+// folder that already belongs to a cluster.
+func Init(dir string, coordinators []string) error {
+	if err := CheckCoordinators(coordinators); err != nil {
+		return err
+	}
+	if exists(dir, ConfigFile) {
+		return fmt.Errorf("%s already belongs to a cluster (%s: %w); choose another folder", dir, ConfigFile, fs.ErrExist)
+	}
+	if err := refuseCredentials(dir); err != nil {
+		return err
+	}
+	authority, err := sign(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Longshore cluster " + rand.Text()[:8]},
+		NotAfter:              time.Now().Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}, nil)
+	if err != nil {
+		return err
+	}
+	if err := writeKey(dir, AuthorityKeyFile, authority); err != nil {
+		return err
+	}
+	return writeFolder(dir, authority, Operator, config{Coordinators: coordinators})
+}
+
+// Issue writes a cluster folder for role into to, signed by the authority in dir. Issuing again into
+// a folder of the same cluster renews its certificate; anyone else's credentials are never replaced.
+func Issue(dir string, role Role, to string) error {
+	if _, err := ParseRole(string(role)); err != nil {
+		return err
+	}
+	cfg, err := readConfig(dir)
+	if err != nil {
+		return err
+	}
+	if !exists(dir, AuthorityKeyFile) {
+		return fmt.Errorf("%s does not hold the authority's key; use the folder that `longshore init` or `up` made", dir)
+	}
+	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile))
+	if err != nil {
+		return fmt.Errorf("read the authority in %s: %w", dir, err)
+	}
+	if role != Operator && exists(to, AuthorityKeyFile) {
+		return fmt.Errorf("%s holds the authority's key, which a %s must not have; choose another folder", to, role)
+	}
+	present, err := os.ReadFile(filepath.Join(to, AuthorityFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !bytes.Equal(present, certificatePEM(&authority)) {
+		if err := refuseCredentials(to); err != nil {
+			return err
+		}
+	}
+	return writeFolder(to, &authority, role, cfg)
+}
+
+// refuseCredentials fails if writing a cluster folder into dir would replace a file.
+func refuseCredentials(dir string) error {
+	for _, name := range []string{ConfigFile, AuthorityFile, AuthorityKeyFile, CertificateFile, KeyFile} {
+		if exists(dir, name) {
+			return fmt.Errorf("%s is in the way and is not this cluster's; choose another folder, or remove it", filepath.Join(dir, name))
+		}
+	}
+	return nil
+}
+
+func writeFolder(dir string, authority *tls.Certificate, role Role, cfg config) error {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Longshore " + string(role), OrganizationalUnit: []string{string(role)}},
+		NotAfter:    time.Now().Add(holderLifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if role == Node {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		// The loopback names let standard tools reach a local process with no override.
+		template.DNSNames = []string{ServerName, "localhost"}
+		template.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback}
+	}
+	holder, err := sign(template, authority)
+	if err != nil {
+		return err
+	}
+	configJSON, err := json.MarshalIndent(cfg, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := writeFile(dir, AuthorityFile, certificatePEM(authority), 0o644); err != nil {
+		return err
+	}
+	if err := writeKey(dir, KeyFile, holder); err != nil {
+		return err
+	}
+	if err := writeFile(dir, CertificateFile, certificatePEM(holder), 0o644); err != nil {
+		return err
+	}
+	return writeFile(dir, ConfigFile, append(configJSON, '\n'), 0o644)
+}
+
+// sign makes a key and its certificate. With no authority, the certificate signs itself.
+func sign(template *x509.Certificate, authority *tls.Certificate) (*tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().Add(-backdate)
+	der, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	leaf, err := x509.ParseCertificate(der)
+	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
+}
+
+func certificatePEM(pair *tls.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw})
+}
+
+func writeKey(dir, name string, pair *tls.Certificate) error {
+	der, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	if err != nil {
+		return err
+	}
+	return writeFile(dir, name, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+}
+
+func writeFile(dir, name string, data []byte, mode fs.FileMode) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(dir, name), data, mode, renameio.WithTempDir(dir), renameio.WithStaticPermissions(mode))
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return err == nil
+}
