@@ -1,0 +1,168 @@
+package objstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// TempPrefix starts the name of a file that a directory store is still writing.
+const TempPrefix = ".partial-"
+
+// dirStore keeps objects as files under an absolute directory, which the first Put creates.
+type dirStore string
+
+func (d dirStore) path(ctx context.Context, name string) (string, error) {
+	return filepath.Join(string(d), filepath.FromSlash(name)), errors.Join(ctx.Err(), checkName(name))
+}
+
+func (d dirStore) Read(ctx context.Context, name string, offset, length int64) (Object, error) {
+	path, err := d.path(ctx, name)
+	if err != nil {
+		return Object{}, err
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return Object{}, fileError("read", path, err)
+	}
+	info, err := f.Stat()
+	switch {
+	case err != nil:
+	case info.IsDir():
+		err = errNoObject
+	case offset >= info.Size() && isRange(offset, length):
+		err = ErrOutOfRange
+	}
+	if err != nil {
+		return Object{}, errors.Join(fileError("read", path, err), f.Close())
+	}
+	if rest := info.Size() - offset; length < 0 || length > rest {
+		length = rest
+	}
+	return Object{body{&fileBody{ctx, f, offset, offset + length}, f}, info.Size()}, nil
+}
+
+// fileBody reads the bytes of f in [next, end).
+type fileBody struct {
+	ctx       context.Context
+	f         *os.File
+	next, end int64
+}
+
+func (b *fileBody) Read(p []byte) (int, error) {
+	if b.next == b.end {
+		return 0, io.EOF
+	}
+	if err := b.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := b.f.ReadAt(p[:min(int64(len(p)), b.end-b.next)], b.next)
+	b.next += int64(n)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF // the file shrank
+	}
+	return n, err
+}
+
+func (d dirStore) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	return d.put(ctx, name, body, os.Rename)
+}
+
+func (d dirStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
+	return d.put(ctx, name, body, os.Link) // unlike a rename, a link never replaces
+}
+
+func (d dirStore) put(ctx context.Context, name string, body io.ReadSeeker, publish func(from, to string) error) error {
+	path, err := d.path(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := body.Seek(0, io.SeekStart); err != nil {
+		return fileError("write", path, err)
+	}
+	if err := writeDurably(path, body, publish); err != nil {
+		return fileError("write", path, err)
+	}
+	return nil
+}
+
+// writeDurably writes r beside path, syncs it, gives it its name and syncs the directory.
+func writeDurably(path string, r io.Reader, publish func(from, to string) error) error {
+	dir := filepath.Dir(path)
+	if err := makeDirs(dir); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, TempPrefix+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, r)
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = publish(f.Name(), path)
+	}
+	_ = os.Remove(f.Name()) // already gone after a rename
+	if err != nil {
+		return err
+	}
+	return syncDir(dir)
+}
+
+// makeDirs is os.MkdirAll that also syncs each new entry.
+func makeDirs(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(dir)
+	if err := makeDirs(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (d dirStore) Delete(ctx context.Context, name string) error {
+	path, err := d.path(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err = os.Remove(path); err == nil {
+		err = syncDir(filepath.Dir(path))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fileError("delete", path, err)
+	}
+	return nil
+}
+
+func (dirStore) Close() error { return nil }
+
+// fileError sorts a file system error into this package's causes.
+func fileError(verb, path string, err error) error {
+	switch {
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):
+		err = fmt.Errorf("%w: check the permissions of the file and its directories", ErrDenied)
+	case errors.Is(err, fs.ErrExist):
+		err = fs.ErrExist
+	case verb == "read" && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)):
+		err = errNoObject
+	case errors.Is(err, syscall.ENOTDIR):
+		err = fmt.Errorf("%w: part of the path is not a directory", fs.ErrInvalid)
+	}
+	return fmt.Errorf("%s %s: %w", verb, path, err)
+}

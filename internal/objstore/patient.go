@@ -1,0 +1,235 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	stallLimit   = 10 * time.Second // without a byte moving
+	firstBackoff = 25 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+
+	// A call gives up once its failures in a row cost this much: after 10 errors, 3 stalls or 60 503s.
+	patience     = 60
+	stallCost    = 20
+	errorCost    = 6
+	throttleCost = 1
+)
+
+var errStalled = fmt.Errorf("the store moved no data for %v", stallLimit)
+
+// PatientStore is a backup.Source and backup.Sink that rides out passing trouble: it retries a bounded
+// number of times, abandons stalled requests, and resumes a broken body where it ended.
+type PatientStore struct{ store Store }
+
+// Patient wraps s. The caller still closes s.
+func Patient(s Store) PatientStore { return PatientStore{s} }
+
+// Get returns the whole of an object.
+func (p PatientStore) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	r := &resumingReader{store: p.store, ctx: ctx, name: name}
+	if err := r.open(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Put stores an object, replacing any of that name.
+func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	return retry(ctx, func(w *watchdog) error { return p.store.Put(w.ctx, name, watchedBody{body, w}) })
+}
+
+// PutNew stores an object, or fails with fs.ErrExist.
+func (p PatientStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
+	attempts := 0
+	err := retry(ctx, func(w *watchdog) error {
+		attempts++
+		return p.store.PutNew(w.ctx, name, watchedBody{body, w})
+	})
+	// An attempt whose answer was lost may be what took the name.
+	if attempts > 1 && errors.Is(err, fs.ErrExist) && p.holds(ctx, name, body) {
+		return nil
+	}
+	return err
+}
+
+// Delete removes an object, if there is one.
+func (p PatientStore) Delete(ctx context.Context, name string) error {
+	return retry(ctx, func(w *watchdog) error { return p.store.Delete(w.ctx, name) })
+}
+
+// holds reports whether the object is known to equal body.
+func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker) bool {
+	stored, err := p.Get(ctx, name)
+	if err != nil {
+		return false
+	}
+	got, want := sha256.New(), sha256.New()
+	_, storedErr := io.Copy(got, stored)
+	_, seekErr := body.Seek(0, io.SeekStart)
+	_, bodyErr := io.Copy(want, body)
+	return errors.Join(storedErr, seekErr, bodyErr, stored.Close()) == nil && bytes.Equal(got.Sum(nil), want.Sum(nil))
+}
+
+func retry(ctx context.Context, attempt func(*watchdog) error) error {
+	var failures backoff
+	for {
+		w := watch(ctx)
+		err := w.end(attempt(w))
+		if err == nil {
+			return nil
+		}
+		if err := failures.wait(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// backoff counts failures since the last progress.
+type backoff struct{ attempts, cost int }
+
+// wait sleeps before the next attempt, or returns the error to give up with.
+func (b *backoff) wait(ctx context.Context, err error) error {
+	b.attempts++
+	switch {
+	case ctx.Err() != nil:
+		return err
+	case errors.Is(err, ErrExpired) && b.attempts == 1: // the next attempt has reloaded credentials
+	case Lasting(err):
+		return err
+	case errors.Is(err, ErrThrottled):
+		b.cost += throttleCost
+	case errors.Is(err, errStalled):
+		b.cost += stallCost
+	default:
+		b.cost += errorCost
+	}
+	if b.cost >= patience {
+		return fmt.Errorf("%w (gave up after %d attempts; check that the store is running and reachable)", err, b.attempts)
+	}
+	delay := min(firstBackoff<<min(b.attempts-1, 10), maxBackoff)
+	select {
+	case <-time.After(delay/2 + rand.N(delay/2)):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w while retrying: %w", ctx.Err(), err)
+	}
+}
+
+// watchdog cancels a request that makes no progress for stallLimit.
+type watchdog struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	timer  *time.Timer
+}
+
+func watch(ctx context.Context) *watchdog {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return &watchdog{ctx, cancel, time.AfterFunc(stallLimit, func() { cancel(errStalled) })}
+}
+
+// end releases the request, and returns err with a stall named as such.
+func (w *watchdog) end(err error) error {
+	w.timer.Stop()
+	w.cancel(nil)
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(w.ctx), errStalled) {
+		return errStalled
+	}
+	return err
+}
+
+// watchedBody counts each read of an upload as progress.
+type watchedBody struct {
+	io.ReadSeeker
+	w *watchdog
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.w.timer.Reset(stallLimit)
+	return b.ReadSeeker.Read(p)
+}
+
+// resumingReader reads one object through as many requests as it takes. Its watchdog runs only while
+// it waits for the store, so a slow consumer is not a stall.
+type resumingReader struct {
+	store Store
+	ctx   context.Context
+	name  string
+
+	offset, size int64
+	body         io.ReadCloser // nil between requests
+	watchdog     *watchdog
+	failures     backoff
+	err          error // final
+}
+
+func (r *resumingReader) open() error {
+	for {
+		r.watchdog = watch(r.ctx)
+		object, err := r.store.Read(r.watchdog.ctx, r.name, r.offset, -1)
+		if err != nil {
+			if err := r.failures.wait(r.ctx, r.watchdog.end(err)); err != nil {
+				return err
+			}
+			continue
+		}
+		r.watchdog.timer.Stop()
+		r.body = object
+		if r.offset > 0 && object.Size != r.size {
+			return r.drop(fmt.Errorf("read %s: the object was replaced while it was being read", r.name))
+		}
+		r.size = object.Size
+		return nil
+	}
+}
+
+func (r *resumingReader) Read(p []byte) (int, error) {
+	for r.err == nil {
+		if r.offset == r.size {
+			return 0, io.EOF
+		}
+		if r.body == nil {
+			r.err = r.open()
+			continue
+		}
+		r.watchdog.timer.Reset(stallLimit)
+		n, err := r.body.Read(p)
+		r.watchdog.timer.Stop()
+		if r.offset += int64(n); n > 0 {
+			r.failures = backoff{}
+		}
+		if err != nil && r.offset < r.size {
+			if errors.Is(err, io.EOF) {
+				err = io.ErrUnexpectedEOF
+			}
+			r.err = r.failures.wait(r.ctx, fmt.Errorf("read %s at byte %d: %w", r.name, r.offset, r.drop(err)))
+		}
+		if n > 0 || len(p) == 0 {
+			return n, nil
+		}
+	}
+	return 0, r.err
+}
+
+// drop ends the current request because of err.
+func (r *resumingReader) drop(err error) error {
+	_ = r.body.Close() // nothing more is wanted from it
+	r.body = nil
+	return r.watchdog.end(err)
+}
+
+func (r *resumingReader) Close() error {
+	r.err = fs.ErrClosed
+	if r.body == nil {
+		return nil
+	}
+	return r.drop(nil)
+}

@@ -1,0 +1,86 @@
+package objstore
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"regexp"
+
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+const maxErrorBody = 16 << 10
+
+var codePattern = regexp.MustCompile(`^[A-Za-z.]{1,48}$`)
+
+// readRefusal turns an S3 error response into an error.
+func readRefusal(resp *http.Response) error {
+	var reply struct{ Code string }
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBody))
+	_ = xml.Unmarshal(text, &reply) // without a code, the status decides
+	return refusal(resp, reply.Code)
+}
+
+// sdkRefusal does the same for an error from the SDK's client.
+func sdkRefusal(err error) error {
+	if errors.Is(err, errNoCredentials) {
+		return errNoCredentials
+	}
+	failed, ok := errors.AsType[*smithyhttp.ResponseError](err)
+	if !ok {
+		return err
+	}
+	if failed.Response.StatusCode < http.StatusMultipleChoices {
+		return failed.Err // no answer at all
+	}
+	var code string
+	if apiErr, ok := errors.AsType[smithy.APIError](err); ok {
+		code = apiErr.ErrorCode()
+	}
+	return refusal(failed.Response.Response, code)
+}
+
+// refusal sorts an S3 error by its status and code. The rest of the reply is never quoted: S3 echoes
+// access key ids and session tokens there.
+func refusal(resp *http.Response, code string) error {
+	status := resp.StatusCode
+	if !codePattern.MatchString(code) {
+		code = http.StatusText(status)
+	}
+	switch code {
+	case "NoSuchBucket":
+		return fmt.Errorf("%w: check the bucket's name and the endpoint", ErrNoBucket)
+	case "ExpiredToken", "TokenRefreshRequired":
+		return fmt.Errorf("%w: renew them in this process's AWS settings", ErrExpired)
+	case "InvalidObjectState":
+		return fmt.Errorf("%w: restore it from cold storage first", ErrArchived)
+	case "PermanentRedirect", "AuthorizationHeaderMalformed", "IllegalLocationConstraintException":
+		if region := resp.Header.Get("X-Amz-Bucket-Region"); regionPattern.MatchString(region) {
+			return fmt.Errorf("%w: the bucket is in another region: add region=%s to the URL", ErrDenied, region)
+		}
+		return fmt.Errorf("%w (%s): check the URL's region", ErrDenied, code)
+	case "RequestTimeTooSkewed":
+		return fmt.Errorf("%w (%s): set this machine's clock", ErrDenied, code)
+	case "InvalidToken":
+		status = http.StatusForbidden
+	case "ServiceUnavailable":
+		status = http.StatusInternalServerError // a 503 that fewer requests will not cure
+	}
+	switch status {
+	case http.StatusNotFound:
+		return errNoObject
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return fmt.Errorf("%w (%s): check this process's AWS credentials and the bucket's policy", ErrDenied, code)
+	case http.StatusPreconditionFailed:
+		return fs.ErrExist
+	case http.StatusRequestedRangeNotSatisfiable:
+		return ErrOutOfRange
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return ErrThrottled
+	}
+	return fmt.Errorf("the store answered %d %s", resp.StatusCode, code)
+}

@@ -1,0 +1,40 @@
+package objstore_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/objstore"
+)
+
+func TestNormalize(t *testing.T) {
+	t.Chdir("/")
+	for in, want := range map[string]string{
+		"backups/a b/":         "file:///backups/a%20b",
+		"/x/50%?#":             "file:///x/50%25%3F%23",
+		"file:///x//y/":        "file:///x/y",
+		"file://localhost/x":   "file:///x",
+		"s3://bucket":          "s3://bucket",
+		"S3://bucket/a@b:c/d/": "s3://bucket/a@b:c/d",
+		"s3://b/p?region=eu-west-1&endpoint=http%3A%2F%2F127.0.0.1:9000/": "s3://b/p?endpoint=http://127.0.0.1:9000&region=eu-west-1",
+	} {
+		got, err := objstore.Normalize(in)
+		again, _ := objstore.Normalize(got)
+		if err != nil || got != want || again != want {
+			t.Errorf("Normalize(%q) = %q, %v, then %q; want %q", in, got, err, again, want)
+		}
+	}
+}
+
+func TestNormalizeRefusesWithoutEchoing(t *testing.T) {
+	for _, in := range []string{
+		"", "s3://", "s3:///hunter2", "gs://hunter2/x", "file://hunter2/x", "file:///x?hunter2", "s3://b/../hunter2", "s3://b/p#hunter2",
+		"s3://key:hunter2@b/p", "s3://key:12/hunter2@b/p", "s3://b/p?secret=hunter2", "s3://b/p?hunter2", "s3://b/%zzhunter2",
+		"s3://b/p?endpoint=http://key:hunter2@127.0.0.1", "s3://b/p?endpoint=hunter2:9000", "s3://b/p?endpoint=http://127.0.0.1?hunter2",
+		"s3://b/p?region=hunter2/x", "s3://b/p?region=a&region=hunter2",
+	} {
+		if got, err := objstore.Normalize(in); err == nil || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("Normalize(%q) = %q, %v", in, got, err)
+		}
+	}
+}
