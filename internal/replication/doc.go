@@ -1,0 +1,60 @@
+// Package replication runs many Raft groups in one process. Nodes use it for
+// shards and coordinators for the catalog. Its user is called the owner.
+//
+// # Starting
+//
+// Open a Host before the rpc server starts serving. Host.Stored lists the
+// replicas on disk with their States. Start each replica in one of three ways,
+// none of which waits for the disk or the network:
+//
+//   - Host.Reopen, for a stored replica (a broken one too, to Destroy it).
+//   - Host.Found, for a first member of a group, whose data is already durable.
+//   - Host.Join, for a later member, which is empty until a snapshot fills it.
+//
+// Then call Group.Want with the group's record, and again whenever the record
+// changes. Do so on every replica: it drives both membership and recovery.
+// A replica is named by its group and its id, so two replicas of one group may
+// share a host while one replaces the other.
+//
+// # Serving
+//
+// Group.Propose and Group.Read work on the leader only. A *NotLeaderError, ErrBusy
+// or ErrBadCommand means that the command was certainly not applied; ErrUnknown
+// means that it may be, now or later. After Read returns, the machine holds
+// every write acknowledged before Read was called.
+//
+// # Machines
+//
+// A Machine need not sync what it applies. The host calls Config.SyncData from
+// time to time, and only then records an applied index and truncates the log.
+// After a crash the commands since that index are applied again, in order, over
+// data that may already hold some of them. They are never replayed across an
+// Effect, which is how a machine changes its State, splits or merges. A machine
+// that lives in memory implements Checkpointer instead.
+//
+// # Membership
+//
+// The leader stores the highest Want it is given in the group, then adds the new
+// members as learners, fills and promotes them, and removes the rest.
+// Status.Settled reaches the Want's Gen once that is committed. Only then should
+// the owner forget the leaving members and Destroy their replicas, which are not
+// told of their removal. The owner replaces a Broken replica under a new id.
+//
+// # Old disks
+//
+// A disk may have been rolled back while its process was down, taking votes and
+// acknowledgements with it. So a voter that may have run before stays silent until
+// it has had a Want and every witness has told it its term and log position. The
+// witnesses are the hosts in the member list with the highest Gen, minus
+// Want.Gone. It then casts no vote in the highest term it heard, votes only for
+// candidates whose logs reach the best position it heard, and campaigns only
+// once its own log does. A replica that lacks what its leader knows it
+// acknowledged becomes Broken. A learner has promised nothing, and skips all
+// this if the entry that promotes it names its present run.
+//
+// # Idle groups
+//
+// Groups do not tick. Hosts that share a group exchange small beats, and a group
+// wakes only for a request, a lagging member, or a change in a peer's liveness.
+// Clocks decide when to act, never whether an action is safe.
+package replication

@@ -1,0 +1,131 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+)
+
+// MaxCommand is the size of the largest command, in bytes.
+const MaxCommand = 17 << 20
+
+// A Member is one replica of a group. Its ID is not 0 and is never reused within
+// the group. Node is the name of its host.
+type Member struct {
+	ID   uint64
+	Node string
+}
+
+// Want is the owner's order for a group. The first one given to a replica must
+// have been read from the authority on membership after this process started.
+type Want struct {
+	// Gen rises whenever Members changes. A lower Gen than one seen is ignored.
+	Gen uint64
+	// Members are the voters that the group should end up with.
+	Members []Member
+	// Leaving lists every other replica that may still be in the group.
+	Leaving []Member
+	// Leader is the id of the member that should lead, or 0 for any.
+	Leader uint64
+	// Gone names the nodes whose disks will never return. Recovery does not wait
+	// for them.
+	Gone []string
+}
+
+// Founding describes a first member of a group. All founders must be given the
+// same Gen, Members and State, and hold the same data.
+type Founding struct {
+	Group   uint64
+	Replica uint64 // this host's id among Members
+	Gen     uint64
+	Members []Member
+	State   []byte
+	Machine Machine
+	// Campaign makes this replica stand for election at once.
+	Campaign bool
+	// Fresh promises that this replica has never run, not even before a rollback
+	// of the disk. Without it the replica recovers like a reopened one.
+	Fresh bool
+}
+
+// Stored describes a replica found on disk.
+type Stored struct {
+	Group   uint64
+	Replica uint64
+	// State is as of the last Effect or snapshot, and nil if Empty.
+	State []byte
+	// Empty marks a joiner that no snapshot has filled.
+	Empty bool
+	// Broken marks a replica that will reopen Broken.
+	Broken bool
+	// Installing is the State of a snapshot whose Install was cut short, which may
+	// have left data behind. Such a replica is Broken.
+	Installing []byte
+}
+
+// Phase is where a replica is in its life.
+type Phase int
+
+// The phases of a replica.
+const (
+	Recovering Phase = iota // applying the old-disk rule; see Status.WaitingFor
+	Joining                 // empty, or not yet a voter
+	Running                 // a full member
+	Broken                  // silent for good; see Status.Err
+	Stopped                 // destroyed, absorbed, or its host closed
+)
+
+func (p Phase) String() string {
+	return [...]string{"recovering", "joining", "running", "broken", "stopped"}[p]
+}
+
+// Status is a replica's view of its group. Its slices must not be changed.
+type Status struct {
+	Phase Phase
+	// WaitingFor names the nodes that recovery waits for. It is empty before the
+	// first Want.
+	WaitingFor []string
+	// Err is why the replica is Broken.
+	Err error
+	// Leader is the zero Member if none is known.
+	Leader Member
+	// Leading is whether this replica leads and has applied all earlier terms.
+	Leading bool
+	Term    uint64
+	// Applied is the index of the last applied entry. Changes to it alone are not
+	// announced.
+	Applied uint64
+	// Voters and Learners are the committed membership.
+	Voters, Learners []Member
+	// Gen is that of the newest order stored in the group, and Settled that of the
+	// newest one fully carried out.
+	Gen, Settled uint64
+}
+
+// NotLeaderError says that a request certainly had no effect, and should be sent
+// to the leader. Replicas that are recovering, broken or stopped return it too.
+type NotLeaderError struct {
+	// Leader is the zero Member if none is known.
+	Leader Member
+}
+
+func (e *NotLeaderError) Error() string {
+	if e.Leader.ID == 0 {
+		return "this replica does not lead and knows no leader; try again"
+	}
+	return fmt.Sprintf("this replica does not lead; try %s", e.Leader.Node)
+}
+
+var (
+	// ErrUnknown marks a proposal that may or may not take effect. It is joined
+	// with its cause, such as the context's error.
+	ErrUnknown = errors.New("the outcome of the write is unknown")
+	// ErrBusy marks a request that had no effect because too many are waiting.
+	ErrBusy = errors.New("too many requests are waiting; try again")
+	// ErrBadCommand marks a command that is empty or longer than MaxCommand.
+	ErrBadCommand = errors.New("a command must have between 1 byte and 17 MiB")
+	// ErrExists marks an attempt to start a replica twice, or to found or join one
+	// that is stored.
+	ErrExists = errors.New("the replica already exists on this host")
+	// ErrClosed marks a call on a closed Host.
+	ErrClosed = errors.New("the replication host is closed")
+)
