@@ -1,0 +1,79 @@
+package plan
+
+// A file weighs 1/filesPerShard of a full shard on top of its bytes, and a
+// table 1/tablesPerShard: each file is a request, and each table has clients.
+const (
+	filesPerShard  = 4096
+	tablesPerShard = 4096
+)
+
+// amount is the size of a run of files or of tables.
+type amount struct{ stored, logical, files, tables int64 }
+
+func (t Table) amount() amount { return amount{t.Stored, t.Logical, t.Files, 1} }
+
+func (a amount) plus(b amount) amount {
+	return amount{a.stored + b.stored, a.logical + b.logical, a.files + b.files, a.tables + b.tables}
+}
+
+func (a amount) minus(b amount) amount {
+	return amount{a.stored - b.stored, a.logical - b.logical, a.files - b.files, a.tables - b.tables}
+}
+
+// limits says how large and how small a shard may be.
+type limits struct {
+	size       int64
+	allowSmall bool
+}
+
+// weight is the bytes that a stands for, counting its files and tables.
+func (l limits) weight(a amount) int64 {
+	size := float64(l.size)
+	return a.stored + int64(size*float64(a.files)/filesPerShard) + int64(size*float64(a.tables)/tablesPerShard)
+}
+
+// enough reports whether a can be a shard of its own.
+func (l limits) enough(a amount) bool {
+	if l.allowSmall {
+		return a.files > 0
+	}
+	return !Small(a.stored, a.logical)
+}
+
+// cutter cuts a run of files or tables, seen once, into shards of even weight.
+// It knows the run's total beforehand, so it never leaves a small remainder.
+type cutter struct {
+	limits
+	open   amount // the shard being filled
+	rest   amount // everything after it
+	target int64  // the weight at which the open shard and those after it come out even
+}
+
+func newCutter(l limits, total amount) cutter {
+	c := cutter{limits: l, rest: total}
+	c.begin()
+	return c
+}
+
+func (c *cutter) begin() {
+	weight := c.weight(c.rest)
+	c.open, c.target = amount{}, weight/max(1, ceilDiv(weight, c.size))
+}
+
+// add takes the run's next item and reports whether it starts a new shard.
+func (c *cutter) add(item amount) (cut bool) {
+	before, after := c.weight(c.open), c.weight(c.open.plus(item))
+	full := after > c.size || after-c.target > c.target-before
+	if cut = full && c.enough(c.open) && c.enough(c.rest); cut {
+		c.begin()
+	}
+	c.open, c.rest = c.open.plus(item), c.rest.minus(item)
+	return cut
+}
+
+func ceilDiv[T int | int64](a, b T) T {
+	if a == 0 {
+		return 0
+	}
+	return (a-1)/b + 1
+}

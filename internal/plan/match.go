@@ -1,0 +1,152 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// The measures of a shard that every one of its nodes bears.
+const (
+	ofBytes  = iota
+	ofFiles  // each is a request to the store
+	ofTables // the shards of many small tables are loaded early
+	ofFirst  // bytes of the tables that the operator wants first
+	measures
+)
+
+// load is an amount of each measure, in units of the job's mean per node.
+type load [measures]float64
+
+const (
+	// A round tries this many swaps per shard, up to mostTries. Large jobs need
+	// fewer, because chance alone evens out thousands of shards per node.
+	triesPerShard = 300
+	mostTries     = 2_000_000
+	// totalsSlack is how far a node's bytes from all jobs may lie from the mean
+	// before this job gives up its own evenness, and so speed, to correct them.
+	totalsSlack = 0.02
+	// overfullCost outweighs any gain in evenness.
+	overfullCost = 1e9
+)
+
+// matcher lowers the weighted sum of squares of the nodes' excess loads.
+type matcher struct {
+	loads       []load // by shard
+	teams       []team // by shard
+	excess      []load // by node: what it has less what it should have
+	ledBytes    []float64
+	spare       []float64 // by node: the excess of bytes at which its disk is full
+	weight      load
+	leaderShare float64 // the weight of ledBytes
+}
+
+// match reorders teams so that teams[i] suits shards[i], by swapping the teams
+// of random pairs of shards whenever that helps.
+func match(shards []Shard, teams []team, nodes []Node, random *rand.Rand) {
+	random.Shuffle(len(teams), func(i, j int) { teams[i], teams[j] = teams[j], teams[i] })
+	m := newMatcher(shards, teams, nodes)
+	// Bytes matter most, but weighing them heavily from the start would freeze
+	// the other measures where they fell.
+	for _, bytes := range []float64{1, 16, 256} {
+		m.weight, m.leaderShare = load{ofBytes: bytes, ofFiles: 1, ofTables: 0.1, ofFirst: 1}, bytes
+		for try := range min(triesPerShard*len(shards), max(mostTries, len(shards))) {
+			m.trySwap(try%len(shards), random.IntN(len(shards)))
+		}
+	}
+}
+
+func newMatcher(shards []Shard, teams []team, nodes []Node) *matcher {
+	m := &matcher{
+		loads: make([]load, len(shards)), teams: teams,
+		excess: make([]load, len(nodes)), ledBytes: make([]float64, len(nodes)), spare: make([]float64, len(nodes)),
+	}
+	var mean load
+	for i, s := range shards {
+		m.loads[i] = load{
+			ofBytes:  float64(s.Stored),
+			ofFiles:  float64(s.Files),
+			ofTables: float64(s.Tables * oneIf(!s.Piece)),
+			ofFirst:  float64(s.Stored) * float64(oneIf(s.First)),
+		}
+		for k, v := range m.loads[i] {
+			mean[k] += v * Copies / float64(len(nodes))
+		}
+	}
+	for k := range mean {
+		if mean[k] == 0 {
+			mean[k] = 1
+		}
+	}
+
+	var held float64 // the mean of the bytes from earlier jobs
+	for _, n := range nodes {
+		held += float64(n.Bytes) / float64(len(nodes))
+	}
+	slack := totalsSlack * (held + mean[ofBytes])
+	for i, n := range nodes {
+		ahead := float64(n.Bytes) - held
+		ahead -= min(max(ahead, -slack), slack)
+		m.excess[i][ofBytes] = ahead / mean[ofBytes]
+		m.spare[i] = (ahead + float64(n.Free)) / mean[ofBytes]
+	}
+
+	for i := range m.loads {
+		l := &m.loads[i]
+		for k := range l {
+			l[k] /= mean[k]
+		}
+		for _, node := range teams[i] {
+			m.excess[node].add(l, 1)
+		}
+		m.ledBytes[teams[i][0]] += l[ofBytes]
+	}
+	return m
+}
+
+func (l *load) add(other *load, times float64) {
+	for k := range l {
+		l[k] += times * other[k]
+	}
+}
+
+// trySwap swaps the teams of two shards if that lowers the cost.
+func (m *matcher) trySwap(i, j int) {
+	a, b := m.teams[i], m.teams[j]
+	gain := m.loads[j] // what a's nodes gain, and b's lose
+	gain.add(&m.loads[i], -1)
+
+	cost := m.cost(&a, &b, &gain, 1) + m.cost(&b, &a, &gain, -1)
+	if d := gain[ofBytes]; a[0] != b[0] {
+		cost += m.leaderShare * 2 * d * (m.ledBytes[a[0]] - m.ledBytes[b[0]] + d)
+	}
+	if cost >= 0 {
+		return
+	}
+	for seat := range Copies {
+		m.excess[a[seat]].add(&gain, 1)
+		m.excess[b[seat]].add(&gain, -1)
+	}
+	m.ledBytes[a[0]] += gain[ofBytes]
+	m.ledBytes[b[0]] -= gain[ofBytes]
+	m.teams[i], m.teams[j] = b, a
+}
+
+// cost is the change in cost when the nodes of t that are not in other gain
+// sign times gain.
+func (m *matcher) cost(t, other *team, gain *load, sign float64) float64 {
+	cost := 0.0
+	for _, node := range t {
+		if slices.Contains(other[:], node) {
+			continue
+		}
+		excess := &m.excess[node]
+		for k, g := range gain {
+			cost += m.weight[k] * g * (2*sign*excess[k] + g)
+		}
+		over := excess[ofBytes] - m.spare[node]
+		if after := over + sign*gain[ofBytes]; over > 0 || after > 0 {
+			cost += overfullCost * (max(after, 0) - max(over, 0))
+		}
+	}
+	return cost
+}

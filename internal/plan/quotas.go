@@ -1,0 +1,112 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// shareOut returns how many of the shards each cell gets: each in turn goes to
+// the cell that it leaves least loaded, among those with disk and within P5.
+func (c *cluster) shareOut(cells [][]int32, shards int) []int {
+	type account struct {
+		held           int     // replicas before this job
+		room, withinP5 int     // shards that it can take
+		width          float64 // nodes that its load is spread over
+		rank           int     // of its next shard: 0 is fine, higher is worse
+		load           float64 // per node, with its next shard
+	}
+	counts, accounts := make([]int, len(cells)), make([]account, len(cells))
+	update := func(i int) {
+		a := &accounts[i]
+		a.load = float64(a.held+Copies*(counts[i]+1)) / a.width
+		a.rank = 2*oneIf(counts[i] >= a.room) + oneIf(counts[i] >= a.withinP5)
+	}
+	for i, cell := range cells {
+		a := &accounts[i]
+		for _, node := range cell {
+			a.held += c.nodes[node].Replicas
+		}
+		a.room = capacity(cell, shards, func(node int32) int { return c.room[node] })
+		a.withinP5 = capacity(cell, shards, func(node int32) int { return max(0, c.limit-c.nodes[node].Replicas) })
+		a.width = c.width(cell)
+		update(i)
+	}
+	for range shards {
+		best := 0
+		for i := range accounts {
+			if a, b := &accounts[i], &accounts[best]; a.rank < b.rank || a.rank == b.rank && a.load < b.load {
+				best = i
+			}
+		}
+		counts[best]++
+		update(best)
+	}
+	return counts
+}
+
+// capacity returns how many shards, up to most, fit on a cell's nodes if each
+// takes no more than its room.
+func capacity(cell []int32, most int, room func(node int32) int) int {
+	return sort.Search(most, func(n int) bool {
+		replicas := 0
+		for _, node := range cell {
+			replicas += min(room(node), n+1)
+		}
+		return replicas < Copies*(n+1)
+	})
+}
+
+// width is a cell's size, less up to two nodes that can take no load off the
+// others because their zone already holds a copy of every shard. Zones of 9, 8
+// and 8 nodes carry only as much as three zones of 8.
+func (c *cluster) width(cell []int32) float64 {
+	size := make([]int, c.zones)
+	for _, node := range cell {
+		size[c.zone[node]]++
+	}
+	spare := 0
+	for _, n := range size {
+		spare += max(0, n-len(cell)/Copies)
+	}
+	if spare == len(cell)%Copies {
+		return float64(len(cell) - spare)
+	}
+	return float64(len(cell))
+}
+
+// quotas returns how many replicas of a cell's shards each of its nodes gets.
+// Each goes to the node that holds fewest, subject to these, gravest first: the
+// node's disk, P5's limit, no three copies in a zone, no two copies in a zone.
+func (c *cluster) quotas(cell []int32, shards int) []int {
+	// Among equals, prefer a node that is short of leaders or of bytes.
+	preferred := slices.Clone(cell)
+	slices.SortStableFunc(preferred, func(a, b int32) int {
+		return cmp.Or(c.nodes[a].Leaders-c.nodes[b].Leaders, cmp.Compare(c.nodes[a].Bytes, c.nodes[b].Bytes))
+	})
+	quota, inZone := make([]int, len(c.nodes)), make([]int, c.zones)
+	for range Copies * shards {
+		best, lowest := int32(-1), int64(0)
+		for _, node := range preferred {
+			if quota[node] == shards {
+				continue
+			}
+			held, zoned := c.nodes[node].Replicas+quota[node], inZone[c.zone[node]]
+			rank := 8*oneIf(quota[node] >= c.room[node]) + 4*oneIf(held >= c.limit) +
+				oneIf(zoned >= 2*shards) + oneIf(zoned >= shards)
+			if cost := int64(rank)<<40 + int64(held); best < 0 || cost < lowest {
+				best, lowest = node, cost
+			}
+		}
+		quota[best]++
+		inZone[c.zone[best]]++
+	}
+	return quota
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,226 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// replicasPerNode is what the automatic size aims at: from here on, one
+	// replica more or less stays within P5's 1.05.
+	replicasPerNode = 32
+	// evenLeaders is the number of shards per node from which any count meets
+	// P5's 1.25 for leaders. An explicit size shrinks only that far.
+	evenLeaders = 4
+	// largestSize keeps sums of weights far from overflow.
+	largestSize = 1 << 42
+)
+
+// Splitter chooses a job's shards. Its memory grows with tables and shards,
+// never with files.
+type Splitter struct {
+	limits
+	bound  int64 // the operator's limit; limits.size may be lower
+	nodes  int
+	tables []Table
+	pieces map[int][]Shard // by input table, for those heavier than a shard
+
+	// The table whose files are arriving.
+	table   int
+	cutter  cutter
+	current []Shard
+	lastKey []byte
+}
+
+// NewSplitter starts a split of tables. Pass each of their files to Add, then
+// call Finish.
+func NewSplitter(tables []Table, o Options) *Splitter {
+	var total int64
+	for _, t := range tables {
+		total += t.Stored
+	}
+	bound := min(cmp.Or(o.ShardSize, DefaultShardSize), largestSize)
+	size := bound
+	if o.Nodes > 0 {
+		shards := o.Nodes * evenLeaders
+		if o.ShardSize == 0 {
+			shards = ceilDiv(o.Nodes*replicasPerNode, Copies)
+		}
+		size = min(size, total/int64(shards))
+	}
+	if !o.AllowSmall {
+		size = max(size, SmallBytes)
+	}
+	return &Splitter{
+		limits: limits{size: max(size, 1), allowSmall: o.AllowSmall},
+		bound:  bound,
+		nodes:  o.Nodes,
+		tables: tables,
+		pieces: map[int][]Shard{},
+		table:  -1,
+	}
+}
+
+// Add takes the next file of tables[table]. A table's files must arrive
+// together and in key order, and add up to its totals. Add keeps f.LastKey until
+// the next call.
+func (s *Splitter) Add(table int, f File) {
+	t := s.tables[table]
+	total := amount{stored: t.Stored, logical: t.Logical, files: t.Files}
+	if s.weight(total) <= s.size {
+		return
+	}
+	if table != s.table {
+		s.endTable()
+		s.table, s.cutter = table, newCutter(s.limits, total)
+		s.current = []Shard{{Tables: 1, Piece: true, FirstFile: t.FirstFile, First: t.First}}
+	}
+	piece := &s.current[len(s.current)-1]
+	if s.cutter.add(amount{stored: f.Stored, logical: f.Logical, files: 1}) {
+		piece.EndKey = separator(s.lastKey, f.FirstKey)
+		s.current = append(s.current, Shard{
+			Tables: 1, Piece: true, FirstFile: piece.FirstFile + piece.Files, StartKey: piece.EndKey, First: t.First,
+		})
+		piece = &s.current[len(s.current)-1]
+	}
+	piece.Files++
+	piece.Stored += f.Stored
+	piece.Logical += f.Logical
+	s.lastKey = f.LastKey
+}
+
+func (s *Splitter) endTable() {
+	if len(s.current) > 1 {
+		s.pieces[s.table] = s.current
+	}
+	s.table, s.current = -1, nil
+}
+
+// separator returns the shortest prefix of next that sorts after last. Keys may
+// be 64 KiB long, and every shard's bounds live in the catalog.
+func separator(last, next []byte) []byte {
+	n := 0
+	for n < len(last) && n < len(next)-1 && last[n] == next[n] {
+		n++
+	}
+	return slices.Clone(next[:min(n+1, len(next))])
+}
+
+// The groups of tables, in plan order. The two groups of whole tables are
+// neighbours, so that either can lend bytes to a shard of the other.
+const (
+	firstCut = iota
+	firstWhole
+	laterWhole
+	laterCut
+	groups
+)
+
+// Finish returns the split.
+func (s *Splitter) Finish() Split {
+	s.endTable()
+	s.keepOneWhole()
+
+	var group [groups][]int
+	for i := range s.tables {
+		g := s.groupOf(i)
+		group[g] = append(group[g], i)
+	}
+	for _, tables := range group {
+		slices.SortFunc(tables, func(a, b int) int {
+			return cmp.Or(cmp.Compare(s.tables[a].Stored, s.tables[b].Stored), cmp.Compare(a, b))
+		})
+	}
+
+	split := Split{
+		ShardSize: s.size,
+		Sections:  []int{len(group[firstCut]) + len(group[firstWhole]), len(group[laterWhole]), len(group[laterCut])},
+	}
+	s.appendCut(&split, group[firstCut])
+	if s.enough(s.sum(group[firstWhole])) && s.enough(s.sum(group[laterWhole])) {
+		s.appendWhole(&split, group[firstWhole])
+		s.appendWhole(&split, group[laterWhole])
+	} else {
+		s.appendWhole(&split, slices.Concat(group[firstWhole], group[laterWhole]))
+	}
+	s.appendCut(&split, group[laterCut])
+	split.Shards = mergeToEvenCount(split.Shards, s.nodes, s.bound)
+	return split
+}
+
+func (s *Splitter) groupOf(table int) int {
+	_, cut := s.pieces[table]
+	switch first := s.tables[table].First; {
+	case first && cut:
+		return firstCut
+	case first:
+		return firstWhole
+	case cut:
+		return laterCut
+	default:
+		return laterWhole
+	}
+}
+
+func (s *Splitter) sum(tables []int) amount {
+	var total amount
+	for _, i := range tables {
+		total = total.plus(s.tables[i].amount())
+	}
+	return total
+}
+
+// keepOneWhole takes back the cuts of the smallest table that has any, when the
+// whole tables alone would make a small shard. It leaves a table that exceeds
+// the size bound, or whose pieces are needed to give the nodes leaders.
+func (s *Splitter) keepOneWhole() {
+	var whole amount
+	smallest, pieces := -1, 0
+	for i, t := range s.tables {
+		cut, ok := s.pieces[i]
+		if !ok {
+			whole = whole.plus(t.amount())
+			continue
+		}
+		pieces += len(cut)
+		if smallest < 0 || t.Stored < s.tables[smallest].Stored {
+			smallest = i
+		}
+	}
+	if s.allowSmall || smallest < 0 || whole.tables == 0 || s.enough(whole) || s.tables[smallest].Stored > max(s.bound, 4*SmallBytes) {
+		return
+	}
+	before, after := pieces+1, pieces+1-len(s.pieces[smallest])
+	if evenCountWithin(after, s.nodes) > 0 || evenCountWithin(before, s.nodes) == 0 {
+		delete(s.pieces, smallest)
+	}
+}
+
+// appendCut adds tables that span shards.
+func (s *Splitter) appendCut(split *Split, tables []int) {
+	for _, table := range tables {
+		for _, piece := range s.pieces[table] {
+			piece.FirstTable = len(split.Order)
+			split.Shards = append(split.Shards, piece)
+		}
+		split.Order = append(split.Order, table)
+	}
+}
+
+// appendWhole packs tables into shared shards.
+func (s *Splitter) appendWhole(split *Split, tables []int) {
+	c := newCutter(s.limits, s.sum(tables))
+	for i, table := range tables {
+		t := s.tables[table]
+		if cut := c.add(t.amount()); cut || i == 0 {
+			split.Shards = append(split.Shards, Shard{FirstTable: len(split.Order)})
+		}
+		shard := &split.Shards[len(split.Shards)-1]
+		shard.Tables++
+		shard.Files += t.Files
+		shard.Stored += t.Stored
+		shard.Logical += t.Logical
+		shard.First = shard.First || t.First
+		split.Order = append(split.Order, table)
+	}
+}
