@@ -1,0 +1,123 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"sort"
+)
+
+// Files calls each for every file of the given tables, which came from
+// [Backup.Tables] and may be in any order. Calls come one at a time, in manifest
+// order: by table name, then by key. table is an index into tables, and each may
+// keep f. Only the pages that list these files are read, many at once.
+//
+// Overlaps, wrong totals and repeated names may come to light after some calls:
+// act on what each received only once Files has returned nil.
+func (b *Backup) Files(ctx context.Context, tables []Table, each func(table int, f File) error) error {
+	// Repeated names are found by their hashes, at 8 bytes a file.
+	seed := maphash.MakeSeed()
+	var hashes []uint64
+	err := b.walkFiles(ctx, tables, func(table int, f File) error {
+		hashes = append(hashes, maphash.String(seed, f.Name))
+		return each(table, f)
+	})
+	if err != nil {
+		return err
+	}
+	suspects := repeated(hashes)
+	if len(suspects) == 0 {
+		return nil
+	}
+	// Hashes can collide, so a second pass compares the names themselves.
+	seen := map[string]bool{}
+	return b.walkFiles(ctx, tables, func(_ int, f File) error {
+		if seen[f.Name] {
+			return invalid("file %s is listed twice", f.Name)
+		}
+		if suspects[maphash.String(seed, f.Name)] {
+			seen[f.Name] = true
+		}
+		return nil
+	})
+}
+
+// repeated sorts hashes and returns those that occur more than once.
+func repeated(hashes []uint64) map[uint64]bool {
+	slices.Sort(hashes)
+	found := map[uint64]bool{}
+	for i := 1; i < len(hashes); i++ {
+		if hashes[i] == hashes[i-1] {
+			found[hashes[i]] = true
+		}
+	}
+	return found
+}
+
+// walkFiles is [Backup.Files] without the check for repeated names.
+func (b *Backup) walkFiles(ctx context.Context, tables []Table, each func(table int, f File) error) error {
+	pending, err := b.manifestOrder(tables)
+	if err != nil {
+		return err
+	}
+	pages := b.filePages(tables, pending)
+	var run fileRun // the files seen so far of tables[pending[0]]
+	return readPages(ctx, b.src, pages, parseFile, func(i int, files []File) error {
+		for len(pending) > 0 {
+			t := &tables[pending[0]]
+			next := t.FirstFile + run.files - pages[i].firstFile
+			if next >= int64(len(files)) {
+				break
+			}
+			if err := run.add(&files[next]); err != nil {
+				return invalid("table %q: %w", t.Name, err)
+			}
+			if err := each(pending[0], files[next]); err != nil {
+				return err
+			}
+			if run.files == t.Files {
+				if err := run.end(t); err != nil {
+					return invalid("%w", err)
+				}
+				pending = pending[1:]
+			}
+		}
+		return nil
+	})
+}
+
+// manifestOrder returns the indexes of the tables that have files, by position.
+func (b *Backup) manifestOrder(tables []Table) ([]int, error) {
+	order := make([]int, 0, len(tables))
+	for i := range tables {
+		if tables[i].Files > 0 {
+			order = append(order, i)
+		}
+	}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(tables[i].FirstFile, tables[j].FirstFile) })
+	var end int64
+	for _, i := range order {
+		t := &tables[i]
+		if t.FirstFile < end || t.Files > b.root.Files-t.FirstFile {
+			return nil, fmt.Errorf("table %q was asked for twice or is not from this backup", t.Name)
+		}
+		end = t.FirstFile + t.Files
+	}
+	return order, nil
+}
+
+// filePages returns the pages that list the files of the ordered tables.
+func (b *Backup) filePages(tables []Table, order []int) []*page {
+	var pages []*page
+	rest := b.root.FilePages
+	for _, i := range order {
+		t := &tables[i]
+		rest = rest[sort.Search(len(rest), func(j int) bool { return rest[j].firstFile+rest[j].Entries > t.FirstFile }):]
+		for len(rest) > 0 && rest[0].firstFile < t.FirstFile+t.Files {
+			pages, rest = append(pages, &rest[0]), rest[1:]
+		}
+	}
+	return pages
+}

@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+)
+
+// Pages start small and grow with the manifest. A small backup then has enough
+// of them to download in parallel, and a huge one still has a small root.
+const (
+	firstPageEntries = 256
+	fullPageEntries  = 4096
+	pageGrowth       = 32 // a page holds this fraction of the entries before it
+	fullPageSize     = maxPageSize / 2
+	parallelUploads  = 16
+)
+
+var pageEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10))
+})
+
+// A pageWriter cuts one list of entries into pages.
+type pageWriter struct {
+	prefix  string
+	text    bytes.Buffer // the page being filled
+	entries int64        // in text
+	flushed int64        // entries in earlier pages
+	pages   []*page      // complete only once the uploads have ended
+}
+
+func (w *pageWriter) add(line any) error {
+	if err := json.MarshalWrite(&w.text, line); err != nil {
+		return err
+	}
+	w.entries++
+	return w.text.WriteByte('\n')
+}
+
+func (w *pageWriter) full() bool {
+	return w.entries >= min(max(w.flushed/pageGrowth, firstPageEntries), fullPageEntries) || w.text.Len() >= fullPageSize
+}
+
+// flush starts storing the page being filled, if it has any entries.
+func (w *pageWriter) flush(uploads *pageUploads) error {
+	if w.entries == 0 {
+		return nil
+	}
+	p := &page{Name: fmt.Sprintf("%s-%06d.jsonl.zst", w.prefix, len(w.pages)), Entries: w.entries}
+	text := bytes.Clone(w.text.Bytes())
+	w.pages = append(w.pages, p)
+	w.flushed += w.entries
+	w.entries = 0
+	w.text.Reset()
+	return uploads.start(p, text)
+}
+
+// pageUploads compresses and stores a bounded number of pages in the background.
+type pageUploads struct {
+	sink   Sink
+	group  *errgroup.Group
+	ctx    context.Context // ends with the first failure
+	cancel context.CancelFunc
+}
+
+func newPageUploads(ctx context.Context, sink Sink) *pageUploads {
+	u := &pageUploads{sink: sink}
+	ctx, u.cancel = context.WithCancel(ctx)
+	u.group, u.ctx = errgroup.WithContext(ctx)
+	u.group.SetLimit(parallelUploads)
+	return u
+}
+
+// start stores text as p and fills in p's size and digest. It returns the
+// failure of any earlier upload.
+func (u *pageUploads) start(p *page, text []byte) error {
+	u.group.Go(func() error {
+		encoder, err := pageEncoder()
+		if err != nil {
+			return err
+		}
+		stored := encoder.EncodeAll(text, nil)
+		p.Size, p.SHA256 = int64(len(stored)), sha256.Sum256(stored)
+		if err := u.sink.Put(u.ctx, p.Name, bytes.NewReader(stored)); err != nil {
+			return fmt.Errorf("write manifest page %s: %w", p.Name, err)
+		}
+		return nil
+	})
+	return context.Cause(u.ctx)
+}
+
+func (u *pageUploads) wait() error { return u.group.Wait() }
+
+func (u *pageUploads) stop() {
+	u.cancel()
+	_ = u.group.Wait() // the outcome no longer matters
+}

@@ -1,0 +1,157 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+)
+
+// A Backup is an opened backup. Everything read through it is checked against
+// the root that [Open] saw. It is safe for concurrent use.
+type Backup struct {
+	// Digest is the SHA-256 of the root, which identifies the whole backup.
+	Digest [32]byte
+	// Summary is what the root says about the whole backup.
+	Summary Summary
+
+	src  Source
+	root *root
+}
+
+// A Summary counts what a backup holds.
+type Summary struct {
+	Tables, Files, StoredBytes int64
+	Totals
+}
+
+// Open reads and checks a backup's root, with one request. Its error matches
+// fs.ErrNotExist if there is no finished backup, and [ErrInvalid] for a bad root.
+func Open(ctx context.Context, src Source) (*Backup, error) {
+	data, err := readObject(ctx, src, RootName, 64<<10, maxRootSize)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("found no backup; check the URL and that the backup finished: %w", err)
+	case err != nil:
+		return nil, fmt.Errorf("read %s: %w", RootName, err)
+	case len(data) > maxRootSize:
+		return nil, invalid("%s is larger than the limit of %d bytes", RootName, maxRootSize)
+	}
+	r, err := parseRoot(data)
+	if err != nil {
+		return nil, invalid("%s: %w", RootName, err)
+	}
+	return &Backup{Digest: sha256.Sum256(data), Summary: r.summary(), src: src, root: r}, nil
+}
+
+func (r *root) summary() Summary {
+	return Summary{r.Tables, r.Files, r.StoredBytes, Totals{r.Keys, r.Bytes, uint64(r.Checksum)}}
+}
+
+// Tables returns the selected tables, sorted bytewise by name. It reads only the
+// pages that can hold a match. A pattern that matches none of the backup's
+// tables, or a selection that leaves none, is an [ErrNoMatch] error.
+func (b *Backup) Tables(ctx context.Context, selection Selection) ([]Table, error) {
+	include, err := CompileGlobs(selection.Include)
+	if err != nil {
+		return nil, err
+	}
+	exclude, err := CompileGlobs(selection.Exclude)
+	if err != nil {
+		return nil, err
+	}
+	all := len(selection.Include) == 0
+	tables, err := b.readTables(ctx, func(p *tablePage) bool {
+		return all || include.mayMatchBetween(p.FirstTable, p.LastTable) || exclude.mayMatchBetween(p.FirstTable, p.LastTable)
+	})
+	if err != nil {
+		return nil, err
+	}
+	names := func(yield func(string) bool) {
+		for i := 0; i < len(tables) && yield(tables[i].Name); i++ {
+		}
+	}
+	for _, globs := range []Globs{include, exclude} {
+		if err := globs.CheckMatched(names); err != nil {
+			return nil, fmt.Errorf("%w in the backup; `longshore inspect` lists its tables", err)
+		}
+	}
+	tables = slices.DeleteFunc(tables, func(t Table) bool {
+		return (!all && !include.Match(t.Name)) || exclude.Match(t.Name)
+	})
+	if len(tables) == 0 && len(selection.Exclude) > 0 {
+		return nil, fmt.Errorf("the selection %w, because every table it includes is also excluded", ErrNoMatch)
+	}
+	return tables, nil
+}
+
+// readTables returns every table of the wanted pages.
+func (b *Backup) readTables(ctx context.Context, wanted func(*tablePage) bool) ([]Table, error) {
+	var (
+		chosen []*tablePage
+		pages  []*page
+	)
+	for i := range b.root.TablePages {
+		if p := &b.root.TablePages[i]; wanted(p) {
+			chosen, pages = append(chosen, p), append(pages, &p.page)
+		}
+	}
+	var (
+		parts [][]Table
+		sum   tally
+	)
+	err := readPages(ctx, b.src, pages, parseTable, func(i int, tables []Table) error {
+		if err := chosen[i].link(tables, &sum); err != nil {
+			return invalid("page %s: %w", chosen[i].Name, err)
+		}
+		parts = append(parts, tables)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if want := (tally{b.Summary.Totals, b.Summary.StoredBytes}); len(pages) == len(b.root.TablePages) && sum != want {
+		return nil, invalid("%s gives %s, but the tables add up to %s", RootName, want.describe(), sum.describe())
+	}
+	return slices.Concat(parts...), nil
+}
+
+// link checks a page's tables against its reference, sets their FirstFile and
+// adds them to sum.
+func (p *tablePage) link(tables []Table, sum *tally) error {
+	if tables[0].Name != p.FirstTable || tables[len(tables)-1].Name != p.LastTable {
+		return fmt.Errorf("its first and last table are not the ones that %s gives", RootName)
+	}
+	var files int64
+	for i := range tables {
+		t := &tables[i]
+		if i > 0 {
+			if err := checkTableOrder(tables[i-1].Name, t.Name); err != nil {
+				return err
+			}
+		}
+		t.FirstFile = p.firstFile + files
+		if files += t.Files; files > p.Files {
+			break
+		}
+		if err := sum.add(t.Totals, t.StoredBytes); err != nil {
+			return err
+		}
+	}
+	if files != p.Files {
+		return fmt.Errorf("its tables do not own the %d files that %s gives", p.Files, RootName)
+	}
+	return nil
+}
+
+func checkTableOrder(previous, name string) error {
+	switch {
+	case name == previous:
+		return fmt.Errorf("table %q is listed twice", name)
+	case name < previous:
+		return fmt.Errorf("table %q is out of order after %q", name, previous)
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Totals sums up a set of pairs. The totals of disjoint sets add up, in any
+// order, so files, shards and tables can be checked against each other.
+type Totals struct {
+	Keys     uint64 // number of pairs
+	Bytes    uint64 // key and value bytes
+	Checksum uint64 // wrapping sum of each pair's hash
+}
+
+// AddPair counts one pair.
+func (t *Totals) AddPair(key, value []byte) {
+	t.Keys++
+	t.Bytes += uint64(len(key) + len(value))
+	t.Checksum += hashPair(key, value)
+}
+
+// Add counts the pairs of a disjoint set.
+func (t *Totals) Add(other Totals) {
+	t.Keys += other.Keys
+	t.Bytes += other.Bytes
+	t.Checksum += other.Checksum
+}
+
+func (t Totals) describe() string {
+	return fmt.Sprintf("%d keys, %d bytes and checksum %016x", t.Keys, t.Bytes, t.Checksum)
+}
+
+// A pairHasher is scratch space for hashing. Copying a small pair into one
+// buffer is faster than streaming its parts.
+type pairHasher struct {
+	buffer [8 << 10]byte
+	stream xxh3.Hasher
+}
+
+var pairHashers = sync.Pool{New: func() any { return new(pairHasher) }}
+
+// hashPair is the XXH3-64 of the key and then the value, each preceded by its
+// length as four little-endian bytes.
+func hashPair(key, value []byte) uint64 {
+	h := pairHashers.Get().(*pairHasher)
+	defer pairHashers.Put(h)
+	b := binary.LittleEndian.AppendUint32(h.buffer[:0], uint32(len(key)))
+	b = append(b, key...)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(value)))
+	if len(b)+len(value) <= cap(b) {
+		return xxh3.Hash(append(b, value...))
+	}
+	h.stream.Reset()
+	_, _ = h.stream.Write(b) // hashing cannot fail
+	_, _ = h.stream.Write(value)
+	return h.stream.Sum64()
+}

@@ -1,0 +1,224 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// ErrExists means that a backup is already stored at the destination. It
+// matches fs.ErrExist.
+var ErrExists = fmt.Errorf("a backup is already stored there and is never overwritten; choose another URL (%s: %w)", RootName, fs.ErrExist)
+
+// NewID returns a random name for one attempt at writing a backup. Everything
+// but the root is stored under it, so writers that race for one URL never touch
+// each other's objects, and the first root to land decides between them.
+func NewID() string {
+	var id [8]byte
+	_, _ = rand.Read(id[:]) // never fails
+	return hex.EncodeToString(id[:])
+}
+
+// DataName names the nth data file of attempt id, a thousand to a folder.
+// Writers on several machines each take an id of their own, or their own numbers.
+func DataName(id string, n int64) string {
+	return fmt.Sprintf("data/%s/%04d/%07d.sst", id, n/1000, n)
+}
+
+// CheckAbsent returns [ErrExists] if src holds a backup.
+func CheckAbsent(ctx context.Context, src Source) error {
+	body, err := src.Get(ctx, RootName)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return fmt.Errorf("look for an existing backup: %w", err)
+	}
+	_ = body.Close() // only its presence matters
+	return ErrExists
+}
+
+// A Writer writes a backup's manifest, in constant memory per page. Give it
+// tables in bytewise order of name and each table's files in key order, every
+// file under a name of its own. The data files must be stored before
+// [Writer.Commit]. After an error, every later call fails. It is not safe for
+// concurrent use.
+type Writer struct {
+	store   Store
+	uploads *pageUploads
+	tables  pageWriter
+	files   pageWriter
+	root    root
+	sum     tally
+	run     fileRun   // the files of the table that has not ended yet
+	span    tablePage // the range of the table page being filled
+	last    string    // the last table's name
+	err     error
+}
+
+// Create starts a manifest for attempt id: see [NewID]. It returns [ErrExists]
+// if the store holds a backup. ctx governs the Writer until it is committed or
+// aborted.
+func Create(ctx context.Context, store Store, id string) (*Writer, error) {
+	if err := checkObjectName(id); err != nil {
+		return nil, err
+	}
+	if err := CheckAbsent(ctx, store); err != nil {
+		return nil, err
+	}
+	uploads := newPageUploads(ctx, store)
+	return &Writer{
+		store:   store,
+		uploads: uploads,
+		tables:  pageWriter{prefix: "pages/" + id + "/tables"},
+		files:   pageWriter{prefix: "pages/" + id + "/files"},
+		root:    root{Format: formatName, Version: Version},
+	}, nil
+}
+
+// AddTable adds a table and all its files.
+func (w *Writer) AddTable(name string, totals Totals, files []File) error {
+	for _, f := range files {
+		if err := w.AddFile(f); err != nil {
+			return err
+		}
+	}
+	return w.EndTable(name, totals)
+}
+
+// AddFile adds the next file of the table that the next [Writer.EndTable] names.
+func (w *Writer) AddFile(f File) error {
+	if w.err == nil {
+		w.err = w.addFile(&f)
+	}
+	return w.err
+}
+
+func (w *Writer) addFile(f *File) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	if err := w.run.add(f); err != nil {
+		return err
+	}
+	if err := w.files.add(f.line()); err != nil || !w.files.full() {
+		return err
+	}
+	return w.files.flush(w.uploads)
+}
+
+// EndTable adds a table made of the files added since the last one. Count totals
+// from the table's source, not from those entries: they must agree, which
+// catches a lost file.
+func (w *Writer) EndTable(name string, totals Totals) error {
+	if w.err == nil {
+		w.err = w.endTable(&Table{Name: name, Totals: totals, StoredBytes: w.run.storedBytes, Files: w.run.files})
+	}
+	return w.err
+}
+
+func (w *Writer) endTable(t *Table) error {
+	if err := errors.Join(t.check(), w.run.end(t), w.sum.add(t.Totals, t.StoredBytes)); err != nil {
+		return err
+	}
+	if err := checkTableOrder(w.last, t.Name); err != nil {
+		return err
+	}
+	w.last = t.Name
+	w.root.Tables++
+	w.root.Files += t.Files
+	if w.span.FirstTable == "" {
+		w.span.FirstTable = t.Name
+	}
+	w.span.LastTable = t.Name
+	w.span.Files += t.Files
+	if err := w.tables.add(t.line()); err != nil || !w.tables.full() {
+		return err
+	}
+	return w.flushTables()
+}
+
+func (w *Writer) flushTables() error {
+	if w.span.FirstTable != "" {
+		w.root.TablePages = append(w.root.TablePages, w.span)
+		w.span = tablePage{}
+	}
+	return w.tables.flush(w.uploads)
+}
+
+// Commit stores the remaining pages and then the root, which makes the backup
+// whole, and returns it opened. If another writer's root got there first it
+// returns [ErrExists], and this attempt's objects can be deleted.
+func (w *Writer) Commit(ctx context.Context) (*Backup, error) {
+	defer w.Abort()
+	if w.err != nil {
+		return nil, w.err
+	}
+	data, err := w.finishRoot()
+	if err != nil {
+		return nil, err
+	}
+	err = w.store.PutNew(ctx, RootName, bytes.NewReader(data))
+	if errors.Is(err, fs.ErrExist) {
+		// A retried request may have met its own first try.
+		stored, err := readObject(ctx, w.store, RootName, int64(len(data)), int64(len(data)))
+		if err != nil {
+			return nil, fmt.Errorf("read the %s that is already stored: %w", RootName, err)
+		}
+		if !bytes.Equal(stored, data) {
+			return nil, ErrExists
+		}
+	} else if err != nil {
+		return nil, fmt.Errorf("write %s: %w", RootName, err)
+	}
+	return &Backup{Digest: sha256.Sum256(data), Summary: w.root.summary(), src: w.store, root: &w.root}, nil
+}
+
+// finishRoot waits until every page is stored, and encodes the root.
+func (w *Writer) finishRoot() ([]byte, error) {
+	if w.run.files > 0 {
+		return nil, fmt.Errorf("file %s belongs to no table", w.run.lastName)
+	}
+	if err := w.flushTables(); err != nil {
+		return nil, err
+	}
+	if err := w.files.flush(w.uploads); err != nil {
+		return nil, err
+	}
+	if err := w.uploads.wait(); err != nil {
+		return nil, err
+	}
+	r := &w.root
+	r.StoredBytes, r.Keys, r.Bytes, r.Checksum = w.sum.storedBytes, w.sum.Keys, w.sum.Bytes, hexChecksum(w.sum.Checksum)
+	for i, p := range w.tables.pages {
+		r.TablePages[i].page = *p
+	}
+	for _, p := range w.files.pages {
+		r.FilePages = append(r.FilePages, *p)
+	}
+	if err := r.link(); err != nil {
+		return nil, err
+	}
+	data, err := json.Marshal(r, jsontext.WithIndent(" "))
+	if len(data) >= maxRootSize {
+		return nil, fmt.Errorf("%s would pass its limit of %d bytes; write larger files or several backups", RootName, maxRootSize)
+	}
+	return append(data, '\n'), err
+}
+
+// Abort stops the Writer's uploads and waits for them. It leaves no backup, and
+// does nothing after [Writer.Commit].
+func (w *Writer) Abort() {
+	w.uploads.stop()
+	if w.err == nil {
+		w.err = errors.New("the manifest writer is closed")
+	}
+}
