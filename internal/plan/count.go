@@ -2,17 +2,17 @@ package plan
 
 import "slices"
 
-// evenCount reports whether so many shards can lie on the nodes with no node
+// EvenCount reports whether so many shards can lie on the nodes with no node
 // above 1.25 times the mean, of replicas or of leaders. Five shards on four
 // nodes cannot: one node leads two, against a mean of 1.25.
-func evenCount(shards, nodes int) bool {
+func EvenCount(shards, nodes int) bool {
 	fits := func(n int) bool { return 4*ceilDiv(n, nodes)*nodes <= 5*n }
 	return nodes == 0 || fits(shards) && fits(Copies*shards)
 }
 
 // evenCountWithin returns the largest even count up to shards, or 0.
 func evenCountWithin(shards, nodes int) int {
-	for shards > 0 && !evenCount(shards, nodes) {
+	for shards > 0 && !EvenCount(shards, nodes) {
 		shards--
 	}
 	return shards

@@ -1,0 +1,171 @@
+package manifest
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	blockFiles  = 256
+	writeBuffer = 256 << 10
+)
+
+// ErrSpool means that the local copy of the file entries cannot be used. The
+// backup is not at fault: load the manifest again.
+var ErrSpool = errors.New("cannot use the local copy of the manifest")
+
+// spool keeps file entries in a local file, so that they cost no memory. It is
+// never synced, because a restarted coordinator reads the manifest again.
+//
+// An entry is its size, its SHA-256, and its name and keys, each written as the
+// number of bytes shared with the one before it in the block, and the rest.
+type spool struct {
+	fs     vfs.FS
+	path   string
+	file   vfs.File
+	blocks []block // by rising position
+
+	// Used only while writing.
+	out           *bufio.Writer
+	written       int64
+	name, lastKey []byte
+	entry         []byte
+}
+
+// block is a run of entries of one table, which can be decoded by itself.
+type block struct {
+	position int64 // of its first file, in the backup
+	offset   int64 // in the spool; the next block's offset ends it
+	files    int32
+	checksum uint32
+}
+
+func createSpool(fs vfs.FS, path string) (*spool, error) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrSpool, err)
+	}
+	return &spool{fs: fs, path: path, file: file, out: bufio.NewWriterSize(file, writeBuffer)}, nil
+}
+
+// beginBlock makes position that of the next entry.
+func (s *spool) beginBlock(position int64) {
+	s.blocks = append(s.blocks, block{position: position, offset: s.written})
+	s.name, s.lastKey = nil, nil
+}
+
+func (s *spool) add(f *backup.File) error {
+	if last := s.blocks[len(s.blocks)-1]; last.files == blockFiles {
+		s.beginBlock(last.position + blockFiles)
+	}
+	name := []byte(f.Name)
+	entry := binary.AppendUvarint(s.entry[:0], uint64(f.Size))
+	entry = append(entry, f.SHA256[:]...)
+	entry = appendAfter(entry, s.name, name)
+	entry = appendAfter(entry, s.lastKey, f.FirstKey)
+	entry = appendAfter(entry, f.FirstKey, f.LastKey)
+	s.entry, s.name, s.lastKey = entry, name, f.LastKey
+
+	b := &s.blocks[len(s.blocks)-1]
+	b.files++
+	b.checksum = crc32.Update(b.checksum, crc32.IEEETable, entry)
+	s.written += int64(len(entry))
+	if _, err := s.out.Write(entry); err != nil {
+		return fmt.Errorf("%w: %w", ErrSpool, err)
+	}
+	return nil
+}
+
+func appendAfter(entry, previous, text []byte) []byte {
+	shared := 0
+	for shared < min(len(previous), len(text)) && previous[shared] == text[shared] {
+		shared++
+	}
+	entry = binary.AppendUvarint(entry, uint64(shared))
+	entry = binary.AppendUvarint(entry, uint64(len(text)-shared))
+	return append(entry, text[shared:]...)
+}
+
+// finish ends the writing. An empty block marks the end of the last real one.
+func (s *spool) finish() error {
+	s.blocks = append(s.blocks, block{position: 1 << 62, offset: s.written})
+	if err := s.out.Flush(); err != nil {
+		return fmt.Errorf("%w: %w", ErrSpool, err)
+	}
+	s.out = nil
+	return nil
+}
+
+func (s *spool) read(position, n int64) ([]*pb.File, error) {
+	var files []*pb.File
+	i := sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].position > position }) - 1
+	for ; n > 0; i++ {
+		if i < 0 || position < s.blocks[i].position || position >= s.blocks[i].position+int64(s.blocks[i].files) {
+			return nil, fmt.Errorf("file %d of the backup belongs to no selected table", position)
+		}
+		entries, err := s.readBlock(i)
+		if err != nil {
+			return nil, err
+		}
+		entries = entries[position-s.blocks[i].position:]
+		take := min(n, int64(len(entries)))
+		files = append(files, entries[:take]...)
+		position, n = position+take, n-take
+	}
+	return files, nil
+}
+
+func (s *spool) readBlock(i int) ([]*pb.File, error) {
+	b := s.blocks[i]
+	d := make(decoder, s.blocks[i+1].offset-b.offset)
+	if n, err := s.file.ReadAt(d, b.offset); n < len(d) {
+		return nil, fmt.Errorf("%w: %s: %w", ErrSpool, s.path, err)
+	}
+	if crc32.ChecksumIEEE(d) != b.checksum {
+		return nil, fmt.Errorf("%w: %s is damaged at byte %d", ErrSpool, s.path, b.offset)
+	}
+	files := make([]*pb.File, b.files)
+	var name, lastKey []byte
+	for i := range files {
+		f := &pb.File{Size: int64(d.number())}
+		f.Sha256 = d.take(32)
+		name = d.after(name)
+		f.Name = string(name)
+		f.FirstKey = d.after(lastKey)
+		f.LastKey = d.after(f.FirstKey)
+		files[i], lastKey = f, f.LastKey
+	}
+	return files, nil
+}
+
+// decoder consumes a block whose checksum was right.
+type decoder []byte
+
+func (d *decoder) take(n uint64) []byte {
+	taken := (*d)[:n:n]
+	*d = (*d)[n:]
+	return taken
+}
+
+func (d *decoder) number() uint64 {
+	value, n := binary.Uvarint(*d)
+	*d = (*d)[n:]
+	return value
+}
+
+func (d *decoder) after(previous []byte) []byte {
+	shared := d.number()
+	return slices.Concat(previous[:shared], d.take(d.number()))
+}
+
+func (s *spool) remove() error { return errors.Join(s.file.Close(), s.fs.Remove(s.path)) }

@@ -1,0 +1,136 @@
+package route
+
+import (
+	"bytes"
+	"container/list"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+const (
+	cacheBytes = 32 << 20
+	// Rough costs in memory, besides names and keys.
+	tableCost = 160
+	routeCost = 220
+)
+
+// route is one shard's part of a table.
+type route struct {
+	start, end []byte   // end is excluded; empty is the table's edge
+	addresses  []string // never empty
+	leader     atomic.Pointer[string]
+}
+
+func (r *route) endsAfter(key []byte) bool { return len(r.end) == 0 || bytes.Compare(r.end, key) > 0 }
+
+func (r *route) holds(key []byte) bool { return bytes.Compare(r.start, key) <= 0 && r.endsAfter(key) }
+
+func (r *route) ledBy(address string) {
+	if *r.leader.Load() != address {
+		r.leader.Store(new(address))
+	}
+}
+
+// cache holds routes up to a size, and drops the least recently used tables.
+type cache struct {
+	mu          sync.Mutex
+	size, limit int
+	tables      map[string]*list.Element // of *table
+	recent      list.List                // most recently used first
+}
+
+type table struct {
+	name   string
+	id     uint64
+	routes []*route // in key order, with no overlaps, perhaps with gaps
+	size   int
+}
+
+func newCache(limit int) *cache { return &cache{limit: limit, tables: map[string]*list.Element{}} }
+
+// from returns the index of the first route that ends after key.
+func (t *table) from(key []byte) int {
+	return sort.Search(len(t.routes), func(i int) bool { return t.routes[i].endsAfter(key) })
+}
+
+// find returns the route that holds key, or nil.
+func (c *cache) find(name string, key []byte) *route {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	element := c.tables[name]
+	if element == nil {
+		return nil
+	}
+	c.recent.MoveToFront(element)
+	t := element.Value.(*table)
+	if i := t.from(key); i < len(t.routes) && t.routes[i].holds(key) {
+		return t.routes[i]
+	}
+	return nil
+}
+
+// store replaces the routes that a look-up's overlap, and returns its first.
+func (c *cache) store(name string, found *api.LocateResponse) *route {
+	var fresh []*route
+	for _, r := range found.Routes {
+		if len(r.Addresses) == 0 {
+			break
+		}
+		fresh = append(fresh, &route{start: r.Start, end: r.End, addresses: r.Addresses})
+		fresh[len(fresh)-1].leader.Store(&r.Addresses[0])
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.remove(name)
+	if t == nil || t.id != found.TableId || t.size+sizeOf(fresh) > c.limit {
+		t = &table{name: name, id: found.TableId, size: tableCost + len(name)}
+	}
+	from := t.from(fresh[0].start)
+	to := from
+	for to < len(t.routes) && fresh[len(fresh)-1].endsAfter(t.routes[to].start) {
+		to++
+	}
+	t.size += sizeOf(fresh) - sizeOf(t.routes[from:to])
+	t.routes = slices.Replace(t.routes, from, to, fresh...)
+
+	for c.size+t.size > c.limit && c.recent.Len() > 0 {
+		c.remove(c.recent.Back().Value.(*table).name)
+	}
+	c.tables[name] = c.recent.PushFront(t)
+	c.size += t.size
+	return fresh[0]
+}
+
+func sizeOf(routes []*route) int {
+	size := 0
+	for _, r := range routes {
+		size += routeCost + len(r.start) + len(r.end)
+	}
+	return size
+}
+
+func (c *cache) forget(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.remove(name)
+}
+
+// remove takes a table out and returns it, or nil. The caller holds c.mu.
+func (c *cache) remove(name string) *table {
+	element := c.tables[name]
+	if element == nil {
+		return nil
+	}
+	t := c.recent.Remove(element).(*table)
+	delete(c.tables, name)
+	c.size -= t.size
+	return t
+}

@@ -1,0 +1,148 @@
+// Package route takes a request for a table's key to the node that leads the
+// key's shard. Clients use it, and so do nodes that forward requests.
+//
+// Routes come from the catalog and are only hints: nodes check every request.
+// So a cached route is used until a better one arrives, even while the catalog
+// is down.
+//
+// A read is repeated freely. A write is repeated only when it certainly was not
+// applied, because it was never sent or a node refused it. Otherwise it fails
+// with the reason OUTCOME_UNKNOWN: a second copy could land after another
+// client's write and undo it.
+package route
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/rpc"
+)
+
+// Patience bounds a call whose context has no deadline.
+const Patience = 15 * time.Second
+
+// Router sends requests to shard leaders. Its methods match api.KVServer's, and
+// send every request with direct set. Errors are gRPC statuses that a server may
+// return as they are. It is safe for concurrent use.
+type Router struct {
+	pool      *rpc.Pool
+	directory api.DirectoryClient
+	routes    *cache
+	suspects  suspects
+}
+
+// New returns a router that reaches nodes through pool and the catalog through
+// directory, which is usually an rpc.Leader.
+func New(pool *rpc.Pool, directory grpc.ClientConnInterface) *Router {
+	return &Router{
+		pool:      pool,
+		directory: api.NewDirectoryClient(directory),
+		routes:    newCache(cacheBytes),
+		suspects:  suspects{pool: pool},
+	}
+}
+
+// Get reads a key.
+func (r *Router) Get(ctx context.Context, request *api.GetRequest) (*api.GetResponse, error) {
+	if err := check(request.Table, request.Key, nil); err != nil {
+		return nil, err
+	}
+	direct := &api.GetRequest{Table: request.Table, Key: request.Key, Direct: true}
+	return send(ctx, call{router: r, table: request.Table, key: request.Key}, api.KVClient.Get, direct)
+}
+
+// Put writes a key, at most once.
+func (r *Router) Put(ctx context.Context, request *api.PutRequest) (*api.PutResponse, error) {
+	if err := check(request.Table, request.Key, request.Value); err != nil {
+		return nil, err
+	}
+	direct := &api.PutRequest{Table: request.Table, Key: request.Key, Value: request.Value, Direct: true}
+	return send(ctx, call{router: r, table: request.Table, key: request.Key, write: true}, api.KVClient.Put, direct)
+}
+
+// Delete removes a key, at most once.
+func (r *Router) Delete(ctx context.Context, request *api.DeleteRequest) (*api.DeleteResponse, error) {
+	if err := check(request.Table, request.Key, nil); err != nil {
+		return nil, err
+	}
+	direct := &api.DeleteRequest{Table: request.Table, Key: request.Key, Direct: true}
+	return send(ctx, call{router: r, table: request.Table, key: request.Key, write: true}, api.KVClient.Delete, direct)
+}
+
+// Scan reads one page.
+func (r *Router) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanResponse, error) {
+	if err := invalid(backup.CheckTableName(request.Table)); err != nil {
+		return nil, err
+	}
+	// A page's next start may be one byte longer than the longest key.
+	if size := max(len(request.Start), len(request.End)); size > backup.MaxKey+1 {
+		return nil, api.Errorf(api.Reason_REASON_INVALID, "a scan's bound of %d bytes is longer than any key", size)
+	}
+	direct := &api.ScanRequest{
+		Table: request.Table, Start: request.Start, End: request.End, Limit: request.Limit, TableId: request.TableId, Direct: true,
+	}
+	return send(ctx, call{router: r, table: request.Table, key: request.Start}, api.KVClient.Scan, direct)
+}
+
+// Boundaries returns the keys at which a table's second and later shards begin,
+// as last heard.
+func (r *Router) Boundaries(ctx context.Context, table string) ([][]byte, error) {
+	if err := invalid(backup.CheckTableName(table)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := patient(ctx)
+	defer cancel()
+	var keys [][]byte
+	for c := (call{router: r, table: table}); ; {
+		if err := c.retry(ctx, func(context.Context) error { return nil }); err != nil {
+			return nil, err
+		}
+		if len(c.route.end) == 0 {
+			return keys, nil
+		}
+		keys = append(keys, c.route.end)
+		c = call{router: r, table: table, key: c.route.end}
+	}
+}
+
+// send makes a call with one of api.KVClient's methods.
+func send[Request, Response any](
+	ctx context.Context, c call,
+	method func(api.KVClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+) (response *Response, err error) {
+	ctx, cancel := patient(ctx)
+	defer cancel()
+	c.invoke = func(ctx context.Context, kv api.KVClient, option grpc.CallOption) error {
+		response, err = method(kv, ctx, request, option)
+		return err
+	}
+	if err := c.retry(ctx, c.tryReplicas); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func patient(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, Patience)
+}
+
+func check(table string, key, value []byte) error {
+	if err := backup.CheckTableName(table); err != nil {
+		return invalid(err)
+	}
+	return invalid(backup.CheckPair(key, value))
+}
+
+func invalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.Errorf(api.Reason_REASON_INVALID, "%v", err)
+}
