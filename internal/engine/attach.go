@@ -1,0 +1,178 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// File is a backup file that lies in a pack. Its keys are table-relative.
+type File struct {
+	Table             uint64
+	Offset, Size      int64
+	FirstKey, LastKey []byte
+}
+
+// Attach syncs the pack and makes files the lease's whole contents, without reading or copying
+// them. Attaching again replaces the contents again, later writes included.
+//
+// Nothing here checks the files' bytes, and keys beyond FirstKey and LastKey stay hidden. Totals
+// shows what really arrived.
+func (l *Lease) Attach(pack *Pack, files []File) error {
+	e := l.engine
+	external, err := describe(pack, files)
+	if err != nil {
+		return err
+	}
+	// The hold outlasts the ingest even if the handle is closed meanwhile.
+	held := e.packs.hold(pack.ID())
+	if held == nil {
+		return fs.ErrClosed
+	}
+	defer func() { _ = e.packs.release(held) }() // deletes nothing: the pack is marked attached
+	e.packs.markAttached(held)
+	if err := pack.Sync(); err != nil {
+		return err
+	}
+	return l.replace(external, func(untouched bool) error {
+		if untouched {
+			return e.externalIngests.do(external...)
+		}
+		return e.ingestOver(l.Span(), nil, external)
+	})
+}
+
+// AttachCopy is Attach by way of rewriting the files into a few local ones. It costs more per
+// byte and less per file. The pack is neither synced nor kept. A file that cannot be read gives
+// ErrDamaged.
+func (l *Lease) AttachCopy(pack *Pack, files []File) error {
+	e := l.engine
+	external, err := describe(pack, files)
+	if err != nil {
+		return err
+	}
+	if err := e.enter(); err != nil {
+		return err
+	}
+	defer e.leave()
+	staging := &staging{engine: e}
+	defer staging.discard()
+	tables := tableCutter{options: e.tableOptions, create: staging.create}
+	for _, file := range external {
+		if err = e.copyFile(file, &tables); err != nil {
+			break
+		}
+	}
+	if err := errors.Join(err, tables.finish()); err != nil {
+		return err
+	}
+	return l.replace(external, func(untouched bool) error {
+		if untouched {
+			return e.localIngests.do(staging.paths...)
+		}
+		return e.ingestOver(l.Span(), staging.paths, nil)
+	})
+}
+
+// replace checks that files lie in the lease and calls ingest with the lease locked. An excise
+// covers one span, so only ingests into untouched leases, which need none, can share a call.
+func (l *Lease) replace(files []pebble.ExternalFile, ingest func(untouched bool) error) error {
+	return l.exclusively(func() error {
+		if len(files) == 0 {
+			return l.clear()
+		}
+		if span := l.Span(); !span.Contains(files[0].StartKey) || !span.Contains(files[len(files)-1].EndKey) {
+			return fmt.Errorf("attach files: %w %v", ErrOutside, span)
+		}
+		if err := ingest(l.untouched.Swap(false)); err != nil {
+			return fmt.Errorf("attach files to %v: %w", l.Span(), err)
+		}
+		return nil
+	})
+}
+
+// ingestOver atomically replaces span's data. The caller holds the lease that covers span.
+func (e *Engine) ingestOver(span keys.Span, local []string, external []pebble.ExternalFile) error {
+	if len(local)+len(external) == 0 {
+		return e.excise(span)
+	}
+	defer e.janitor.dataRemoved()
+	_, err := e.data.IngestAndExcise(context.Background(), local, nil, external, keyRange(span))
+	return err
+}
+
+// describe returns files in Pebble's terms and in key order. It refuses whatever Pebble would, so
+// that one bad request cannot fail the others in its batch.
+func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
+	external := make([]pebble.ExternalFile, len(files))
+	for i, f := range files {
+		if f.Offset < 0 || f.Size <= 0 || f.Size > pack.size-f.Offset {
+			return nil, fmt.Errorf("a file of %d bytes at %d is outside a pack of %d", f.Size, f.Offset, pack.size)
+		}
+		if len(f.FirstKey) == 0 || bytes.Compare(f.FirstKey, f.LastKey) > 0 {
+			return nil, fmt.Errorf("a file of table %d has the impossible bounds %q to %q", f.Table, f.FirstKey, f.LastKey)
+		}
+		external[i] = pebble.ExternalFile{
+			Locator:           packLocator,
+			ObjName:           extent{pack.ID(), f.Offset, f.Size}.name(),
+			Size:              uint64(f.Size),
+			StartKey:          keys.Encode(f.Table, f.FirstKey),
+			EndKey:            keys.Encode(f.Table, f.LastKey),
+			EndKeyIsInclusive: true,
+			HasPointKey:       true,
+			SyntheticPrefix:   keys.Encode(f.Table, nil),
+		}
+	}
+	slices.SortFunc(external, func(a, b pebble.ExternalFile) int { return bytes.Compare(a.StartKey, b.StartKey) })
+	for i := 1; i < len(external); i++ {
+		if bytes.Compare(external[i-1].EndKey, external[i].StartKey) >= 0 {
+			return nil, fmt.Errorf("two files overlap at key %x", external[i].StartKey)
+		}
+	}
+	return external, nil
+}
+
+// copyFile adds the pairs that attaching file would show to tables.
+func (e *Engine) copyFile(file pebble.ExternalFile, tables *tableCutter) error {
+	unreadable := func(err error) error {
+		if isDamage(err) {
+			return fmt.Errorf("%w: file %s: %w", ErrDamaged, file.ObjName, err)
+		}
+		return err
+	}
+	x := parseExtent(file.ObjName)
+	reader, err := sstable.NewReader(context.Background(), extentReader{e.packs, x}, e.readerOptions)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer func() { _ = reader.Close() }()
+	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer func() { _ = iter.Close() }()
+
+	key := bytes.Clone(file.SyntheticPrefix)
+	for kv := iter.First(); kv != nil; kv = iter.Next() {
+		key = append(key[:len(file.SyntheticPrefix)], kv.K.UserKey...)
+		if kv.Kind() != sstable.InternalKeyKindSet || bytes.Compare(key, file.StartKey) < 0 || bytes.Compare(key, file.EndKey) > 0 {
+			continue
+		}
+		value, _, err := kv.Value(nil)
+		if err != nil {
+			return unreadable(err)
+		}
+		if err := tables.add(key, value); err != nil {
+			return err
+		}
+	}
+	return unreadable(iter.Error())
+}

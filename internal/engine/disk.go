@@ -1,0 +1,262 @@
+package engine
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+// What a data directory holds.
+const (
+	logDir      = "log"
+	dataDir     = "data"
+	packDir     = "packs"
+	stagingDir  = "staging"
+	lockFile    = "DISK-LOCK"
+	damagedFile = "DAMAGED" // the disk must be set aside before it is used again
+
+	dirMode = 0o700
+)
+
+// The engine's own keys in the log database begin with 'e'.
+var (
+	identityKey = []byte("e/identity")
+	syncedKey   = []byte("e/synced")
+)
+
+// Disk is a locked data directory with its log database and its identity.
+type Disk struct {
+	fs   vfs.FS
+	dir  string
+	log  *slog.Logger
+	lock io.Closer
+	db   *pebble.DB
+	id   uint64
+
+	opened       atomic.Bool
+	fullWarnings rate.Sometimes
+	broken       chan struct{}
+	markBroken   sync.Once
+	closing      chan struct{}
+	beginClose   func()
+}
+
+// OpenDisk opens the log database in cfg.Dir alone, for a process that stores no tables. If it is
+// corrupt or has lost files, it is set aside and the disk starts empty, under a new DiskID.
+func OpenDisk(cfg Config) (*Disk, error) {
+	d := newDisk(cfg)
+	if err := d.open(func(bool) error { return nil }); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func newDisk(cfg Config) *Disk {
+	d := &Disk{fs: cfg.FS, dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
+	d.fullWarnings.Interval = time.Minute
+	d.beginClose = sync.OnceFunc(func() { close(d.closing) })
+	return d
+}
+
+// LogDB returns the database for Raft logs and bookkeeping. Each user keeps to keys that begin
+// with a letter of its own; the engine's is 'e'.
+func (d *Disk) LogDB() *pebble.DB { return d.db }
+
+// DiskID returns the random, non-zero number that was drawn when the disk was last empty.
+func (d *Disk) DiskID() uint64 { return d.id }
+
+// Broken is closed when the log database turns out to be corrupt while in use. The owner should
+// close the disk and open it again, which sets it aside.
+func (d *Disk) Broken() <-chan struct{} { return d.broken }
+
+// Close closes the log database and unlocks the directory.
+func (d *Disk) Close() error {
+	d.beginClose()
+	return errors.Join(d.db.Close(), d.lock.Close())
+}
+
+func (d *Disk) path(name string) string { return d.fs.PathJoin(d.dir, name) }
+
+// open locks the directory, opens the log database and calls openRest.
+func (d *Disk) open(openRest func(fresh bool) error) (err error) {
+	if err := d.makeDir(d.dir); err != nil {
+		return fmt.Errorf("create the data directory: %w", err)
+	}
+	if d.lock, err = d.fs.Lock(d.path(lockFile)); err != nil {
+		return fmt.Errorf("lock %s (is another process using it?): %w", d.dir, err)
+	}
+	err = d.openOnce(openRest)
+	if isDamage(err) {
+		// Damage stays, and a fault that only looked like it does not.
+		err = d.openOnce(openRest)
+	}
+	if isDamage(err) {
+		if err = d.setAside(err); err == nil {
+			err = d.openOnce(openRest)
+		}
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("open %s: %w", d.dir, err), d.lock.Close())
+	}
+	d.opened.Store(true)
+	return nil
+}
+
+// openOnce writes a fresh disk's identity last, so a disk that has one was created completely.
+func (d *Disk) openOnce(openRest func(fresh bool) error) error {
+	names, err := d.fs.List(d.dir)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, damagedFile) {
+		return errors.New("damage was found in an earlier run")
+	}
+	fresh := !slices.Contains(names, logDir) && !slices.Contains(names, dataDir)
+	if d.db, err = d.openDB(logDir, d.logOptions(), fresh); err != nil {
+		return err
+	}
+	if !fresh {
+		if d.id, err = d.readNumber(identityKey); err == nil && d.id == 0 {
+			err = errors.New("the log database has no identity")
+		}
+	}
+	if err == nil {
+		err = openRest(fresh)
+	}
+	if err == nil && fresh {
+		d.id = randomID()
+		err = d.db.Set(identityKey, binary.BigEndian.AppendUint64(nil, d.id), pebble.Sync)
+	}
+	if err != nil {
+		return errors.Join(err, d.db.Close())
+	}
+	return nil
+}
+
+// openDB opens one database. Pebble would quietly make a new one in place of a lost one, and does
+// not miss a lost write-ahead log, so both are checked here.
+func (d *Disk) openDB(name string, options *pebble.Options, fresh bool) (db *pebble.DB, err error) {
+	defer func() {
+		if fatal := recover(); fatal != nil {
+			cause, ok := fatal.(error)
+			if !ok {
+				cause = fmt.Errorf("%v", fatal)
+			}
+			err = cause
+		}
+		if err != nil {
+			err = fmt.Errorf("%s database: %w", name, err)
+		}
+	}()
+	if !fresh {
+		files, err := d.fs.List(d.path(name))
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(files, isWriteAheadLog) {
+			return nil, errors.New("its write-ahead log is missing")
+		}
+	}
+	options.ErrorIfNotExists = !fresh
+	return pebble.Open(d.path(name), options)
+}
+
+func isWriteAheadLog(name string) bool { return strings.HasSuffix(name, ".log") }
+
+// setAside moves the disk's contents into a new folder. The marker goes last, so a crash half-way
+// leads here again.
+func (d *Disk) setAside(cause error) error {
+	if err := d.markDamaged(); err != nil {
+		return err
+	}
+	aside := d.path("damaged-" + time.Now().UTC().Format("20060102-150405.000000"))
+	if err := d.makeDir(aside); err != nil {
+		return err
+	}
+	for _, name := range []string{logDir, dataDir, packDir} {
+		err := d.fs.Rename(d.path(name), d.fs.PathJoin(aside, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := errors.Join(syncDir(d.fs, aside), syncDir(d.fs, d.dir)); err != nil {
+		return err
+	}
+	if err := d.fs.Remove(d.path(damagedFile)); err != nil {
+		return err
+	}
+	d.log.Error("the disk is damaged, so it starts empty; delete the old contents once the cluster is healthy",
+		"cause", cause.Error(), "moved_to", aside)
+	return syncDir(d.fs, d.dir)
+}
+
+func (d *Disk) markDamaged() error {
+	marker, err := d.fs.Create(d.path(damagedFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), syncDir(d.fs, d.dir))
+}
+
+// logDamaged handles corruption that is found in the open log database.
+func (d *Disk) logDamaged(info pebble.DataCorruptionInfo) {
+	d.markBroken.Do(func() {
+		d.log.Error("the log database is damaged", "file", info.Path,
+			"error", errors.Join(info.Details, d.markDamaged()))
+		close(d.broken)
+	})
+}
+
+// readNumber returns zero for a key that is not there.
+func (d *Disk) readNumber(key []byte) (uint64, error) {
+	value, closer, err := d.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(value), closer.Close()
+}
+
+// makeDir durably creates dir and its missing parents.
+func (d *Disk) makeDir(dir string) error {
+	parent := d.fs.PathDir(dir)
+	if _, err := d.fs.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := d.makeDir(parent); err != nil {
+		return err
+	}
+	if err := d.fs.MkdirAll(dir, dirMode); err != nil {
+		return err
+	}
+	return syncDir(d.fs, parent)
+}
+
+func syncDir(fsys vfs.FS, path string) error {
+	dir, err := fsys.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func randomID() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // never fails
+	return max(binary.BigEndian.Uint64(b[:]), 1)
+}

@@ -1,0 +1,179 @@
+// Package engine stores a node's data: one Pebble database for tables, one for logs and
+// bookkeeping, and packs, which hold backup files byte for byte.
+//
+// All table data is reached through a [Lease] on a span of engine keys. Leases never overlap, and
+// an operation that replaces data holds its lease's lock until Pebble returns, so a late load or
+// clean-up cannot touch data that has since gone to someone else. Leases live in memory. Their
+// owners keep the durable records, claim again after [Open], and then call [Engine.Sweep], which
+// removes whatever nobody claimed.
+//
+// Put and Delete are durable after [Engine.SyncData]. Every other change is atomic, and durable
+// when it returns.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// Errors that a caller can act on.
+var (
+	ErrClosed   = errors.New("the storage engine is closed")
+	ErrOverlap  = errors.New("the span overlaps another lease")
+	ErrReleased = errors.New("the lease was released")
+	ErrOutside  = errors.New("the key is outside the lease")
+	ErrDamaged  = errors.New("stored data is damaged")
+	ErrDiskFull = errors.New("the disk is nearly full")
+)
+
+// Config says where an engine lives.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	Log *slog.Logger
+	// OnDamage is called, on a goroutine of its own, with the span of each lease that depends on
+	// a corrupt or missing file. It repeats every few seconds while the damage keeps being met.
+	// The remedy is to release the lease and fill a new one. It may be nil.
+	OnDamage func(span keys.Span, err error)
+}
+
+// Engine is a node's storage. Its methods, and those of its leases, packs and views, are safe
+// for concurrent use.
+type Engine struct {
+	*Disk
+	onDamage      func(keys.Span, error)
+	data          *pebble.DB
+	tableOptions  sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
+	packs         *packStore
+	leases        leaseMap
+	janitor       *janitor
+
+	// Loads into untouched leases share Pebble's syncs through these.
+	externalIngests batcher[pebble.ExternalFile]
+	localIngests    batcher[string]
+
+	ctx    context.Context // ends when Close begins
+	cancel context.CancelFunc
+	gate   sync.RWMutex   // orders enter against Close
+	busy   sync.WaitGroup // operations in progress
+	views  sync.Map       // the set of open *View
+}
+
+// Open opens the engine in cfg.Dir, creating it if need be. If either database is corrupt or has
+// lost files, everything is set aside and the engine starts empty, under a new DiskID.
+func Open(cfg Config) (*Engine, error) {
+	e := &Engine{onDamage: cfg.OnDamage}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.janitor = newJanitor(e)
+	e.externalIngests.run = func(files []pebble.ExternalFile) error {
+		_, err := e.data.IngestExternalFiles(context.Background(), files)
+		return err
+	}
+	e.localIngests.run = func(paths []string) error {
+		return e.data.Ingest(context.Background(), paths)
+	}
+	e.Disk = newDisk(cfg)
+	if err := e.open(e.openData); err != nil {
+		e.cancel()
+		return nil, err
+	}
+	return e, nil
+}
+
+// openData opens everything but the log database, which is already open.
+func (e *Engine) openData(fresh bool) error {
+	if err := e.fs.RemoveAll(e.path(stagingDir)); err != nil {
+		return err
+	}
+	for _, dir := range []string{stagingDir, packDir} {
+		if err := e.fs.MkdirAll(e.path(dir), dirMode); err != nil {
+			return err
+		}
+	}
+	packs, err := openPackStore(e.fs, e.path(packDir))
+	if err != nil {
+		return err
+	}
+	options := e.dataOptions(packs)
+	data, err := e.openDB(dataDir, options, fresh)
+	if err != nil {
+		return errors.Join(err, packs.Close())
+	}
+	e.data, e.packs = data, packs
+	e.tableOptions = options.MakeWriterOptions(bottomLevel, data.TableFormat())
+	e.readerOptions = options.MakeReaderOptions()
+	if err := e.checkSynced(); err != nil {
+		return errors.Join(err, data.Close(), packs.Close())
+	}
+	return nil
+}
+
+// Close stops long scans, waits for operations in progress and closes both databases. Open views
+// and packs stop working. Users of LogDB must have finished.
+func (e *Engine) Close() error {
+	e.gate.Lock()
+	already := e.ctx.Err() != nil
+	e.cancel()
+	e.gate.Unlock()
+	if already {
+		return nil
+	}
+	e.janitor.stop()
+	e.busy.Wait()
+	for view := range e.views.Range {
+		view.(*View).Close()
+	}
+	e.beginClose()
+	return errors.Join(e.data.Close(), e.packs.Close(), e.Disk.Close())
+}
+
+// enter keeps the databases open until leave.
+func (e *Engine) enter() error {
+	e.gate.RLock()
+	defer e.gate.RUnlock()
+	if e.ctx.Err() != nil {
+		return ErrClosed
+	}
+	e.busy.Add(1)
+	return nil
+}
+
+func (e *Engine) leave() { e.busy.Done() }
+
+// FreeDisk returns the bytes that packs and snapshots may still take. It leaves out a reserve for
+// logs and compactions. A file system with no size, such as one in memory, has plenty.
+func (e *Engine) FreeDisk() (int64, error) {
+	usage, err := e.fs.GetDiskUsage(e.dir)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return math.MaxInt64 >> 16, nil
+	}
+	if err != nil {
+		return 0, fmt.Errorf("measure free space in %s: %w", e.dir, err)
+	}
+	reserve := min(usage.TotalBytes/50, 1<<30)
+	return max(int64(usage.AvailBytes)-int64(reserve), 0), nil
+}
+
+// checkRoom refuses bytes that would eat into the reserve.
+func (e *Engine) checkRoom(size int64) error {
+	free, err := e.FreeDisk()
+	if err == nil && size > free {
+		return fmt.Errorf("%w: %s has room for %d bytes and needs %d", ErrDiskFull, e.dir, free, size)
+	}
+	return err
+}
+
+func keyRange(span keys.Span) pebble.KeyRange {
+	return pebble.KeyRange{Start: span.Start, End: span.End}
+}

@@ -1,0 +1,82 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/objstorage/remote"
+)
+
+// This file presents packs to Pebble as read-only remote storage.
+
+const packLocator remote.Locator = "pack"
+
+// extent is one file inside a pack. Its name is all that Pebble stores, so a pack needs no index.
+type extent struct {
+	pack         uint64
+	offset, size int64
+}
+
+func (x extent) name() string { return fmt.Sprintf("%x-%x-%x", x.pack, x.offset, x.size) }
+
+// parseExtent reads a name from Pebble's checksummed catalog. A bad one names a missing pack.
+func parseExtent(name string) (x extent) {
+	pack, rest, _ := strings.Cut(name, "-")
+	offset, size, _ := strings.Cut(rest, "-")
+	x.pack, _ = strconv.ParseUint(pack, 16, 64)
+	x.offset, _ = strconv.ParseInt(offset, 16, 64)
+	x.size, _ = strconv.ParseInt(size, 16, 64)
+	return x
+}
+
+// extentReader holds no descriptor between reads, so Pebble may cache many of them.
+type extentReader struct {
+	store *packStore
+	extent
+}
+
+func (r extentReader) ReadAt(_ context.Context, p []byte, offset int64) error {
+	if offset < 0 || int64(len(p)) > r.size-offset {
+		return fmt.Errorf("read past the end of %s: %w", r.name(), io.ErrUnexpectedEOF)
+	}
+	if n, err := r.store.readAt(r.pack, p, r.offset+offset); n < len(p) {
+		if err == nil || errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return fmt.Errorf("read %s: %w", r.store.path(r.pack), err)
+	}
+	return nil
+}
+
+func (extentReader) Close() error  { return nil }
+func (r extentReader) Size() int64 { return r.size }
+
+func (r extentReader) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	handle := objstorage.MakeNoopReadHandle(r)
+	return &handle
+}
+
+func (s *packStore) ReadObject(_ context.Context, name string) (remote.ObjectReader, int64, error) {
+	x := parseExtent(name)
+	return extentReader{s, x}, x.size, nil
+}
+
+func (*packStore) Size(name string) (int64, error) { return parseExtent(name).size, nil }
+
+// IsNotExistError picks the errors that Pebble reports as corruption.
+func (*packStore) IsNotExistError(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EIO)
+}
+
+// Pebble never creates, lists or deletes external files.
+
+func (*packStore) CreateObject(string) (io.WriteCloser, error) { return nil, errors.ErrUnsupported }
+func (*packStore) List(_, _ string) ([]string, error)          { return nil, errors.ErrUnsupported }
+func (*packStore) Delete(string) error                         { return errors.ErrUnsupported }

@@ -1,0 +1,82 @@
+package engine
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const fullDiskRetry = 250 * time.Millisecond
+
+// databaseFS adapts a file system for Pebble's journals: its write-ahead logs, MANIFEST and
+// catalog. Pebble treats a failed write to one as fatal, so on a full disk they wait for room
+// instead. They are not preallocated either, which would cost an idle node 13 MB.
+type databaseFS struct {
+	vfs.FS
+	disk *Disk
+}
+
+func (f databaseFS) Unwrap() vfs.FS { return f.FS }
+
+func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		return f.FS.Create(name, category)
+	}
+	for {
+		file, err := f.FS.Create(name, category)
+		if err == nil {
+			return journalFile{file, f.disk}, nil
+		}
+		if !f.disk.waitForRoom(err) {
+			return nil, err
+		}
+	}
+}
+
+func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	return journalFile{file, f.disk}, nil
+}
+
+type journalFile struct {
+	vfs.File
+	disk *Disk
+}
+
+func (journalFile) Preallocate(_, _ int64) error { return nil }
+
+func (f journalFile) Write(p []byte) (written int, err error) {
+	for {
+		n, err := f.File.Write(p[written:])
+		written += n
+		if !f.disk.waitForRoom(err) {
+			return written, err
+		}
+	}
+}
+
+// waitForRoom pauses and reports true if err is a full disk and the write is worth repeating.
+// While the disk is being opened or closed, the caller gets the error instead.
+func (d *Disk) waitForRoom(err error) bool {
+	if !errors.Is(err, syscall.ENOSPC) || !d.opened.Load() {
+		return false
+	}
+	d.fullWarnings.Do(func() { d.log.Warn("the disk is full; writes wait until there is room", "dir", d.dir) })
+	return d.pause(fullDiskRetry)
+}
+
+// pause sleeps, and reports false as soon as the disk is closing.
+func (d *Disk) pause(length time.Duration) bool {
+	select {
+	case <-time.After(length):
+		return true
+	case <-d.closing:
+		return false
+	}
+}

@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/remote"
+)
+
+const (
+	bottomLevel = 6
+
+	// Caches and memtables start small and grow to these sizes with use.
+	dataCacheSize    = 32 << 20
+	dataMemTableSize = 8 << 20
+	logCacheSize     = 4 << 20
+	logMemTableSize  = 4 << 20
+
+	// Together these keep an engine under 4,096 descriptors.
+	dataOpenFiles = 2500
+	logOpenFiles  = 200
+	packOpenFiles = 256
+)
+
+// baseOptions returns what the two databases have in common.
+func (d *Disk) baseOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          databaseFS{FS: d.fs, disk: d},
+		FormatMajorVersion:          pebble.FormatNewest,
+		Logger:                      pebbleLogger{d.log},
+		EventListener:               &pebble.EventListener{BackgroundError: d.backgroundErrorHandler()},
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+	}
+	// The usual scheduler also polls ten times a second, for a concurrency limit that changes
+	// by itself. Ours only changes with a flush or compaction, which schedule anyway.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 4)
+	return options
+}
+
+func (d *Disk) logOptions() *pebble.Options {
+	options := d.baseOptions()
+	options.CacheSize = logCacheSize
+	options.MemTableSize = logMemTableSize
+	options.MaxOpenFiles = logOpenFiles
+	options.EventListener.DataCorruption = d.logDamaged
+	options.EnsureDefaults()
+	return options
+}
+
+func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
+	options := e.baseOptions()
+	options.CacheSize = dataCacheSize
+	options.MemTableSize = dataMemTableSize
+	options.MaxOpenFiles = dataOpenFiles
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
+	options.Levels[0].BlockSize = 16 << 10
+	options.Levels[0].IndexBlockSize = 256 << 10
+	options.EventListener.DataCorruption = e.dataDamaged
+	options.EventListener.TableDeleted = e.janitor.tableDeleted
+
+	experimental := &options.Experimental
+	experimental.RemoteStorage = remote.MakeSimpleFactory(map[remote.Locator]remote.Storage{packLocator: packs})
+	// Without this, files go to level 0 whenever a neighbour's file straddles their span.
+	experimental.IngestSplit = func() bool { return true }
+	// A queued excise that meets a corrupt file would fail in every later flush. A direct one
+	// returns the error.
+	experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Reads alone must not start rewriting restored files.
+	experimental.ReadSamplingMultiplier = -1
+	options.EnsureDefaults()
+	return options
+}
+
+// pebbleLogger passes Pebble's messages to slog.
+type pebbleLogger struct{ log *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.log.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Warn("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+// Fatalf is left with the failures that no database can outlive, such as a failed sync of its log.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	fatal := fatalError{message: fmt.Sprintf(format, args...)}
+	for _, arg := range args {
+		if err, ok := arg.(error); ok {
+			fatal.cause = errors.Join(fatal.cause, err)
+		}
+	}
+	l.log.Error("the database cannot go on", "error", fatal.message)
+	panic(fatal)
+}
+
+// fatalError keeps the cause of a panic, so that Open can tell a full disk from damage.
+type fatalError struct {
+	message string
+	cause   error
+}
+
+func (e fatalError) Error() string { return e.message }
+func (e fatalError) Unwrap() error { return e.cause }

@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// staging is a set of local tables on their way into the data database. Open deletes any that a
+// crash left behind.
+type staging struct {
+	engine *Engine
+	paths  []string
+}
+
+// create starts one more table. Finishing it syncs it.
+func (s *staging) create() (objstorage.Writable, error) {
+	e := s.engine
+	path := e.fs.PathJoin(e.path(stagingDir), fmt.Sprintf("%016x.sst", randomID()))
+	file, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	s.paths = append(s.paths, path)
+	return objstorageprovider.NewFileWritable(file), nil
+}
+
+// discard deletes the tables that were not ingested.
+func (s *staging) discard() {
+	for _, path := range s.paths {
+		_ = s.engine.fs.Remove(path) // an ingest has removed it already
+	}
+	s.paths = nil
+}
+
+// tableCutter writes sorted pairs as a series of tables of bounded size.
+type tableCutter struct {
+	options sstable.WriterOptions
+	create  func() (objstorage.Writable, error)
+	current *sstable.Writer
+	length  int // bytes of pairs in current
+}
+
+func (c *tableCutter) add(key, value []byte) error {
+	const maxLength = 64 << 20
+	if c.current == nil {
+		destination, err := c.create()
+		if err != nil {
+			return err
+		}
+		c.current, c.length = sstable.NewWriter(destination, c.options), 0
+	}
+	if err := c.current.Set(key, value); err != nil {
+		return err
+	}
+	if c.length += len(key) + len(value); c.length >= maxLength {
+		return c.finish()
+	}
+	return nil
+}
+
+// finish ends the current table, if there is one.
+func (c *tableCutter) finish() error {
+	current := c.current
+	if current == nil {
+		return nil
+	}
+	c.current = nil
+	return current.Close()
+}

@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// TableTotals sums one table's pairs, with table-relative keys, as a backup does.
+type TableTotals struct {
+	Table uint64
+	backup.Totals
+}
+
+// Totals reads span back and sums each table that has a pair in it, in order of id.
+func (v *View) Totals(ctx context.Context, span keys.Span) ([]TableTotals, error) {
+	var tables []TableTotals
+	err := v.Each(ctx, span, func(key, value []byte) error {
+		table, userKey := keys.Decode(key)
+		if len(tables) == 0 || tables[len(tables)-1].Table != table {
+			tables = append(tables, TableTotals{Table: table})
+		}
+		tables[len(tables)-1].AddPair(userKey, value)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return tables, nil
+}
+
+// Totals is View.Totals over the whole lease, as it is now.
+func (l *Lease) Totals(ctx context.Context) ([]TableTotals, error) {
+	view, err := l.View()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return view.Totals(ctx, view.Span())
+}
+
+// Size describes a lease's live pairs. It depends on them alone, so replicas agree on it.
+type Size struct {
+	Keys    int64
+	Logical int64 // bytes of table-relative keys and of values
+	// Stored is what the pairs take once compacted. It is exact up to 4 MiB of pairs, and scaled
+	// up from samples beyond that.
+	Stored int64
+	// Middle is a stored key with about half of the logical bytes before it, and at least one
+	// pair. It is nil if there are fewer than two pairs.
+	Middle []byte
+}
+
+// Measure reads the whole lease. Pebble's own estimates are wrong for part of an attached file,
+// and count neither recent writes nor deletes.
+func (l *Lease) Measure(ctx context.Context) (Size, error) {
+	const sampleLength, samplePeriod = 4 << 20, 32 << 20
+	view, err := l.View()
+	if err != nil {
+		return Size{}, err
+	}
+	defer view.Close()
+
+	var size Size
+	var middle middleFinder
+	var sampled int64
+	var counter byteCounter
+	sample := sstable.NewWriter(&counter, l.engine.tableOptions)
+	err = view.Each(ctx, view.Span(), func(key, value []byte) error {
+		_, userKey := keys.Decode(key)
+		before, length := size.Logical, int64(len(userKey)+len(value))
+		size.Keys++
+		size.Logical += length
+		middle.add(key, before)
+		if before%samplePeriod >= sampleLength {
+			return nil
+		}
+		sampled += length
+		return sample.Set(key, value)
+	})
+	if err = errors.Join(err, sample.Close()); err != nil || sampled == 0 {
+		return Size{}, err
+	}
+	size.Stored = int64(float64(counter) * float64(size.Logical) / float64(sampled))
+	size.Middle = middle.nearest(size.Logical / 2)
+	return size, nil
+}
+
+// DiskUsage estimates the lease's bytes on disk without reading its pairs. It misses writes that
+// are still in memory, and undercounts an attached file that lies only partly in the lease.
+func (l *Lease) DiskUsage() (usage int64, err error) {
+	err = l.shared(func() error {
+		estimate, err := l.engine.data.EstimateDiskUsage(l.Span().Start, l.Span().End)
+		usage = int64(estimate)
+		return err
+	})
+	return usage, err
+}
+
+// middleFinder remembers a bounded number of evenly spaced keys from a walk of unknown length.
+type middleFinder struct {
+	marks   []mark
+	spacing int64
+}
+
+type mark struct {
+	key    []byte
+	before int64 // bytes before the key; positive
+}
+
+func (f *middleFinder) add(key []byte, before int64) {
+	const maxMarks = 128
+	if before == 0 || len(f.marks) > 0 && before < f.marks[len(f.marks)-1].before+f.spacing {
+		return
+	}
+	f.marks = append(f.marks, mark{bytes.Clone(key), before})
+	if len(f.marks) == maxMarks {
+		for i := range maxMarks / 2 {
+			f.marks[i] = f.marks[2*i+1]
+		}
+		f.marks = f.marks[:maxMarks/2]
+		f.spacing = before / (maxMarks / 2)
+	}
+}
+
+func (f *middleFinder) nearest(target int64) (key []byte) {
+	var best int64
+	for _, m := range f.marks {
+		if distance := max(m.before-target, target-m.before); key == nil || distance < best {
+			key, best = m.key, distance
+		}
+	}
+	return key
+}
+
+// byteCounter is a table's destination that keeps only its length.
+type byteCounter int64
+
+func (c *byteCounter) Write(p []byte) error { *c += byteCounter(len(p)); return nil }
+func (*byteCounter) Finish() error          { return nil }
+func (*byteCounter) Abort()                 {}

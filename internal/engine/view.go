@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// View is a lease's contents at one moment. It outlives later writes, drops and even the lease's
+// release, and keeps the files that it needs on disk until it is closed.
+//
+// It is an iterator underneath, because an excise takes data out of a Pebble snapshot.
+type View struct {
+	engine *Engine
+	span   keys.Span
+	mu     sync.Mutex
+	origin *pebble.Iterator // only ever cloned; nil once closed
+}
+
+// View captures the lease's contents. It reads nothing, so it is cheap.
+func (l *Lease) View() (view *View, err error) {
+	err = l.shared(func() error {
+		origin, err := l.engine.data.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		view = &View{engine: l.engine, span: l.Span(), origin: origin}
+		l.engine.views.Store(view, nil)
+		return nil
+	})
+	return view, err
+}
+
+// Span returns the lease's span at the time of the view.
+func (v *View) Span() keys.Span { return v.span }
+
+// Close lets go of the view's data. Walks in progress are not affected. It may be repeated.
+func (v *View) Close() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.origin != nil {
+		_ = v.origin.Close() // it never read, so it has no error to give
+		v.origin = nil
+		v.engine.views.Delete(v)
+	}
+}
+
+// Each calls visit, in key order, for the pairs that lie in both span and the view, and stops at
+// its first error. The slices are valid only during the call.
+func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value []byte) error) error {
+	const checkEvery = 256 << 10 // bytes between looks at the contexts
+	e := v.engine
+	if err := e.enter(); err != nil {
+		return err
+	}
+	defer e.leave()
+	if span = span.Intersect(v.span); isEmpty(span) {
+		return nil
+	}
+	iter, err := v.iterator(span)
+	if err != nil {
+		return err
+	}
+	unchecked := checkEvery
+	return e.walk(iter, span, func(key, value []byte) error {
+		if unchecked += len(key) + len(value); unchecked >= checkEvery {
+			unchecked = 0
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if e.ctx.Err() != nil {
+				return ErrClosed
+			}
+		}
+		return visit(key, value)
+	})
+}
+
+func (v *View) iterator(span keys.Span) (*pebble.Iterator, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.origin == nil {
+		return nil, ErrClosed
+	}
+	return v.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}})
+}
