@@ -29,7 +29,8 @@ func newRootCommand(env *environment) *cobra.Command {
 		}
 	}
 	group("On one machine", []*cobra.Command{
-		// demo, up, down
+		newUpCommand(env),
+		newDownCommand(env),
 	})
 	group("Backups", []*cobra.Command{
 		// import, inspect, backup
@@ -41,7 +42,8 @@ func newRootCommand(env *environment) *cobra.Command {
 		// get, put, delete, scan, export, tables
 	})
 	group("Operations", []*cobra.Command{
-		// nodes, shards, init, cert, serve
+		newInitCommand(env),
+		newCertCommand(env),
 	})
 	root.AddCommand(newLabCommand(env), newVersionCommand(env))
 	return root

@@ -1,0 +1,162 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+const (
+	// A start may fail because a process that was just killed still holds its port or data.
+	maxStarts    = 3
+	parallelism  = 32
+	roundPause   = 50 * time.Millisecond
+	roundTimeout = 3 * time.Second
+)
+
+// member is what Up knows of one process.
+type member struct {
+	Process
+	starts  int
+	answers bool // this run of it has answered a health check
+	failed  bool // it exited after every start
+}
+
+// Up starts the processes that are not running. It returns once each answers and the leading
+// coordinator counts it as live, apart from those that the cluster has retired. If that fails, or ctx
+// ends first, the processes that did start are left running.
+func (c *Cluster) Up(ctx context.Context) error {
+	folder, err := trust.Load(c.dir)
+	if err != nil {
+		return err
+	}
+	pool := rpc.NewPool(folder, nil)
+	defer pool.Close()
+	admin := api.NewAdminClient(rpc.NewLeader(pool, folder.Coordinators))
+
+	members := make([]*member, len(c.processes))
+	for i, p := range c.processes {
+		members[i] = &member{Process: p}
+	}
+	for {
+		if err := forEach(members, c.keepRunning); err != nil {
+			return err
+		}
+		round, cancel := context.WithTimeout(ctx, roundTimeout)
+		listed := make(chan map[string]*api.Node, 1)
+		go func() { listed <- listNodes(round, admin) }()
+		_ = forEach(members, func(m *member) error {
+			m.answers = m.answers || healthy(round, pool.HTTP(), m.Listen)
+			return nil
+		})
+		waiting, err := c.unready(members, <-listed)
+		cancel()
+		if err != nil || len(waiting) == 0 {
+			return err
+		}
+		select {
+		case <-time.After(roundPause):
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is not ready: still waiting for %s (%w); see the logs in %s", abridge(waiting), ctx.Err(), c.dir)
+		}
+	}
+}
+
+func forEach(members []*member, do func(*member) error) error {
+	var group errgroup.Group
+	group.SetLimit(parallelism)
+	for _, m := range members {
+		group.Go(func() error { return do(m) })
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) keepRunning(m *member) error {
+	if m.starts == maxStarts {
+		pid, err := c.Pid(m.Name)
+		m.failed = pid == 0
+		return err
+	}
+	started, err := c.start(m.Process)
+	if started {
+		m.starts++
+		m.answers = false
+	}
+	return err
+}
+
+// listNodes returns the leading coordinator's view by name, or nil if none answers.
+func listNodes(ctx context.Context, admin api.AdminClient) map[string]*api.Node {
+	reply, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil {
+		return nil
+	}
+	listed := make(map[string]*api.Node, len(reply.Nodes))
+	for _, node := range reply.Nodes {
+		listed[node.Name] = node
+	}
+	return listed
+}
+
+func healthy(ctx context.Context, client *http.Client, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	request.Close = true
+	response, err := client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// unready names what Up still waits for, or fails if waiting is useless.
+func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiting []string, err error) {
+	for _, m := range members {
+		switch {
+		case listed[m.Name].GetState() == "gone":
+		case m.failed && (listed != nil || m.Role == Coordinator):
+			return nil, fmt.Errorf("%s exits as soon as it starts; %s ends with: %s", m.Name, c.LogFile(m.Name), lastLine(c.LogFile(m.Name)))
+		case m.failed || !m.answers || (listed != nil && !listed[m.Name].GetLive()):
+			waiting = append(waiting, m.Name)
+		}
+	}
+	if listed == nil {
+		waiting = append([]string{"a leading coordinator"}, waiting...)
+	}
+	return waiting, nil
+}
+
+func abridge(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+func lastLine(path string) string {
+	const most = 1000
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	_, _ = file.Seek(-most, io.SeekEnd) // A shorter file is read from its start.
+	tail, _ := io.ReadAll(file)
+	tail = bytes.TrimSpace(tail)
+	return string(tail[bytes.LastIndexByte(tail, '\n')+1:])
+}
