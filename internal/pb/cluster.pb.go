@@ -277,7 +277,8 @@ type ReplicaReport struct {
 	// From every replica: the gen at which it is durably frozen, or zero.
 	FrozenGen uint64 `protobuf:"varint,13,opt,name=frozen_gen,json=frozenGen,proto3" json:"frozen_gen,omitempty"`
 	// From the leader, once they differ from the record: the sizes (exact under
-	// a few MiB), and a key that halves the shard if it is over Orders.split_size.
+	// a few MiB), and a cluster key that halves the shard if it is over its
+	// split_size and neither half would be small.
 	Sizes *Sizes `protobuf:"bytes,14,opt,name=sizes,proto3" json:"sizes,omitempty"`
 	// The nodes that a recovering replica has not heard from.
 	WaitingFor    []string `protobuf:"bytes,15,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -607,12 +608,10 @@ type Orders struct {
 	// Shards that no longer do.
 	Removed []uint64 `protobuf:"varint,4,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// The nodes named in the records, sent first and again when they change.
-	Peers     []*Peer     `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
-	Jobs      []*JobOrder `protobuf:"bytes,6,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	EndedJobs []uint64    `protobuf:"varint,7,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
-	Probes    []*Probe    `protobuf:"bytes,8,rep,name=probes,proto3" json:"probes,omitempty"`
-	// Stored bytes above which a shard's leader should find its middle key.
-	SplitSize     int64 `protobuf:"varint,9,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
+	Peers         []*Peer     `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
+	Jobs          []*JobOrder `protobuf:"bytes,6,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	EndedJobs     []uint64    `protobuf:"varint,7,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
+	Probes        []*Probe    `protobuf:"bytes,8,rep,name=probes,proto3" json:"probes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,13 +700,6 @@ func (x *Orders) GetProbes() []*Probe {
 		return x.Probes
 	}
 	return nil
-}
-
-func (x *Orders) GetSplitSize() int64 {
-	if x != nil {
-		return x.SplitSize
-	}
-	return 0
 }
 
 type Peer struct {
@@ -1449,7 +1441,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
-	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xde\x02\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xbf\x02\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -1459,9 +1451,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04jobs\x18\x06 \x03(\v2\x1c.longshore.internal.JobOrderR\x04jobs\x12\x1d\n" +
 	"\n" +
 	"ended_jobs\x18\a \x03(\x04R\tendedJobs\x121\n" +
-	"\x06probes\x18\b \x03(\v2\x19.longshore.internal.ProbeR\x06probes\x12\x1d\n" +
-	"\n" +
-	"split_size\x18\t \x01(\x03R\tsplitSize\"\\\n" +
+	"\x06probes\x18\b \x03(\v2\x19.longshore.internal.ProbeR\x06probes\"\\\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -112,7 +112,11 @@ type Shard struct {
 	// The job that made the shard, if any.
 	Job uint64 `protobuf:"varint,18,opt,name=job,proto3" json:"job,omitempty"`
 	// The shard is not to be merged.
-	KeepSmall     bool `protobuf:"varint,19,opt,name=keep_small,json=keepSmall,proto3" json:"keep_small,omitempty"`
+	KeepSmall bool `protobuf:"varint,19,opt,name=keep_small,json=keepSmall,proto3" json:"keep_small,omitempty"`
+	// Stored bytes above which the leader should find a key to split at.
+	SplitSize int64 `protobuf:"varint,20,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
+	// The shard has lost its majority for good, so drops do not wait for it.
+	Lost          bool `protobuf:"varint,21,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +280,20 @@ func (x *Shard) GetJob() uint64 {
 func (x *Shard) GetKeepSmall() bool {
 	if x != nil {
 		return x.KeepSmall
+	}
+	return false
+}
+
+func (x *Shard) GetSplitSize() int64 {
+	if x != nil {
+		return x.SplitSize
+	}
+	return 0
+}
+
+func (x *Shard) GetLost() bool {
+	if x != nil {
+		return x.Lost
 	}
 	return false
 }
@@ -517,9 +535,11 @@ func (x *Totals) GetChecksum() uint64 {
 // entry in the shard's log. The highest version is a tombstone, which also
 // deletes the table's data.
 type Fence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Table   uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The catalog no longer waits for this fence.
+	Waived        bool `protobuf:"varint,3,opt,name=waived,proto3" json:"waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +586,13 @@ func (x *Fence) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Fence) GetWaived() bool {
+	if x != nil {
+		return x.Waived
+	}
+	return false
 }
 
 // Split moves the keys from `key` on to a new shard with the same replica ids.
@@ -734,7 +761,7 @@ var File_internal_pb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xf3\x05\n" +
+	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xa6\x06\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -756,7 +783,10 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\x11 \x01(\x03R\flogicalBytes\x12\x10\n" +
 	"\x03job\x18\x12 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
-	"keep_small\x18\x13 \x01(\bR\tkeepSmall\"-\n" +
+	"keep_small\x18\x13 \x01(\bR\tkeepSmall\x12\x1d\n" +
+	"\n" +
+	"split_size\x18\x14 \x01(\x03R\tsplitSize\x12\x12\n" +
+	"\x04lost\x18\x15 \x01(\bR\x04lost\"-\n" +
 	"\x05State\x12\v\n" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +
@@ -779,10 +809,11 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x06Totals\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\x04R\x04keys\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"7\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"O\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"/\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06waived\x18\x03 \x01(\bR\x06waived\"/\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\"\x1c\n" +

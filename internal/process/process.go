@@ -1,0 +1,26 @@
+// Package process holds what a node and a coordinator both need in order to
+// run, and the seams through which the lab injects faults.
+package process
+
+import (
+	"context"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+// Config describes one server process. Every field is required.
+type Config struct {
+	Name      string // unique in the cluster
+	Data      string // the folder for this process's state
+	Advertise string // the address at which others reach Listener
+	Zone      string
+	Listener  net.Listener
+	Folder    *trust.Folder
+	Dial      func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
+	FS        vfs.FS                                                               // does all disk I/O
+	Log       *slog.Logger
+}
