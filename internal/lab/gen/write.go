@@ -1,0 +1,153 @@
+package gen
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/parallel"
+)
+
+// A Mode says how much of a dataset [Dataset.Write] makes and stores.
+type Mode int
+
+const (
+	// Whole stores the data files and the manifest.
+	Whole Mode = iota
+	// Virtual makes every file but stores only the manifest, which is true. It can
+	// be restored from a server that answers with [Dataset.WriteFile].
+	Virtual
+	// ManifestOnly makes no files. The manifest is valid and can be planned, but its
+	// sizes are estimates and its digests and checksums match no data.
+	ManifestOnly
+)
+
+const (
+	maxWriters   = 128
+	writeBudget  = 1 << 30 // bytes of files held in memory at once
+	maxWholeFile = 2 << 30
+	inventBatch  = 1024 // entries are too cheap to invent one goroutine apiece
+)
+
+// Write stores the dataset as a backup, making its files in parallel. It returns
+// [backup.ErrExists] rather than overwrite one. progress, if not nil, receives
+// each file's size as the file is done.
+func (d *Dataset) Write(ctx context.Context, store backup.Store, mode Mode, progress func(size int64)) (*backup.Backup, error) {
+	id, batch, writers := d.id, int64(1), int64(maxWriters)
+	switch largest := d.largestFile(); {
+	case mode == ManifestOnly:
+		id, batch = backup.NewID(), inventBatch // its pages differ from the true ones
+	case mode == Whole && largest > maxWholeFile:
+		return nil, fmt.Errorf("the largest file would have %d bytes, and the limit is 2 GiB; ask for more files", largest)
+	case mode == Whole:
+		writers = min(max(writeBudget/largest, 1), maxWriters)
+	}
+	manifest, err := backup.Create(ctx, store, id)
+	if err != nil {
+		return nil, err
+	}
+	defer manifest.Abort()
+
+	var (
+		table  int
+		totals backup.Totals
+		added  int64
+	)
+	// endTables ends the tables, empty ones included, that have all their files.
+	endTables := func() error {
+		for ; table < d.Tables && d.firstFile[table+1] == added; table++ {
+			if err := manifest.EndTable(d.TableName(table), totals); err != nil {
+				return err
+			}
+			totals = backup.Totals{}
+		}
+		return nil
+	}
+	produce := func(ctx context.Context, i int) ([]backup.File, error) {
+		return d.makeFiles(ctx, store, mode, int64(i)*batch, min(int64(i+1)*batch, d.Files))
+	}
+	err = parallel.Ordered(ctx, int((d.Files+batch-1)/batch), int(writers), produce, func(_ int, files []backup.File) error {
+		for _, f := range files {
+			if err := endTables(); err != nil {
+				return err
+			}
+			if err := manifest.AddFile(f); err != nil {
+				return err
+			}
+			totals.Add(f.Totals)
+			added++
+			if progress != nil {
+				progress(f.Size)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := endTables(); err != nil {
+		return nil, err
+	}
+	return manifest.Commit(ctx)
+}
+
+// makeFiles makes the files numbered from start to end-1.
+func (d *Dataset) makeFiles(ctx context.Context, sink backup.Sink, mode Mode, start, end int64) ([]backup.File, error) {
+	files := make([]backup.File, end-start)
+	for i := range files {
+		var err error
+		switch n := start + int64(i); mode {
+		case Whole:
+			files[i], err = d.storeFile(ctx, sink, n)
+		case Virtual:
+			files[i], err = d.WriteFile(io.Discard, n)
+		case ManifestOnly:
+			files[i] = d.inventFile(n)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+func (d *Dataset) storeFile(ctx context.Context, sink backup.Sink, n int64) (backup.File, error) {
+	data := bytes.NewBuffer(make([]byte, 0, d.estimateSize(n)*103/100+1024))
+	f, err := d.WriteFile(data, n)
+	if err != nil {
+		return backup.File{}, err
+	}
+	if err := sink.Put(ctx, f.Name, bytes.NewReader(data.Bytes())); err != nil {
+		return backup.File{}, fmt.Errorf("store %s: %w", f.Name, err)
+	}
+	return f, nil
+}
+
+// inventFile returns an entry like the true one, as hard to compress and parse.
+func (d *Dataset) inventFile(n int64) backup.File {
+	_, start, end := d.locate(n)
+	name, pairs := d.FileName(n), uint64(end-start)
+	return backup.File{
+		Name:     name,
+		Size:     d.estimateSize(n),
+		SHA256:   sha256.Sum256([]byte(name)),
+		FirstKey: appendKey(nil, start),
+		LastKey:  appendKey(nil, end-1),
+		Totals:   backup.Totals{Keys: pairs, Bytes: pairs * uint64(meanPairBytes), Checksum: mix(d.Seed + uint64(n))},
+	}
+}
+
+func (d *Dataset) estimateSize(n int64) int64 {
+	return int64(d.sizes.size(float64(d.firstPair[n+1] - d.firstPair[n])))
+}
+
+func (d *Dataset) largestFile() int64 {
+	largest := int64(1)
+	for n := range d.Files {
+		largest = max(largest, d.estimateSize(n))
+	}
+	return largest
+}
