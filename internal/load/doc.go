@@ -1,0 +1,19 @@
+// Package load fills a node's replicas from a backup, before their Raft groups exist.
+//
+// The node tells a Loader which replicas it should have ([Loader.Want]) and which jobs run
+// ([Loader.SetJob]). Both are level-triggered: repeating an order changes nothing. Each replica
+// goes through the same steps, in its job's order:
+//
+//  1. list: get the shard's file entries from the coordinator (content.go)
+//  2. fetch: stream the files into one pack, checking size and SHA-256 (download.go, fetch.go)
+//  3. attach the pack to the engine
+//  4. read back, on the planned leader, and compare with the backup's totals (verify.go)
+//  5. write a durable record (record.go), then report
+//
+// At the seal the node takes the replica's lease ([Loader.Take]) and starts its group.
+//
+// A load ends in one of two ways: loaded, or with damage, which blames the backup. Anything else
+// is retried for ever, and shown as the job's trouble while it lasts.
+//
+// One mutex guards all bookkeeping. No I/O happens under it.
+package load

@@ -1,0 +1,198 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/longshore-db/longshore/internal/engine"
+)
+
+// download is the fetching of one content into one pack.
+type download struct {
+	*content
+	replica *replica
+	job     *job
+	ctx     context.Context
+	pack    *pack
+	files   []file // one for each entry
+
+	cursor  int     // no file before it has unrequested bytes
+	again   []piece // failed, and ready to be requested again
+	left    int     // files that are neither checked nor damaged
+	started bool
+	ended   chan struct{}  // closed when left reaches zero
+	writers sync.WaitGroup // goroutines that may write to the pack
+	fetched atomic.Int64
+}
+
+// file is the state of one entry.
+//
+// Each of its bytes is unrequested (from next on), in exactly one piece, or written.
+type file struct {
+	entry
+	offset  int64 // in the pack
+	next    int64
+	written int64
+	// hash covers the first hashed bytes. Only the piece that starts there may use it.
+	hash   hash.Hash
+	hashed int64
+
+	checked bool   // the pack holds the right bytes, which never change again
+	damage  string // what is lastingly wrong in the store
+
+	tries   int    // failed requests
+	flaw    string // what the store last got wrong
+	repeats int    // how many times in a row
+}
+
+// piece is a range of a file.
+type piece struct {
+	file     *file
+	from, to int64
+}
+
+// fetch returns once each of c's files is checked or damaged. It reuses the files that the replica has.
+func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*download, error) {
+	d := newDownload(c)
+	d.replica, d.job, d.ctx = r, o.job, ctx
+	if r.download != nil && !d.inherit(r.download) {
+		l.discard(r)
+	}
+	l.locked(func() {
+		r.download = d
+		if d.left == 0 {
+			close(d.ended)
+			return
+		}
+		o.job.fetching, o.job.unsorted = append(o.job.fetching, d), true
+		l.poke()
+	})
+	select {
+	case <-d.ended:
+	case <-ctx.Done():
+	}
+	l.locked(func() {
+		o.job.fetching = slices.DeleteFunc(o.job.fetching, func(other *download) bool { return other == d })
+	})
+	d.writers.Wait()
+	return d, ctx.Err()
+}
+
+func newDownload(c *content) *download {
+	d := &download{content: c, pack: &pack{size: c.size}, files: make([]file, len(c.entries)), left: len(c.entries), ended: make(chan struct{})}
+	var offset int64
+	for i, e := range c.entries {
+		d.files[i] = file{entry: e, offset: offset}
+		offset += e.Size
+	}
+	return d
+}
+
+// inherit takes over the pack of an ended download, if that has a place for each of d's files.
+func (d *download) inherit(old *download) bool {
+	places := make([]*file, 0, len(d.files))
+	for i := range old.files {
+		if len(places) == len(d.files) {
+			break
+		}
+		if was, f := &old.files[i], &d.files[len(places)]; was.Size == f.Size && string(was.Sha256) == string(f.Sha256) {
+			places = append(places, was)
+		}
+	}
+	if len(places) < len(d.files) {
+		return false
+	}
+	d.pack = old.pack
+	for i, was := range places {
+		f := &d.files[i]
+		f.offset = was.offset
+		if was.checked {
+			f.checked, f.next = true, f.Size
+			d.fetched.Add(f.Size)
+			d.left--
+		}
+	}
+	return true
+}
+
+// wants reports whether the download has bytes that nobody is fetching.
+func (d *download) wants() bool {
+	for d.cursor < len(d.files) && d.files[d.cursor].next == d.files[d.cursor].Size {
+		d.cursor++
+	}
+	return (len(d.again) > 0 || d.cursor < len(d.files)) && d.ctx.Err() == nil
+}
+
+// take returns the next piece of a download that wants one.
+func (d *download) take() piece {
+	d.started = true
+	if len(d.again) > 0 {
+		p := d.again[0]
+		d.again = d.again[1:]
+		return p
+	}
+	f := &d.files[d.cursor]
+	p := piece{f, f.next, f.Size}
+	f.next = p.to
+	return p
+}
+
+// settle notes that f has become checked or damaged.
+func (d *download) settle(f *file) {
+	f.hash = nil
+	if d.left--; d.left == 0 {
+		close(d.ended)
+	}
+}
+
+// sum finishes the hash of a file whose bytes are all written, reading from the pack those that
+// arrived out of order.
+func (d *download) sum(f *file, h hash.Hash, hashed int64) ([]byte, error) {
+	if h == nil {
+		h = sha256.New()
+	}
+	if hashed < f.Size {
+		buffer := buffers.Get().(*[bufferSize]byte)
+		defer buffers.Put(buffer)
+		if _, err := io.CopyBuffer(h, io.NewSectionReader(d.pack.file, f.offset+hashed, f.Size-hashed), buffer[:]); err != nil {
+			return nil, fmt.Errorf("read the local copy of %s: %w", f.Name, err)
+		}
+	}
+	return h.Sum(nil), nil
+}
+
+// pack is a download's file, which is made when the first bytes are about to be fetched.
+type pack struct {
+	size int64
+	mu   sync.Mutex
+	file *engine.Pack // does not change once open has succeeded
+}
+
+func (p *pack) open(e *engine.Engine) (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.file == nil {
+		p.file, err = e.CreatePack(p.size)
+	}
+	return err
+}
+
+func (p *pack) sync() error {
+	if p.file == nil {
+		return nil
+	}
+	return p.file.Sync()
+}
+
+func (p *pack) close() error {
+	if p.file == nil {
+		return nil
+	}
+	return p.file.Close()
+}

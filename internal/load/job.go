@@ -1,0 +1,187 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// noJob has the shards of created tables, which are empty.
+	noJob = 0
+
+	// Failures with no success between them are trouble after troubleAfter. From the
+	// outageFailures-th on, the job only sends a request every outageGap.
+	troubleAfter   = 2 * time.Second
+	outageFailures = 16
+	outageGap      = 200 * time.Millisecond
+)
+
+// job is this node's part of one restore.
+type job struct {
+	id    uint64
+	order *pb.JobOrder // nil before SetJob
+	store lazyStore
+
+	// queue has the replicas with work left. Unless unsorted, it is in loading order.
+	queue    []*replica
+	unsorted bool
+	listing  int         // replicas that wait for their file entries
+	fetching []*download // in the order of queue
+
+	// served grows with each request. The job that has had least goes next.
+	served   int64
+	failures streak
+	lastSent time.Time
+
+	storeBytes, peerBytes                atomic.Int64
+	requests, retries, throttled, hedged int64
+}
+
+// SetJob starts or changes a job. Pausing it discards its unfinished downloads.
+func (l *Loader) SetJob(order *pb.JobOrder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j := l.job(order.Job)
+	old := j.order
+	j.order = order
+	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
+		l.reconcileJob(j)
+	}
+	l.poke()
+}
+
+// EndJob stops a job's work and forgets the job. Its loaded replicas stay until they are taken or dropped.
+func (l *Loader) EndJob(id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j := l.jobs[id]
+	if j == nil || id == noJob {
+		return
+	}
+	delete(l.jobs, id)
+	j.order = nil
+	l.reconcileJob(j)
+	l.spawn(j.store.close)
+}
+
+// JobReports describes each job that has been set and has not ended.
+func (l *Loader) JobReports() []*pb.JobReport {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var reports []*pb.JobReport
+	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
+		if j := l.jobs[id]; j.order != nil && id != noJob {
+			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Traffic: &api.Traffic{
+				StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
+				Requests: j.requests, Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
+			}})
+		}
+	}
+	return reports
+}
+
+func (l *Loader) job(id uint64) *job {
+	j := l.jobs[id]
+	if j == nil {
+		j = &job{id: id}
+		l.jobs[id] = j
+	}
+	return j
+}
+
+// reconcileJob acts on a change of j's order, or on its end.
+func (l *Loader) reconcileJob(j *job) {
+	j.failures = streak{}
+	for _, r := range l.replicas {
+		if r.job == nil || r.job.id != j.id {
+			continue
+		}
+		r.job = j
+		if !j.runs() {
+			r.interrupt()
+		}
+		l.reconcile(r)
+	}
+}
+
+func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
+
+// sort puts the job's work in loading order, which is the same on every node.
+func (j *job) sort() {
+	if j.unsorted {
+		slices.SortFunc(j.queue, compareReplicas)
+		slices.SortFunc(j.fetching, func(a, b *download) int { return compareReplicas(a.replica, b.replica) })
+		j.unsorted = false
+	}
+}
+
+func compareReplicas(a, b *replica) int {
+	return cmp.Or(cmp.Compare(a.priority(), b.priority()), cmp.Compare(a.shardID, b.shardID))
+}
+
+// trouble says what has been stopping the job's work, if anything has.
+func (j *job) trouble(now time.Time) string {
+	if len(j.fetching) > 0 && j.failures.lasts(now) {
+		return j.failures.last.Error()
+	}
+	for _, r := range j.queue {
+		if r.failures.lasts(now) {
+			return r.failures.last.Error()
+		}
+	}
+	return ""
+}
+
+// streak counts failures in a row.
+type streak struct {
+	count int
+	since time.Time
+	last  error
+}
+
+func (s *streak) add(now time.Time, err error) {
+	if s.count == 0 {
+		s.since = now
+	}
+	s.count++
+	s.last = err
+}
+
+func (s *streak) lasts(now time.Time) bool { return s.count > 1 && now.Sub(s.since) >= troubleAfter }
+
+// lazyStore opens a job's store on first use, and again if that failed.
+type lazyStore struct {
+	mu    sync.Mutex
+	store objstore.Store
+}
+
+func (l *Loader) openStore(j *job, url string) (objstore.Store, error) {
+	s := &j.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.store == nil {
+		store, err := l.open(context.WithoutCancel(l.ctx), url, objstore.Options{Dial: l.Dial})
+		if err != nil {
+			return nil, err
+		}
+		s.store = store
+	}
+	return s.store, nil
+}
+
+func (s *lazyStore) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.store != nil {
+		_ = s.store.Close() // only idle connections
+	}
+}
