@@ -75,7 +75,7 @@ func (b *Backup) Tables(ctx context.Context, selection Selection) ([]Table, erro
 	}
 	for _, globs := range []Globs{include, exclude} {
 		if err := globs.CheckMatched(names); err != nil {
-			return nil, fmt.Errorf("%w in the backup; `longshore inspect` lists its tables", err)
+			return nil, fmt.Errorf("%w in the backup; `longshore inspect URL --list` shows its tables", err)
 		}
 	}
 	tables = slices.DeleteFunc(tables, func(t Table) bool {
@@ -154,4 +154,15 @@ func checkTableOrder(previous, name string) error {
 		return fmt.Errorf("table %q is out of order after %q", name, previous)
 	}
 	return nil
+}
+
+// Summarize adds up tables.
+func Summarize(tables []Table) Summary {
+	s := Summary{Tables: int64(len(tables))}
+	for i := range tables {
+		s.Files += tables[i].Files
+		s.StoredBytes += tables[i].StoredBytes
+		s.Add(tables[i].Totals)
+	}
+	return s
 }

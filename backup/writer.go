@@ -16,7 +16,7 @@ import (
 
 // ErrExists means that a backup is already stored at the destination. It
 // matches fs.ErrExist.
-var ErrExists = fmt.Errorf("a backup is already stored there and is never overwritten; choose another URL (%s: %w)", RootName, fs.ErrExist)
+var ErrExists = fmt.Errorf("%s: %w: a backup is never overwritten, so choose another URL", RootName, fs.ErrExist)
 
 // NewID returns a random name for one attempt at writing a backup. Everything
 // but the root is stored under it, so writers that race for one URL never touch
@@ -168,7 +168,8 @@ func (w *Writer) Commit(ctx context.Context) (*Backup, error) {
 	}
 	err = w.store.PutNew(ctx, RootName, bytes.NewReader(data))
 	if errors.Is(err, fs.ErrExist) {
-		// A retried request may have met its own first try.
+		// A retried request may have met its own first try. ErrExists lets the
+		// caller delete its files, so it takes proof that the root is another's.
 		stored, err := readObject(ctx, w.store, RootName, int64(len(data)), int64(len(data)))
 		if err != nil {
 			return nil, fmt.Errorf("read the %s that is already stored: %w", RootName, err)

@@ -60,7 +60,13 @@ func (m *Memory) put(name string, body io.Reader, replace bool) error {
 	return nil
 }
 
-// Remove deletes an object.
+// Delete removes an object, if there is one.
+func (m *Memory) Delete(_ context.Context, name string) error {
+	m.Remove(name)
+	return nil
+}
+
+// Remove is [Memory.Delete] for a test that damages a backup.
 func (m *Memory) Remove(name string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -115,4 +121,29 @@ func Write(t testing.TB, store backup.Store, tables map[string]map[string]string
 	b, err := manifest.Commit(t.Context())
 	must(err)
 	return b
+}
+
+// Read verifies a whole backup and returns its contents, in the form that [Write] takes.
+func Read(t testing.TB, src backup.Source) map[string]map[string]string {
+	t.Helper()
+	b, err := backup.Open(t.Context(), src)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tables, err := b.Tables(t.Context(), backup.Selection{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	contents := map[string]map[string]string{}
+	for _, table := range tables {
+		contents[table.Name] = map[string]string{}
+	}
+	err = b.Files(t.Context(), tables, func(table int, f backup.File) error {
+		pairs := contents[tables[table].Name]
+		return backup.ReadFile(t.Context(), src, f, func(key, value []byte) { pairs[string(key)] = string(value) })
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return contents
 }

@@ -10,5 +10,6 @@ func newLabCommand(env *environment) *cobra.Command {
   longshore lab store --dir store --listen 127.0.0.1:9000 --latency 30ms
   longshore lab bench even --scale 0.1`,
 	}
+	lab.AddCommand(newLabGenCommand(env))
 	return lab
 }

@@ -33,7 +33,8 @@ func newRootCommand(env *environment) *cobra.Command {
 		newDownCommand(env),
 	})
 	group("Backups", []*cobra.Command{
-		// import, inspect, backup
+		newImportCommand(env),
+		newInspectCommand(env),
 	})
 	group("Restores", []*cobra.Command{
 		// plan, restore, jobs, job

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// withBackupStore calls use with the store at a URL that the user gave, and with
+// that URL in its full form.
+func withBackupStore(ctx context.Context, given string, use func(store objstore.PatientStore, url string) error) error {
+	url, err := objstore.Normalize(given)
+	if err != nil {
+		return usageError{err}
+	}
+	store, err := objstore.Open(ctx, url, objstore.Options{})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return use(objstore.Patient(store), url)
+}
+
+// totalsReport is the JSON form of what a backup or one of its tables holds.
+type totalsReport struct {
+	Files       int64  `json:"files"`
+	StoredBytes int64  `json:"stored_bytes"`
+	Keys        uint64 `json:"keys"`
+	Bytes       uint64 `json:"bytes"`
+	Checksum    string `json:"checksum"`
+}
+
+func reportTotals(files, storedBytes int64, t backup.Totals) totalsReport {
+	return totalsReport{files, storedBytes, t.Keys, t.Bytes, fmt.Sprintf("%016x", t.Checksum)}
+}
+
+// backupReport is the JSON form of a backup's summary.
+type backupReport struct {
+	URL    string `json:"url"`
+	Digest string `json:"digest"`
+	Tables int64  `json:"tables"`
+	totalsReport
+}
+
+func reportBackup(url string, digest [32]byte, s backup.Summary) backupReport {
+	return backupReport{url, fmt.Sprintf("%x", digest), s.Tables, reportTotals(s.Files, s.StoredBytes, s.Totals)}
+}
+
+// printWritten reports a backup that a command has just made.
+func (env *environment) printWritten(url string, b *backup.Backup) error {
+	s := b.Summary
+	return env.result(reportBackup(url, b.Digest, s), "Wrote %s and %s to %s: %s in %s.",
+		counted(s.Tables, "table"), counted(s.Keys, "key"), printable(url), units.Size(s.StoredBytes), counted(s.Files, "file"))
+}

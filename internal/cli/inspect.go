@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// largestTablesShown is how many tables a backup's description lists.
+const largestTablesShown = 10
+
+func newInspectCommand(env *environment) *cobra.Command {
+	var i inspection
+	command := &cobra.Command{
+		Use:   "inspect URL",
+		Short: "Describe a backup, and verify it",
+		Long: `Describe a backup, after checking its manifest.
+
+With --check, also read every data file and verify its SHA-256, its order, its first and last key,
+its totals, and that it holds only pairs. Each damaged file is named, and the exit status is then 1.`,
+		Example: `  longshore inspect s3://backups/monday
+  longshore inspect s3://backups/monday --list --tables 'orders/*'
+  longshore inspect backups/monday --check`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if _, err := backup.CompileGlobs(i.selection.Include); err != nil {
+				return usageError{err}
+			}
+			return withBackupStore(command.Context(), args[0], func(store objstore.PatientStore, url string) error {
+				if err := i.run(command.Context(), env, store, url); err != nil {
+					return fmt.Errorf("%s: %w", url, err)
+				}
+				return nil
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&i.check, "check", false, "read and verify every data file")
+	flags.BoolVar(&i.list, "list", false, "list the tables instead of describing the backup")
+	flags.StringArrayVar(&i.selection.Include, "tables", nil, "only the tables that match this `glob` (repeatable)")
+	return command
+}
+
+type inspection struct {
+	check, list bool
+	selection   backup.Selection
+}
+
+type inspectReport struct {
+	backupReport
+	Checked bool            `json:"checked"`
+	Damaged []damagedReport `json:"damaged,omitempty"`
+}
+
+type damagedReport struct {
+	Table  string `json:"table"`
+	File   string `json:"file"`
+	Reason string `json:"reason"`
+}
+
+func (i inspection) run(ctx context.Context, env *environment, src backup.Source, url string) error {
+	b, err := backup.Open(ctx, src)
+	if err != nil {
+		return err
+	}
+	tables, err := b.Tables(ctx, i.selection)
+	if err != nil {
+		return err
+	}
+	report := inspectReport{backupReport: reportBackup(url, b.Digest, backup.Summarize(tables)), Checked: i.check}
+	if i.check {
+		err = b.Check(ctx, tables, func(table int, f backup.File, damage error) {
+			if damage != nil {
+				env.logf("table %q: %s", tables[table].Name, describe(damage))
+				report.Damaged = append(report.Damaged, damagedReport{tables[table].Name, f.Name, damage.Error()})
+			}
+		})
+	} else if !i.list {
+		err = b.Files(ctx, tables, func(int, backup.File) error { return nil })
+	}
+	if err != nil {
+		return err
+	}
+	if i.list {
+		err = env.listBackupTables(tables)
+	} else {
+		err = env.describeBackup(report, tables)
+	}
+	if err == nil && len(report.Damaged) > 0 {
+		return fmt.Errorf("found damage in %s of %s; put the right bytes back from another copy",
+			counted(len(report.Damaged), "file"), units.Count(report.Files))
+	}
+	return err
+}
+
+// describeBackup prints the report and the largest tables. It reorders tables.
+func (env *environment) describeBackup(r inspectReport, tables []backup.Table) error {
+	verified := "the manifest only (--check reads the data files too)"
+	if len(r.Damaged) > 0 {
+		verified = "no: " + counted(len(r.Damaged), "damaged file")
+	} else if r.Checked {
+		verified = "the manifest and every data file"
+	}
+	err := env.result(r, "Backup    %s\nDigest    %s\nTables    %s\nFiles     %s (%s stored)\nKeys      %s (%s with their values)\nChecksum  %s\nVerified  %s",
+		printable(r.URL), r.Digest, units.Count(r.Tables), units.Count(r.Files), units.Size(r.StoredBytes),
+		units.Count(r.Keys), units.Size(int64(r.Bytes)), r.Checksum, verified)
+	if err != nil || env.json || len(tables) == 0 {
+		return err
+	}
+	heading := ""
+	if len(tables) > largestTablesShown {
+		slices.SortFunc(tables, func(a, b backup.Table) int {
+			return cmp.Or(cmp.Compare(b.StoredBytes, a.StoredBytes), cmp.Compare(a.Name, b.Name))
+		})
+		tables, heading = tables[:largestTablesShown], "\nThe largest tables (--list shows all):"
+	}
+	if err := env.printf("%s", heading); err != nil {
+		return err
+	}
+	return env.listBackupTables(tables)
+}
+
+func (env *environment) listBackupTables(tables []backup.Table) error {
+	type tableReport struct {
+		Name string `json:"name"`
+		totalsReport
+	}
+	list := env.list("NAME", "FILES", "STORED", "KEYS", "BYTES", "CHECKSUM")
+	for _, t := range tables {
+		r := tableReport{t.Name, reportTotals(t.Files, t.StoredBytes, t.Totals)}
+		if err := list.row(r, t.Name, units.Count(t.Files), units.Size(t.StoredBytes), units.Count(t.Keys), units.Size(int64(t.Bytes)), r.Checksum); err != nil {
+			return err
+		}
+	}
+	return list.flush()
+}

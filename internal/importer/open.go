@@ -1,0 +1,31 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+)
+
+// Decompress returns the contents of a file whose name ends in .gz, .zst or
+// .zstd, and any other file as it is. Closing the result leaves file open.
+func Decompress(file io.Reader, name string) (io.ReadCloser, error) {
+	switch strings.ToLower(filepath.Ext(name)) {
+	case ".gz":
+		r, err := gzip.NewReader(file)
+		if err != nil {
+			return nil, fmt.Errorf("%s is named as gzip but cannot be read as such: %w", name, err)
+		}
+		return r, nil
+	case ".zst", ".zstd":
+		r, err := zstd.NewReader(file)
+		if err != nil {
+			return nil, err
+		}
+		return r.IOReadCloser(), nil
+	}
+	return io.NopCloser(file), nil
+}
