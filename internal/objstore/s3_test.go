@@ -117,15 +117,19 @@ func TestPatientRidesOutErrorsAndCuts(t *testing.T) {
 		name := fmt.Sprint(i)
 		wantError(t, p.PutNew(t.Context(), name, strings.NewReader(data)), nil)
 		wantError(t, p.PutNew(t.Context(), name, strings.NewReader("other")), fs.ErrExist)
+		before := e.Stats().Bytes
 		body, err := p.Get(t.Context(), name)
 		wantError(t, err, nil)
 		if got, err := io.ReadAll(body); err != nil || string(got) != data {
 			t.Fatalf("read %d bytes: %v", len(got), err)
 		}
 		wantError(t, body.Close(), nil)
+		if sent := e.Stats().Bytes - before; sent != int64(len(data)) {
+			t.Errorf("the store sent %d bytes, so the body was not resumed where it broke", sent)
+		}
 	}
-	if stats := e.Stats(); stats.Faults < 10 || stats.Bytes > 11<<20 {
-		t.Errorf("want faults and resumed bodies, got %+v", stats)
+	if stats := e.Stats(); stats.Faults < 10 {
+		t.Errorf("too few faults: %+v", stats)
 	}
 }
 
