@@ -33,6 +33,22 @@ type Config struct {
 	Meter *Meter `json:"-"`
 }
 
+// Check refuses values that have no meaning.
+func (c Config) Check() error {
+	if min(c.Latency, c.Faults.StallFor) < 0 || min(c.Bandwidth, c.ConnBandwidth, c.Requests) < 0 {
+		return errors.New("times and caps cannot be negative")
+	}
+	if c.LatencyP99 != 0 && (c.Latency == 0 || c.LatencyP99 < c.Latency) {
+		return errors.New("a p99 latency needs a median latency that is no longer")
+	}
+	for _, share := range []float64{c.Faults.Errors, c.Faults.Cuts, c.Faults.Stalls, c.Faults.Flips} {
+		if valid := share >= 0 && share <= 1; !valid {
+			return errors.New("a fault's share is from 0 to 1: write 0.02 for 2%")
+		}
+	}
+	return nil
+}
+
 // Meter holds the caps and counters of a whole store.
 type Meter struct {
 	in, out, admitted                   links.Bucket
@@ -83,9 +99,9 @@ func (s *Server) SetCaps(bandwidth, requests int64) {
 	s.admitted.SetRate(requests)
 }
 
-// Serve answers the connections of l until Close, and then returns nil.
+// Serve answers the connections of l until either is closed, and then returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	if err := s.http.Serve(links.WrapListener(l, s.pace)); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(links.WrapListener(l, s.pace)); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	return nil
