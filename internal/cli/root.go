@@ -35,14 +35,23 @@ func newRootCommand(env *environment) *cobra.Command {
 	group("Backups", []*cobra.Command{
 		newImportCommand(env),
 		newInspectCommand(env),
+		newBackupCommand(env),
 	})
 	group("Restores", []*cobra.Command{
-		// plan, restore, jobs, job
+		newRestoreCommand(env),
+		newJobsCommand(env),
+		newJobCommand(env),
 	})
 	group("Data", []*cobra.Command{
 		// get, put, delete, scan, export, tables
 	})
 	group("Operations", []*cobra.Command{
+		newNodesCommand(env),
+		newShardsCommand(env),
+		newTableCommand(env),
+		newVerifyCommand(env),
+		newNodeCommand(env),
+		newRecoverCommand(env),
 		newInitCommand(env),
 		newCertCommand(env),
 	})

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+const (
+	// reachTimeout is how long a command looks for a leading coordinator before it gives up.
+	reachTimeout = 20 * time.Second
+	// pollTimeout bounds one call of a command that polls, so that it can say that it is waiting.
+	pollTimeout = 5 * time.Second
+	retryPause  = 200 * time.Millisecond
+)
+
+// admin is an operator's connection to a cluster. Its calls are repeated until their context ends
+// for as long as the cluster is unavailable, which the protocol makes safe.
+type admin struct {
+	api.AdminClient
+	pool         *rpc.Pool
+	coordinators []string
+}
+
+// connect opens the cluster that the user named. The caller closes the pool.
+func (env *environment) connect() (*admin, error) {
+	folder, err := env.folder()
+	if err != nil {
+		return nil, err
+	}
+	if !folder.Role.May(trust.Operator) {
+		return nil, fmt.Errorf("permission denied: this command needs the operator role, and the cluster folder has the %s role; "+
+			"use the folder from `longshore up`, `init` or `cert issue --role operator`", folder.Role)
+	}
+	pool := rpc.NewPool(folder, nil)
+	return &admin{api.NewAdminClient(persistent{rpc.NewLeader(pool, folder.Coordinators)}), pool, folder.Coordinators}, nil
+}
+
+// withAdmin makes a command's RunE from a function that uses the cluster.
+func (env *environment) withAdmin(run func(ctx context.Context, a *admin, args []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		a, err := env.connect()
+		if err != nil {
+			return err
+		}
+		defer a.pool.Close()
+		return run(command.Context(), a, args)
+	}
+}
+
+// persistent adds to a Leader the repeating of calls that the leader itself could not finish.
+type persistent struct{ *rpc.Leader }
+
+func (p persistent) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	for {
+		err := p.Leader.Invoke(ctx, method, request, reply, options...)
+		if !unavailable(err) || !rest(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+// unavailable reports whether a call that failed with err may succeed when repeated.
+func unavailable(err error) bool {
+	return status.Code(err) == codes.Unavailable || api.ReasonOf(err) == api.Reason_REASON_OUTCOME_UNKNOWN
+}
+
+// rest waits for a while, and reports whether ctx is still live.
+func rest(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+type method[Request, Reply any] func(context.Context, Request, ...grpc.CallOption) (Reply, error)
+
+// ask makes a call that is answered at once, or else fails after timeout.
+func ask[Request, Reply any](ctx context.Context, timeout time.Duration, call method[Request, Reply], request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return call(ctx, request)
+}
+
+// await makes a call that may take long. It fails if the cluster is unavailable from the start, and
+// otherwise outlasts any outage, since the call may already have had its effect.
+func await[Request, Reply any](ctx context.Context, a *admin, call method[Request, Reply], request Request) (Reply, error) {
+	if _, err := ask(ctx, reachTimeout, a.ListJobs, &api.ListJobsRequest{}); err != nil {
+		var none Reply
+		return none, err
+	}
+	return call(ctx, request)
+}
+
+// collect returns all of a stream's messages. It starts again if the leader changes midway, so that
+// the result is never a part of the whole.
+func collect[Request, Page any](ctx context.Context, a *admin, call method[Request, grpc.ServerStreamingClient[Page]], request Request) ([]*Page, error) {
+	const attempts = 10
+	for attempt := 1; ; attempt++ {
+		stream, err := await(ctx, a, call, request)
+		if err != nil {
+			return nil, err
+		}
+		var pages []*Page
+		page, err := stream.Recv()
+		for ; err == nil; page, err = stream.Recv() {
+			pages = append(pages, page)
+		}
+		if errors.Is(err, io.EOF) {
+			return pages, nil
+		}
+		if !unavailable(err) || attempt == attempts || !rest(ctx, time.Duration(attempt)*retryPause) {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+func newBackupCommand(env *environment) *cobra.Command {
+	var (
+		request = &api.BackupRequest{Token: rand.Uint64()}
+		follow  followFlags
+	)
+	command := &cobra.Command{
+		Use:   "backup --to URL",
+		Short: "Back up live tables",
+		Long: `Back up tables as of one moment, while clients keep writing, and follow the job to its end.
+
+Every node and coordinator must be able to write to URL. An existing backup is never overwritten.`,
+		Example: `  longshore backup --to s3://backups/tuesday
+  longshore backup --to ./orders-backup --tables 'orders*' --rate-limit 100MB/s`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&request.Url, "to", "", "`URL` of the new backup")
+	flags.StringArrayVar(&request.Tables, "tables", nil, "back up only tables that match this `glob` (repeatable)")
+	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster writes to the store, such as 500MB/s")
+	flags.StringVar(&request.Id, "id", "", "the job's `name`; the same name attaches to that job")
+	follow.add(command)
+
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if request.Url == "" {
+			return usagef("no destination is named: pass --to URL")
+		}
+		if request.Url, err = objstore.Normalize(request.Url); err != nil {
+			return err
+		}
+		return follow.check()
+	}
+	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+		job, err := await(ctx, a, a.Backup, request)
+		if err != nil {
+			return submitError(ctx, err)
+		}
+		env.logf("Job %s backs up %s.", printable(job.Id), counted(job.Tables, "table"))
+		return env.follow(ctx, a, job, follow)
+	})
+	return command
+}

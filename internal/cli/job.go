@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+func newJobCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "job",
+		Short:   "Show, follow or steer one job",
+		Example: "  longshore job wait monday\n  longshore job limit monday 200MB/s",
+	}
+	command.AddCommand(
+		newJobShowCommand(env),
+		newJobWaitCommand(env),
+		env.controlsJob(&api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_PAUSE}, &cobra.Command{
+			Use:     "pause ID",
+			Short:   "Pause a job until it is resumed",
+			Example: "  longshore job pause monday",
+			Args:    cobra.ExactArgs(1),
+		}),
+		env.controlsJob(&api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_RESUME}, &cobra.Command{
+			Use:     "resume ID",
+			Short:   "Go on with a paused job, or a failed one whose backup is repaired",
+			Example: "  longshore job resume monday && longshore job wait monday",
+			Args:    cobra.ExactArgs(1),
+		}),
+		env.controlsJob(&api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_CANCEL}, &cobra.Command{
+			Use:     "cancel ID",
+			Short:   "End a job: restored tables stay, and the rest are removed",
+			Example: "  longshore job cancel monday",
+			Args:    cobra.ExactArgs(1),
+		}),
+		newJobLimitCommand(env),
+		newJobFirstCommand(env),
+	)
+	return command
+}
+
+func newJobShowCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:     "show ID",
+		Short:   "Describe a job as it stands",
+		Example: "  longshore job show monday --json",
+		Args:    cobra.ExactArgs(1),
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+			job, err := ask(ctx, reachTimeout, a.GetJob, &api.GetJobRequest{Id: args[0]})
+			if err != nil {
+				return err
+			}
+			return env.printJob(job)
+		}),
+	}
+}
+
+func newJobWaitCommand(env *environment) *cobra.Command {
+	var follow followFlags
+	command := &cobra.Command{
+		Use:     "wait ID",
+		Short:   "Follow a job to its end; exit with 0 only if it succeeds",
+		Example: "  longshore job wait monday --report monday.json",
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) error { return follow.check() },
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+			job, err := ask(ctx, reachTimeout, a.GetJob, &api.GetJobRequest{Id: args[0]})
+			if err != nil {
+				return err
+			}
+			return env.follow(ctx, a, job, follow)
+		}),
+	}
+	follow.addReport(command)
+	return command
+}
+
+func newJobLimitCommand(env *environment) *cobra.Command {
+	request := &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_LIMIT}
+	return env.controlsJob(request, &cobra.Command{
+		Use:     "limit ID RATE",
+		Short:   "Change a job's limit on store traffic; 0 lifts it",
+		Example: "  longshore job limit monday 200MB/s\n  longshore job limit monday 0",
+		Args:    cobra.ExactArgs(2),
+		PreRunE: func(_ *cobra.Command, args []string) (err error) {
+			request.RateLimit, err = units.ParseRate(args[1])
+			return err
+		},
+	})
+}
+
+func newJobFirstCommand(env *environment) *cobra.Command {
+	request := &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_FIRST}
+	return env.controlsJob(request, &cobra.Command{
+		Use:     "first ID GLOB...",
+		Short:   "Load the matching tables of a restore before the others",
+		Example: "  longshore job first monday 'orders*' customers",
+		Args:    cobra.MinimumNArgs(2),
+		PreRun:  func(_ *cobra.Command, args []string) { request.First = args[1:] },
+	})
+}
+
+// controlsJob makes command send request for the job that its first argument names.
+func (env *environment) controlsJob(request *api.ControlJobRequest, command *cobra.Command) *cobra.Command {
+	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+		request.Id = args[0]
+		job, err := await(ctx, a, a.ControlJob, request)
+		if err != nil {
+			return err
+		}
+		limit := ""
+		if job.RateLimit > 0 && !jobEnded(job) {
+			limit = ", with a limit of " + units.Rate(job.RateLimit)
+		}
+		return env.result(objectOf(job), "Job %s: %s%s.", printable(job.Id), job.State, limit)
+	})
+	return command
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+const (
+	jobPaused    = "paused"
+	jobSucceeded = "succeeded"
+	jobFailed    = "failed"
+	jobCancelled = "cancelled"
+)
+
+func jobEnded(job *api.Job) bool {
+	return job.State == jobSucceeded || job.State == jobFailed || job.State == jobCancelled
+}
+
+func (env *environment) printJob(job *api.Job) error {
+	return env.result(objectOf(job), "%s", summarizeJob(job))
+}
+
+// summarizeJob describes a job as it stands, or as it ended.
+func summarizeJob(job *api.Job) facts {
+	var f facts
+	f.add("Job", "%s: %s, %s", job.Id, job.Kind, job.Url)
+	f.add("State", "%s after %s", job.State, span(job.Seconds))
+	if job.Reason != "" {
+		f.add("Reason", "%s", job.Reason)
+	}
+	tables := fmt.Sprintf("%s of %s", units.Count(job.TablesDone), units.Count(job.Tables))
+	if job.TablesFailed > 0 {
+		tables += fmt.Sprintf("; %s failed", units.Count(job.TablesFailed))
+	}
+	f.add("Tables", "%s", tables)
+	f.add("Data", "%s of %s, in %s and %s",
+		units.Size(job.BytesDone), units.Size(job.Bytes), counted(job.Files, "file"), counted(job.Shards, "shard"))
+	summarizePace(&f, job)
+	if t := job.Traffic; t.GetRequests() > 0 {
+		f.add("Traffic", "%s with the store, %s between nodes", units.Size(t.StoreBytes), units.Size(t.PeerBytes))
+		f.add("Requests", "%s; %s retried, %s throttled, %s hedged",
+			units.Count(t.Requests), units.Count(t.Retries), units.Count(t.Throttled), units.Count(t.Hedged))
+	}
+	if job.Moved > 0 {
+		f.add("Moved", "%s away from slow or dead nodes", counted(job.Moved, "replica"))
+	}
+	if job.Balance != nil {
+		f.add("Balance", "%s; %s", describeBalance(job.Balance), counted(job.SmallShards, "small shard"))
+	}
+	if len(job.ExemptNodes) > 0 {
+		f.add("Behind", "%s: slow, absent or added, so may hold less than a share until refilled", strings.Join(job.ExemptNodes, ", "))
+	}
+	if job.Kind == "restore" && job.TablesDone > 0 {
+		f.add("Checksums", "%s read back from the engine; the sums of %s equal the backup's (%016x in all)",
+			counted(job.KeysVerified, "key"), counted(job.TablesDone, "table"), job.Checksum)
+	}
+	return f
+}
+
+func summarizePace(f *facts, job *api.Job) {
+	if len(job.Phases) > 0 {
+		var phases []string
+		for _, phase := range job.Phases {
+			phases = append(phases, phase.Name+" "+span(phase.Seconds))
+		}
+		f.add("Phases", "%s", strings.Join(phases, ", "))
+	}
+	switch {
+	case !jobEnded(job):
+		f.add("Rate", "%s", describePace(job))
+		if job.Bottleneck != "" {
+			f.add("Bottleneck", "%s", job.Bottleneck)
+		}
+	case job.Seconds > 0:
+		f.add("Rate", "%s of backup, on average", units.Rate(float64(job.BytesDone)/job.Seconds))
+	}
+	if job.RateLimit > 0 {
+		f.add("Limit", "%s", units.Rate(job.RateLimit))
+	}
+}
+
+func describePace(job *api.Job) string {
+	if job.SecondsLeft < 0 || job.State == jobPaused {
+		return units.Rate(job.Rate)
+	}
+	return fmt.Sprintf("%s, %s left", units.Rate(job.Rate), span(job.SecondsLeft))
+}

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+func newJobsCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:     "jobs",
+		Short:   "List restores and backups",
+		Example: "  longshore jobs\n  longshore jobs --json | jq 'select(.state == \"paused\").reason'",
+		Args:    cobra.NoArgs,
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+			reply, err := ask(ctx, reachTimeout, a.ListJobs, &api.ListJobsRequest{})
+			if err != nil {
+				return err
+			}
+			list := env.list("ID", "KIND", "STATE", "TABLES", "DATA", "TIME", "REASON")
+			for _, job := range reply.Jobs {
+				tables := fmt.Sprintf("%s of %s", units.Count(job.TablesDone), units.Count(job.Tables))
+				data := fmt.Sprintf("%s of %s", units.Size(job.BytesDone), units.Size(job.Bytes))
+				if err := list.row(objectOf(job), job.Id, job.Kind, job.State, tables, data, span(job.Seconds), job.Reason); err != nil {
+					return err
+				}
+			}
+			return list.flush()
+		}),
+	}
+}

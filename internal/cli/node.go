@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+func newNodeCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "node",
+		Short:   "Retire a node or coordinator",
+		Example: "  longshore node drain node-7\n  longshore node remove node-7",
+	}
+	command.AddCommand(&cobra.Command{
+		Use:     "drain NAME",
+		Short:   "Move all of a node's replicas to other nodes, and wait until it is empty",
+		Example: "  longshore node drain node-7",
+		Args:    cobra.ExactArgs(1),
+		RunE:    env.changesNode(api.ChangeNodeRequest_ACTION_DRAIN, "drained"),
+	}, &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Take a node or coordinator out of the cluster for good",
+		Example: "  longshore node remove node-7",
+		Args:    cobra.ExactArgs(1),
+		RunE:    env.changesNode(api.ChangeNodeRequest_ACTION_REMOVE, "removed"),
+	})
+	return command
+}
+
+// changesNode returns a RunE that repeats an action until the node holds no replica.
+func (env *environment) changesNode(action api.ChangeNodeRequest_Action, done string) func(*cobra.Command, []string) error {
+	return env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+		name, request := args[0], &api.ChangeNodeRequest{Action: action, Name: args[0]}
+		reply, err := await(ctx, a, a.ChangeNode, request)
+		for said := (time.Time{}); err == nil && reply.ReplicasLeft > 0; {
+			if time.Since(said) > pollTimeout {
+				env.logf("%s still holds %s.", printable(name), counted(reply.ReplicasLeft, "replica"))
+				said = time.Now()
+			}
+			rest(ctx, retryPause)
+			if reply, err = a.ChangeNode(ctx, request); err != nil && ctx.Err() != nil {
+				return fmt.Errorf("stopped waiting for %s, whose replicas go on moving; repeat the command to finish", name)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return env.result(object{{"name", name}, {"state", done}}, "%s is %s.", printable(name), done)
+	})
+}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// printPlan prints a restore's plan. As JSON, the skews stand beside the other fields.
+func (env *environment) printPlan(plan *api.Plan) error {
+	if env.json {
+		fields := slices.DeleteFunc(objectOf(plan), func(m member) bool { return m.name == "balance" })
+		return env.printJSON(append(fields, objectOf(plan.Balance)...))
+	}
+	var f facts
+	f.add("Backup", "%s, %s, %s", counted(plan.Tables, "table"), counted(plan.Files, "file"), units.Size(plan.Bytes))
+	f.add("Shards", "%s of about %s on %s; %s small",
+		units.Count(plan.Shards), units.BinarySize(plan.ShardSize), counted(plan.Nodes, "node"), units.Count(plan.SmallShards))
+	f.add("Balance", "%s", describeBalance(plan.Balance))
+	if plan.DoubledUp > 0 {
+		f.add("Zones", "%s with two replicas in one zone", counted(plan.DoubledUp, "shard"))
+	}
+	if plan.DiskFree > 0 {
+		f.add("Disk", "%s needed and %s free, on the node with the least to spare", units.Size(plan.DiskNeeded), units.Size(plan.DiskFree))
+	} else if plan.DiskNeeded > 0 {
+		f.add("Disk", "%s needed on the fullest node", units.Size(plan.DiskNeeded))
+	}
+	if plan.ExpectedSeconds > 0 {
+		f.add("Time", "about %s, from a short probe of the store", span(plan.ExpectedSeconds))
+	}
+	for _, note := range plan.Notes {
+		f.add("Note", "%s", note)
+	}
+	return env.printf("%s", f)
+}
+
+func describeBalance(b *api.Balance) string {
+	return fmt.Sprintf("max / mean per node: replicas %.2f, leaders %.2f, bytes %.2f", b.GetReplicaSkew(), b.GetLeaderSkew(), b.GetByteSkew())
+}
+
+// facts is a block of labelled lines.
+type facts []string
+
+func (f *facts) add(label, format string, args ...any) {
+	*f = append(*f, fmt.Sprintf("%-10s %s", label, printable(fmt.Sprintf(format, args...))))
+}
+
+func (f facts) String() string { return strings.Join(f, "\n") }

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+var restoreSources = map[string]api.Source{
+	"auto": api.Source_SOURCE_AUTO, "store": api.Source_SOURCE_STORE, "peers": api.Source_SOURCE_PEERS,
+}
+
+func newRestoreCommand(env *environment) *cobra.Command {
+	var (
+		request = &api.RestoreRequest{Token: rand.Uint64()}
+		source  string
+		follow  followFlags
+	)
+	command := &cobra.Command{
+		Use:   "restore URL",
+		Short: "Restore a backup into the cluster",
+		Long: `Restore a backup into the cluster, and follow the job to its end.
+
+URL is s3://bucket/prefix (with ?endpoint=URL&region=R if needed), file:///path or a plain path.
+Every node and coordinator must be able to read it. Each table becomes readable, whole, as soon as
+it is loaded and verified.
+
+The job runs in the cluster and outlives this command. Ctrl-C only detaches; repeating the command
+attaches to its unfinished job.`,
+		Example: `  longshore restore s3://backups/monday --dry-run
+  longshore restore s3://backups/monday --id monday --first 'orders*' --report monday.txt
+  longshore restore ./backup --tables 'users/*' --prefix check/ --detach`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&request.Tables, "tables", nil, "restore only tables that match this `glob` (repeatable)")
+	flags.StringArrayVar(&request.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
+	flags.StringArrayVar(&request.First, "first", nil, "load tables that match this `glob` before the others (repeatable)")
+	flags.StringVar(&request.Prefix, "prefix", "", "put this before each table's name")
+	flags.Var((*units.SizeFlag)(&request.ShardSize), "shard-size", "shard size to aim for (default: up to 256MiB, less for small backups)")
+	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster reads from the store, such as 500MB/s")
+	flags.StringVar(&source, "source", "auto", "where replicas get files: store, peers (one download for each shard) or auto")
+	flags.StringVar(&request.Id, "id", "", "the job's `name`; the same name attaches to that job")
+	flags.BoolVar(&request.DryRun, "dry-run", false, "check everything and print the plan, changing nothing")
+	follow.add(command)
+	command.MarkFlagsMutuallyExclusive("dry-run", "report")
+
+	command.PreRunE = func(_ *cobra.Command, args []string) (err error) {
+		var known bool
+		if request.Source, known = restoreSources[source]; !known {
+			return usagef("unknown --source %q: use auto, store or peers", source)
+		}
+		if request.Url, err = objstore.Normalize(args[0]); err != nil {
+			return err
+		}
+		return follow.check()
+	}
+	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+		return env.restore(ctx, a, request, follow)
+	})
+	return command
+}
+
+func (env *environment) restore(ctx context.Context, a *admin, request *api.RestoreRequest, flags followFlags) error {
+	reply, err := await(ctx, a, a.Restore, request)
+	if err != nil {
+		return submitError(ctx, err)
+	}
+	if reply.Job == nil {
+		return env.printPlan(reply.Plan)
+	}
+	job, verb := reply.Job, "Started"
+	if reply.Attached {
+		verb = "Attached to"
+	}
+	env.logf("%s job %s: %s, %s.", verb, printable(job.Id), counted(job.Tables, "table"), units.Size(job.Bytes))
+	return env.follow(ctx, a, job, flags)
+}

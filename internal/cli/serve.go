@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+// runner runs a node or a coordinator until its context ends.
+type runner func(context.Context, process.Config) error
+
+func newServeCommand(env *environment, node, coordinator runner) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node or coordinator",
+		Example: `  longshore serve coordinator --cluster /etc/longshore --data /var/lib/longshore --advertise c1.example:7400
+  longshore serve node --cluster /etc/longshore --data /var/lib/longshore --advertise n1.example:7400 --zone a`,
+	}
+	command.AddCommand(
+		newServeRoleCommand(env, "node", "Run a node, which holds shards and serves clients", node),
+		newServeRoleCommand(env, "coordinator", "Run a coordinator, which holds the catalog and runs jobs", coordinator),
+	)
+	return command
+}
+
+type serveFlags struct {
+	config     process.Config
+	listen     string
+	outboundIP net.IP
+	logLevel   slog.Level
+}
+
+func newServeRoleCommand(env *environment, role, short string, run runner) *cobra.Command {
+	var f serveFlags
+	command := &cobra.Command{
+		Use:   role + " --data DIR --advertise HOST:PORT",
+		Short: short,
+		Long: short + `.
+
+--cluster names a folder from "longshore cert issue --role node". Store credentials come from the
+standard AWS settings. Logs go to stderr as JSON, and SIGTERM stops the process.`,
+		Example: "  longshore serve " + role + " --cluster /etc/longshore --data /var/lib/longshore --advertise host.example:7400 --zone a",
+		Args:    cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error { return f.complete() },
+		RunE:    func(command *cobra.Command, _ []string) error { return env.serve(command.Context(), f, run) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.config.Data, "data", "", "`folder` for this process's state")
+	flags.StringVar(&f.listen, "listen", "", "`address` to listen on (default: the advertised address)")
+	flags.StringVar(&f.config.Advertise, "advertise", "", "`address` at which others reach this process (default: the listen address)")
+	flags.StringVar(&f.config.Name, "name", "", "name, unique in the cluster (default: the advertised address)")
+	flags.StringVar(&f.config.Zone, "zone", "default", "failure zone; a shard's replicas go to different zones")
+	flags.IPVar(&f.outboundIP, "outbound-ip", nil, "source address for the connections that this process makes")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	return command
+}
+
+// complete checks the flags and fills in their defaults.
+func (f *serveFlags) complete() error {
+	if f.config.Data == "" {
+		return usagef("no data folder is named: pass --data DIR")
+	}
+	f.config.Advertise = cmp.Or(f.config.Advertise, f.listen)
+	if err := trust.CheckAddress(f.config.Advertise); err != nil {
+		return usagef("--advertise: %w", err)
+	}
+	f.listen = cmp.Or(f.listen, f.config.Advertise)
+	f.config.Name = cmp.Or(f.config.Name, f.config.Advertise)
+	for _, text := range []string{f.config.Name, f.config.Zone} {
+		if text == "" || printable(text) != text {
+			return usagef("--name and --zone must be printable text, not %q", text)
+		}
+	}
+	return nil
+}
+
+func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (err error) {
+	config := f.config
+	if config.Folder, err = env.folder(); err != nil {
+		return err
+	}
+	if config.Folder.Role != trust.Node {
+		return fmt.Errorf("the cluster folder has the %s role, and serving needs the node role; "+
+			"make a folder for this machine with `longshore cert issue --role node --to DIR`", config.Folder.Role)
+	}
+	if config.Listener, err = net.Listen("tcp", f.listen); err != nil {
+		return fmt.Errorf("%w; free that address, or choose another with --listen", err)
+	}
+	defer config.Listener.Close()
+	var dialer net.Dialer
+	if f.outboundIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: f.outboundIP}
+	}
+	config.Dial, config.FS = dialer.DialContext, vfs.Default
+	config.Log = slog.New(slog.NewJSONHandler(env.stderr, &slog.HandlerOptions{Level: f.logLevel})).With("process", config.Name)
+	slog.SetDefault(config.Log)
+
+	config.Log.Info("starting", "version", buildVersion(), "pid", os.Getpid(), "listen", f.listen,
+		"advertise", config.Advertise, "zone", config.Zone, "data", config.Data, "certificate_expires", config.Folder.Expires)
+	if err := run(ctx, config); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return err
+	}
+	config.Log.Info("stopped")
+	return nil
+}

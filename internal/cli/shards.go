@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+func newShardsCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:     "shards",
+		Short:   "List shards, with their sizes, replicas and leaders",
+		Example: "  longshore shards\n  longshore shards --json | jq -r .leader | sort | uniq -c",
+		Args:    cobra.NoArgs,
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+			pages, err := collect(ctx, a, a.ListShards, &api.ListShardsRequest{})
+			if err != nil {
+				return err
+			}
+			list := env.list("ID", "STATE", "STORED", "LOGICAL", "LEADER", "REPLICAS", "NOTE")
+			for _, page := range pages {
+				for _, shard := range page.Shards {
+					err := list.row(objectOf(shard), shard.Id, shard.State, units.Size(shard.StoredBytes), units.Size(shard.LogicalBytes),
+						cmp.Or(shard.Leader, "-"), strings.Join(shard.Replicas, ","), shard.Note)
+					if err != nil {
+						return err
+					}
+				}
+			}
+			return list.flush()
+		}),
+	}
+}

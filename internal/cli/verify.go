@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+func newVerifyCommand(env *environment) *cobra.Command {
+	request := new(api.VerifyRequest)
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Recompute tables' checksums on every replica, and compare them",
+		Long: `Have every replica read its tables back, and compare the replicas' checksums with each other.
+
+The exit status is 1 if a replica disagrees or does not answer. A table that clients have written
+to since it was restored no longer equals its backup, which is shown and is not a fault.`,
+		Example: "  longshore verify\n  longshore verify --tables 'orders*' --json",
+		Args:    cobra.NoArgs,
+		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+			pages, err := collect(ctx, a, a.Verify, request)
+			if err != nil {
+				return err
+			}
+			return env.printVerified(pages)
+		}),
+	}
+	command.Flags().StringArrayVar(&request.Tables, "tables", nil, "verify only tables that match this `glob` (repeatable)")
+	return command
+}
+
+func (env *environment) printVerified(pages []*api.VerifyResponse) error {
+	var total, bad, asRestored int
+	list := env.list("TABLE", "KEYS", "BYTES", "CHECKSUM", "RESULT")
+	for _, page := range pages {
+		for _, table := range page.Tables {
+			total++
+			result := "replicas agree"
+			if table.Problem != "" {
+				bad++
+			} else if table.MatchesBackup {
+				asRestored++
+				result = "replicas agree, and equal the backup"
+			}
+			err := list.row(append(objectOf(table), member{"ok", table.Problem == ""}), table.Name, units.Count(table.Keys),
+				units.Size(int64(table.Bytes)), fmt.Sprintf("%016x", table.Checksum), cmp.Or(table.Problem, result))
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if err := list.flush(); err != nil {
+		return err
+	}
+	if bad > 0 {
+		return fmt.Errorf("%s of %s could not be verified; each row says why, and `longshore shards` shows the replicas",
+			units.Count(bad), counted(total, "table"))
+	}
+	env.logf("Verified %s on every replica; %s unchanged since the restore.", counted(total, "table"), units.Count(asRestored))
+	return nil
+}
