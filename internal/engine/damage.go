@@ -80,8 +80,6 @@ func (d *Disk) backgroundErrorHandler() func(error) {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	return func(err error) {
 		warnings.Do(func() { d.log.Warn("background work on the database failed", "error", err.Error()) })
-		if d.opened.Load() {
-			d.pause(backgroundErrorPause)
-		}
+		d.pause(backgroundErrorPause)
 	}
 }

@@ -32,9 +32,9 @@ const (
 )
 
 // The engine's own keys in the log database begin with 'e'.
-var (
-	identityKey = []byte("e/identity")
-	syncedKey   = []byte("e/synced")
+const (
+	identityKey   = "e/identity"
+	journalPrefix = "e/journal/"
 )
 
 // Disk is a locked data directory with its log database and its identity.
@@ -129,16 +129,14 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 		return err
 	}
 	if !fresh {
-		if d.id, err = d.readNumber(identityKey); err == nil && d.id == 0 {
-			err = errors.New("the log database has no identity")
-		}
+		err = d.readIdentity()
 	}
 	if err == nil {
 		err = openRest(fresh)
 	}
 	if err == nil && fresh {
 		d.id = randomID()
-		err = d.db.Set(identityKey, binary.BigEndian.AppendUint64(nil, d.id), pebble.Sync)
+		err = d.db.Set([]byte(identityKey), binary.BigEndian.AppendUint64(nil, d.id), pebble.Sync)
 	}
 	if err != nil {
 		return errors.Join(err, d.db.Close())
@@ -220,16 +218,13 @@ func (d *Disk) logDamaged(info pebble.DataCorruptionInfo) {
 	})
 }
 
-// readNumber returns zero for a key that is not there.
-func (d *Disk) readNumber(key []byte) (uint64, error) {
-	value, closer, err := d.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
-	}
+func (d *Disk) readIdentity() error {
+	value, closer, err := d.db.Get([]byte(identityKey))
 	if err != nil {
-		return 0, err
+		return fmt.Errorf("read the disk's identity: %w", err)
 	}
-	return binary.BigEndian.Uint64(value), closer.Close()
+	d.id = binary.BigEndian.Uint64(value)
+	return closer.Close()
 }
 
 // makeDir durably creates dir and its missing parents.

@@ -71,7 +71,8 @@ type Engine struct {
 }
 
 // Open opens the engine in cfg.Dir, creating it if need be. If either database is corrupt or has
-// lost files, everything is set aside and the engine starts empty, under a new DiskID.
+// lost files, everything is set aside and the engine starts empty, under a new DiskID. On a full
+// disk it fails or waits for room.
 func Open(cfg Config) (*Engine, error) {
 	e := &Engine{onDamage: cfg.OnDamage}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
@@ -101,6 +102,9 @@ func (e *Engine) openData(fresh bool) error {
 			return err
 		}
 	}
+	if err := e.checkJournals(); err != nil {
+		return err
+	}
 	packs, err := openPackStore(e.fs, e.path(packDir))
 	if err != nil {
 		return err
@@ -113,9 +117,6 @@ func (e *Engine) openData(fresh bool) error {
 	e.data, e.packs = data, packs
 	e.tableOptions = options.MakeWriterOptions(bottomLevel, data.TableFormat())
 	e.readerOptions = options.MakeReaderOptions()
-	if err := e.checkSynced(); err != nil {
-		return errors.Join(err, data.Close(), packs.Close())
-	}
 	return nil
 }
 
@@ -150,6 +151,15 @@ func (e *Engine) enter() error {
 }
 
 func (e *Engine) leave() { e.busy.Done() }
+
+// SyncData makes every Put and Delete that has returned durable. Concurrent calls share a sync.
+func (e *Engine) SyncData() error {
+	if err := e.enter(); err != nil {
+		return err
+	}
+	defer e.leave()
+	return e.data.LogData(nil, pebble.Sync)
+}
 
 // FreeDisk returns the bytes that packs and snapshots may still take. It leaves out a reserve for
 // logs and compactions. A file system with no size, such as one in memory, has plenty.

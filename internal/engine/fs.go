@@ -16,7 +16,8 @@ const fullDiskRetry = 250 * time.Millisecond
 // instead. They are not preallocated either, which would cost an idle node 13 MB.
 type databaseFS struct {
 	vfs.FS
-	disk *Disk
+	disk  *Disk
+	noted bool // each sync of a journal is noted in the log database
 }
 
 func (f databaseFS) Unwrap() vfs.FS { return f.FS }
@@ -28,7 +29,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	for {
 		file, err := f.FS.Create(name, category)
 		if err == nil {
-			return journalFile{file, f.disk}, nil
+			return f.journal(name, file), nil
 		}
 		if !f.disk.waitForRoom(err) {
 			return nil, err
@@ -41,17 +42,25 @@ func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 	if err != nil {
 		return nil, err
 	}
-	return journalFile{file, f.disk}, nil
+	return f.journal(newName, file), nil
 }
 
-type journalFile struct {
+func (f databaseFS) journal(path string, file vfs.File) vfs.File {
+	file = patientFile{file, f.disk}
+	if name := f.PathBase(path); f.noted && journalName.MatchString(name) {
+		return &notedFile{File: file, log: f.disk.db, note: journalNote{name: name}}
+	}
+	return file
+}
+
+type patientFile struct {
 	vfs.File
 	disk *Disk
 }
 
-func (journalFile) Preallocate(_, _ int64) error { return nil }
+func (patientFile) Preallocate(_, _ int64) error { return nil }
 
-func (f journalFile) Write(p []byte) (written int, err error) {
+func (f patientFile) Write(p []byte) (written int, err error) {
 	for {
 		n, err := f.File.Write(p[written:])
 		written += n

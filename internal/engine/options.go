@@ -55,6 +55,7 @@ func (d *Disk) logOptions() *pebble.Options {
 
 func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options := e.baseOptions()
+	options.FS = databaseFS{FS: e.fs, disk: e.Disk, noted: true}
 	options.CacheSize = dataCacheSize
 	options.MemTableSize = dataMemTableSize
 	options.MaxOpenFiles = dataOpenFiles

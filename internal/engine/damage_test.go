@@ -1,0 +1,259 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// reopenWatching opens an engine whose damage reports go to the returned channel.
+func reopenWatching(t *testing.T, disk vfs.FS) (*Engine, chan keys.Span) {
+	reports := make(chan keys.Span, 1000)
+	cfg := testConfig(disk)
+	cfg.OnDamage = func(span keys.Span, _ error) { reports <- span }
+	return open(t, cfg), reports
+}
+
+func TestDamagedPackIsReportedAndReplaced(t *testing.T) {
+	harms := map[string]func(vfs.FS, string){
+		"missing":   func(disk vfs.FS, path string) { must(0, disk.Remove(path)) },
+		"truncated": func(disk vfs.FS, path string) { editFile(disk, path, func(b []byte) []byte { return b[:len(b)/2] }) },
+		"zeroed":    func(disk vfs.FS, path string) { editFile(disk, path, func(b []byte) []byte { clear(b); return b }) },
+		"data":      func(disk vfs.FS, path string) { editFile(disk, path, flipAt(0.1)) },
+		"footer":    func(disk vfs.FS, path string) { editFile(disk, path, flipAt(1)) },
+	}
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk := vfs.NewMem()
+			badSpan, goodSpan := keys.TablesSpan(1, 3), keys.TablesSpan(4, 3)
+			bad, good := randomTables(1, 1, 3, 100, 100), randomTables(2, 4, 3, 100, 100)
+			e := openSwept(t, disk)
+			load(t, e, badSpan, bad)
+			path := filesIn(disk, packDir, packSuffix)[0]
+			load(t, e, goodSpan, good)
+			check(t, e.Close())
+			harm(disk, path)
+
+			e, reports := reopenWatching(t, disk)
+			badLease, goodLease := must(e.Claim(badSpan)), must(e.Claim(goodSpan))
+			check(t, e.Sweep())
+			if _, err := badLease.Totals(t.Context()); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("reading damaged data: %v", err)
+			}
+			for key, want := range bad {
+				if value, _, err := badLease.Get([]byte(key)); !errors.Is(err, ErrDamaged) && string(value) != want {
+					t.Fatalf("a wrong value for %x, with error %v", key, err)
+				}
+			}
+			if span := <-reports; !bytes.Equal(span.Start, badSpan.Start) {
+				t.Fatalf("damage was reported in %x", span)
+			}
+			expect(t, goodLease, good)
+			check(t, badLease.Release())
+			expect(t, load(t, e, badSpan, bad), bad)
+		})
+	}
+}
+
+func TestMissingPackIsReportedWithoutARead(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	e := openSwept(t, disk)
+	load(t, e, keys.TableSpan(1), randomTables(1, 1, 1, 10, 10))
+	check(t, e.Close())
+	check(t, disk.Remove(filesIn(disk, packDir, packSuffix)[0]))
+	e, reports := reopenWatching(t, disk)
+	must(e.Claim(keys.TableSpan(1)))
+	eventually(t, "the damage is reported", func() bool { return len(reports) > 0 })
+}
+
+func TestCorruptFileAcrossTwoLeases(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	data := randomTables(1, 1, 2, 100, 100)
+	e := openSwept(t, disk)
+	pack, files := newPack(e, data, 1000)
+	check(t, must(e.Claim(keys.TablesSpan(1, 2))).AttachCopy(pack, files))
+	check(t, e.Close())
+	editFile(disk, filesIn(disk, dataDir, ".sst")[0], flipAt(1))
+
+	e, reports := reopenWatching(t, disk)
+	left, right := must(e.Claim(keys.TableSpan(1))), must(e.Claim(keys.TableSpan(2)))
+	check(t, e.Sweep())
+	eventually(t, "both owners are told", func() bool { return len(reports) >= 2 })
+	check(t, left.Release())
+	if _, err := scanAll(right); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the neighbour must stay damaged, not become empty: %v", err)
+	}
+	check(t, right.Release())
+	expect(t, must(e.Claim(keys.TablesSpan(1, 2))), contents{})
+}
+
+// usedDisk returns a closed disk with attached, flushed and merely synced data in tables 1 to 3.
+func usedDisk(t *testing.T) (disk *vfs.MemFS, id uint64, data contents) {
+	disk, data = vfs.NewCrashableMem(), randomTables(1, 1, 2, 20, 100)
+	e := openSwept(t, disk)
+	lease := must(e.Claim(keys.TableSpan(3)))
+	for i := range 20 {
+		key := keys.Encode(3, userKey(i))
+		data[string(key)] = "written"
+		check(t, lease.Put(key, []byte("written")))
+		check(t, e.SyncData())
+		if i == 10 {
+			check(t, errors.Join(e.data.Flush(), e.LogDB().Flush()))
+		}
+	}
+	for table := range uint64(2) {
+		span := keys.TableSpan(1 + table)
+		load(t, e, span, data.within(span))
+	}
+	check(t, e.LogDB().Set([]byte("owner"), nil, pebble.Sync))
+	check(t, e.Close())
+	return disk, e.DiskID(), data
+}
+
+// Whichever file is harmed, the disk is whole, reports damage, or starts empty under a new identity.
+func TestNoHarmGoesUnnoticed(t *testing.T) {
+	t.Parallel()
+	original, id, data := usedDisk(t)
+	harms := map[string]func(vfs.FS, string){
+		"removed": func(disk vfs.FS, path string) { must(0, disk.Remove(path)) },
+	}
+	for _, share := range []float64{0, 0.3, 0.6, 0.8, 0.97} {
+		harms[fmt.Sprint("flipped at ", share)] = func(disk vfs.FS, path string) { editFile(disk, path, flipAt(share)) }
+		harms[fmt.Sprint("cut at ", share)] = func(disk vfs.FS, path string) {
+			editFile(disk, path, func(b []byte) []byte { return b[:int(share*float64(len(b)))] })
+		}
+	}
+	for _, path := range append(filesIn(original, dataDir, ""), filesIn(original, logDir, "")...) {
+		for name, harm := range harms {
+			if name != "removed" && must(original.Stat(path)).Size() == 0 {
+				continue
+			}
+			t.Run(path+" "+name, func(t *testing.T) {
+				disk := original.CrashClone(vfs.CrashCloneCfg{})
+				harm(disk, path)
+				e := open(t, testConfig(disk))
+				got, err := scanAll(must(e.Claim(keys.TablesSpan(1, 3))))
+				switch {
+				case errors.Is(err, ErrDamaged):
+				case err != nil:
+					t.Fatal(err)
+				case e.DiskID() == id && !maps.Equal(got, data):
+					t.Fatalf("the disk kept its identity with %d of %d pairs", len(got), len(data))
+				case e.DiskID() != id && (len(got) > 0 || len(filesIn(disk, "", "damaged-")) != 1):
+					t.Fatal("a new identity must come with an empty disk, and the old contents set aside")
+				}
+			})
+		}
+	}
+}
+
+func TestLostDatabaseGivesANewIdentity(t *testing.T) {
+	t.Parallel()
+	for _, dir := range []string{logDir, dataDir} {
+		disk, id, _ := usedDisk(t)
+		check(t, disk.RemoveAll(disk.PathJoin(testDir, dir)))
+		e := open(t, testConfig(disk))
+		if e.DiskID() == id {
+			t.Fatalf("the identity outlived the %s database", dir)
+		}
+		expect(t, must(e.Claim(everything)), contents{})
+	}
+}
+
+func TestPassingErrorsSetNothingAside(t *testing.T) {
+	t.Parallel()
+	original, id, data := usedDisk(t)
+	for failFrom, failed := int64(1), true; failed; failFrom++ {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		var writes atomic.Int64
+		full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpCreate && op.Kind != errorfs.OpFileWrite {
+				return nil
+			}
+			// Open waits for a flush that keeps failing, so the trouble has to end.
+			if n := writes.Add(1); n >= failFrom && n < failFrom+4 {
+				return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+			}
+			return nil
+		}))
+		e, err := Open(testConfig(full))
+		if failed = writes.Load() >= failFrom; err == nil {
+			check(t, e.SyncData())
+			check(t, e.Close())
+		} else if !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("write %d: %v", failFrom, err)
+		}
+		if e = open(t, testConfig(disk)); e.DiskID() != id {
+			t.Fatalf("a disk that was full from write %d on lost its identity", failFrom)
+		}
+		expect(t, must(e.Claim(everything)), data)
+	}
+}
+
+func TestSecondOpenIsRefused(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	openSwept(t, disk)
+	if _, err := Open(testConfig(disk)); err == nil || len(filesIn(disk, "", "damaged-")) > 0 {
+		t.Fatalf("opening a locked disk: %v", err)
+	}
+}
+
+func TestWritesWaitOutAFullDisk(t *testing.T) {
+	t.Parallel()
+	var refusals atomic.Int64
+	e := openSwept(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".log") && refusals.Add(-1) >= 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	refusals.Store(2)
+	check(t, must(e.Claim(everything)).Put(keys.Encode(1, []byte("k")), nil))
+	check(t, e.SyncData())
+	if refusals.Load() >= 0 {
+		t.Fatal("the write was not repeated")
+	}
+}
+
+func TestCorruptLogIsSetAsideAtTheNextOpen(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	d := must(OpenDisk(testConfig(disk)))
+	for key, value := range randomTables(1, 'r'<<56, 1, 1000, 100) {
+		check(t, d.LogDB().Set([]byte(key), []byte(value), pebble.NoSync))
+	}
+	check(t, errors.Join(d.LogDB().Flush(), d.Close()))
+	editFile(disk, filesIn(disk, logDir, ".sst")[0], flipAt(0.5))
+
+	d = must(OpenDisk(testConfig(disk)))
+	iter := must(d.LogDB().NewIter(nil))
+	for valid := iter.First(); valid; {
+		valid = iter.Next()
+	}
+	if iter.Close() == nil {
+		t.Fatal("the corrupt block was read without an error")
+	}
+	<-d.Broken()
+	check(t, d.Close())
+	next := must(OpenDisk(testConfig(disk)))
+	if next.DiskID() == d.DiskID() {
+		t.Fatal("the broken disk kept its identity")
+	}
+	check(t, next.Close())
+}

@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble takes damage near the end of a write-ahead log or MANIFEST for a torn write, and opens
+// without the records there, although they were synced. The log database would then vouch for
+// data that has gone. So after each sync of such a journal its length and checksum are noted in
+// the log database. The note is not synced, but whatever is written there later, and relies on
+// the data, cannot outlive it.
+
+var journalName = regexp.MustCompile(`^(MANIFEST-)?(\d+)(\.log)?$`)
+
+// parseJournal returns a journal's kind, and its number, which rises.
+func parseJournal(name string) (kind string, number uint64) {
+	parts := journalName.FindStringSubmatch(name)
+	if parts == nil {
+		return "", 0
+	}
+	number, _ = strconv.ParseUint(parts[2], 10, 64)
+	return parts[1] + parts[3], number
+}
+
+// journalNote says that a file durably begins with length bytes that have the CRC-32C sum.
+type journalNote struct {
+	name   string
+	length int64
+	sum    uint32
+}
+
+func (n journalNote) encode() []byte {
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(n.length)), n.sum), n.name...)
+}
+
+func decodeJournalNote(b []byte) journalNote {
+	return journalNote{length: int64(binary.BigEndian.Uint64(b)), sum: binary.BigEndian.Uint32(b[8:]), name: string(b[12:])}
+}
+
+// notedFile is a journal being written. Pebble writes and syncs it from one goroutine at a time.
+type notedFile struct {
+	vfs.File
+	log  *pebble.DB
+	note journalNote
+}
+
+func (f *notedFile) Write(p []byte) (int, error) {
+	sum := crc32.Update(f.note.sum, castagnoli, p) // first, since Write may change p
+	n, err := f.File.Write(p)
+	if err == nil {
+		f.note.sum, f.note.length = sum, f.note.length+int64(n)
+	}
+	return n, err
+}
+
+func (f *notedFile) Sync() error     { return f.afterSync(f.File.Sync()) }
+func (f *notedFile) SyncData() error { return f.afterSync(f.File.SyncData()) }
+
+func (f *notedFile) afterSync(err error) error {
+	if err != nil {
+		return err
+	}
+	kind, _ := parseJournal(f.note.name)
+	return f.log.Set([]byte(journalPrefix+kind), f.note.encode(), pebble.NoSync)
+}
+
+// checkJournals fails if the data database's journals have lost anything that was noted. It then
+// drops the notes, because Pebble may use the name of a file that a crash cut short again.
+func (d *Disk) checkJournals() error {
+	for _, kind := range []string{".log", "MANIFEST-"} {
+		key := []byte(journalPrefix + kind)
+		value, closer, err := d.db.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		note := decodeJournalNote(value)
+		if err := errors.Join(closer.Close(), d.checkJournal(note)); err != nil {
+			return fmt.Errorf("data database: %w", err)
+		}
+		if err := d.db.Delete(key, pebble.Sync); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disk) checkJournal(note journalNote) error {
+	names, err := d.fs.List(d.path(dataDir))
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(names, note.name) {
+		// Pebble misses a MANIFEST by itself. A write-ahead log goes only after a newer one exists.
+		kind, number := parseJournal(note.name)
+		replaced := slices.ContainsFunc(names, func(name string) bool {
+			k, n := parseJournal(name)
+			return k == kind && n > number
+		})
+		if isWriteAheadLog(note.name) && !replaced {
+			return fmt.Errorf("%s is missing", note.name)
+		}
+		return nil
+	}
+	file, err := d.fs.Open(d.fs.PathJoin(d.path(dataDir), note.name))
+	if err != nil {
+		return err
+	}
+	sum := crc32.New(castagnoli)
+	length, err := io.Copy(sum, io.LimitReader(file, note.length))
+	if err == nil && (length != note.length || sum.Sum32() != note.sum) {
+		err = fmt.Errorf("%s no longer holds the %d bytes that were synced", note.name, note.length)
+	}
+	return errors.Join(err, file.Close())
+}
