@@ -95,7 +95,7 @@ type Shard struct {
 	Leaving []*Replica `protobuf:"bytes,7,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	// The id of the replica that should lead.
 	Leader uint64 `protobuf:"varint,8,opt,name=leader,proto3" json:"leader,omitempty"`
-	// Set until the shard is published.
+	// Once the shard is published, only the epoch remains.
 	Content *Content `protobuf:"bytes,9,opt,name=content,proto3" json:"content,omitempty"`
 	Fences  []*Fence `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
 	// At most one of split, freeze and absorb is set, and then members do not change.

@@ -1,0 +1,108 @@
+// Package balance keeps a cluster whole, compact and even. It replaces lost
+// replicas, splits large shards, merges small ones, and spreads replicas,
+// leaders and bytes. It is pure: it reads a health.View and returns catalog
+// commands. It keeps no plans, so a new leader carries on where another stopped.
+//
+// Only repair touches the shards of a job that is still loading.
+package balance
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// freezeLimit is how long a merge may keep a shard from serving before it is called off.
+	freezeLimit = 3 * time.Second
+	// mergeRest is how long a shard is left alone after that.
+	mergeRest = 15 * time.Second
+)
+
+// Balancer remembers the little that the view does not.
+type Balancer struct {
+	ailing  map[uint64]struct{}  // shards with a ruined replica
+	frozen  map[uint64]time.Time // since when, by shard
+	resting map[uint64]time.Time // until when a shard is not to be frozen again
+}
+
+// New returns a balancer for a new leader.
+func New() *Balancer {
+	return &Balancer{ailing: map[uint64]struct{}{}, frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{}}
+}
+
+// Step returns what should follow a change to s or to its reports, or nil.
+func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
+	delete(b.ailing, s.Id)
+	for _, r := range s.Replicas {
+		if v.Ruined(s, r) {
+			b.ailing[s.Id] = struct{}{}
+		}
+	}
+	if s.Freeze != nil {
+		return b.stepMerge(v, s)
+	}
+	delete(b.frozen, s.Id)
+	_, report := v.Leader(s)
+	if s.State != pb.Shard_SEALED || report == nil {
+		return nil
+	}
+	stored, logical := v.Sizes(s)
+	if !s.Settled && report.DoneGen == s.Gen {
+		return &pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{At: catalog.At(s), StoredBytes: stored, LogicalBytes: logical}}}
+	}
+	if middle := report.Sizes.GetMiddle(); middle != nil && stored > s.SplitSize && s.Published && !s.KeepSmall && v.Healthy(s) {
+		split := &pb.BeginSplit{At: catalog.At(s), Key: middle, StoredBytes: stored, LogicalBytes: logical}
+		return &pb.Command{Kind: &pb.Command_BeginSplit{BeginSplit: split}}
+	}
+	return nil
+}
+
+// stepMerge commits a merge once every replica of its right shard is frozen,
+// and calls it off if anything is amiss before then.
+func (b *Balancer) stepMerge(v *health.View, right *pb.Shard) *pb.Command {
+	if v.Absorbing(right) {
+		delete(b.frozen, right.Id)
+		return nil
+	}
+	if _, ok := b.frozen[right.Id]; !ok {
+		b.frozen[right.Id] = v.Now
+	}
+	abort := &pb.Command{Kind: &pb.Command_AbortMerge{AbortMerge: catalog.At(right)}}
+	if v.Now.Sub(b.frozen[right.Id]) > freezeLimit {
+		b.resting[right.Id] = v.Now.Add(mergeRest)
+		return abort
+	}
+	if !v.CanAbsorb(right) {
+		return abort
+	}
+	ready := v.Healthy(v.Shard(right.Freeze.Left))
+	for _, r := range right.Replicas {
+		if v.Away(r.Node) > 0 || v.Ruined(right, r) {
+			return abort
+		}
+		ready = ready && v.Report(right, r).GetFrozenGen() == right.Gen
+	}
+	if !ready {
+		return nil
+	}
+	return &pb.Command{Kind: &pb.Command_CommitMerge{CommitMerge: catalog.At(right)}}
+}
+
+// Tick marks the shards whose time may be up, for Step to see again.
+func (b *Balancer) Tick(v *health.View) {
+	for id := range b.frozen {
+		if v.Shard(id) == nil {
+			delete(b.frozen, id)
+		}
+		v.Touch(id)
+	}
+	for id, until := range b.resting {
+		if v.Now.After(until) {
+			delete(b.resting, id)
+			v.Touch(id)
+		}
+	}
+}

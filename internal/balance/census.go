@@ -1,0 +1,182 @@
+package balance
+
+import (
+	"math"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+)
+
+// tightMean is the mean replica count from which P5's tighter bound applies.
+const tightMean = 32
+
+// member is one usable node's share of the shards in a census.
+type member struct {
+	*Target
+	shards  []*entry
+	exempt  bool
+	count   int // replicas
+	leads   int // shards that it should lead
+	leading int // shards that it does lead
+	bytes   int64
+}
+
+// entry is one shard in a census.
+type entry struct {
+	*pb.Shard
+	stored  int64
+	small   bool
+	healthy bool
+	lead    *member // the planned leader if it runs, or else the real one; may be nil
+}
+
+// census is the published shards that no loading job owns, which are the ones
+// that P4 and P5 are about.
+type census struct {
+	*Round
+	entries []*entry // in key order
+	members []*member
+	byName  map[string]*member
+	// settling means that a job waits for the bounds, so only moves that they need are made.
+	settling bool
+	// moving means that an earlier order that changes the counts is still being carried out.
+	moving bool
+}
+
+func newCensus(r *Round, settling []*pb.JobRecord) *census {
+	v := r.View
+	c := &census{Round: r, byName: map[string]*member{}, settling: len(settling) > 0}
+	for _, t := range r.Targets {
+		exempt := slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return slices.Contains(job.ExemptNodes, t.Name) })
+		c.byName[t.Name] = &member{Target: t, exempt: exempt}
+		c.members = append(c.members, c.byName[t.Name])
+	}
+	for s := range v.ShardsFrom(nil) {
+		job := v.Job(s.Job)
+		if s.Published && (job == nil || job.State != pb.JobRecord_RUNNING || catalog.Loaded(job)) {
+			c.add(s)
+		}
+	}
+	return c
+}
+
+func (c *census) add(s *pb.Shard) {
+	v := c.View
+	stored, logical := v.Sizes(s)
+	e := &entry{Shard: s, stored: stored, small: plan.Small(stored, logical), healthy: v.Healthy(s)}
+	c.entries = append(c.entries, e)
+	leader, _ := v.Leader(s)
+	if e.lead = c.byName[leader.GetNode()]; e.lead != nil {
+		e.lead.leading++
+	}
+	for _, r := range s.Replicas {
+		m := c.byName[r.Node]
+		if m == nil {
+			continue
+		}
+		m.shards = append(m.shards, e)
+		m.count++
+		m.bytes += stored
+		if r.Id == s.Leader && leader != nil && v.Runs(s, r) {
+			e.lead = m
+			c.moving = c.moving || leader != r
+		}
+	}
+	if e.lead != nil {
+		e.lead.leads++
+	}
+	c.moving = c.moving || !s.Settled && v.Serves(s)
+}
+
+// bounds is a range of counts.
+type bounds struct{ least, most int }
+
+func (b bounds) under(m *member, count int) bool { return count < b.least && !m.exempt }
+
+func (c *census) mean(count func(*member) int) float64 {
+	sum := 0
+	for _, m := range c.members {
+		sum += count(m)
+	}
+	return float64(sum) / float64(max(1, len(c.members)))
+}
+
+func replicas(m *member) int { return m.count }
+func leads(m *member) int    { return m.leads }
+func leading(m *member) int  { return m.leading }
+
+// required returns the bounds that P5 sets on a count.
+func (c *census) required(count func(*member) int) bounds {
+	mean, factor := c.mean(count), 1.25
+	if c.mean(replicas) >= tightMean && !slices.ContainsFunc(c.members, func(m *member) bool { return m.exempt }) {
+		factor = 1.05
+	}
+	return bounds{int(mean / 2), Most(mean, factor)}
+}
+
+// wanted returns the bounds to work towards now.
+func (c *census) wanted(count func(*member) int) bounds {
+	if c.settling {
+		return c.required(count)
+	}
+	mean := c.mean(count)
+	return bounds{int(min(math.Ceil(mean*0.98), mean)), Most(mean, 1.02)}
+}
+
+func (c *census) within(count func(*member) int) bool {
+	b := c.required(count)
+	return !slices.ContainsFunc(c.members, func(m *member) bool { return count(m) > b.most || b.under(m, count(m)) })
+}
+
+func (c *census) skew(amount func(*member) int) float64 {
+	most := 0
+	for _, m := range c.members {
+		most = max(most, amount(m))
+	}
+	if most == 0 {
+		return 1
+	}
+	return float64(most) / c.mean(amount)
+}
+
+// Verdict is how compact and even a cluster is.
+type Verdict struct {
+	Balance *api.Balance
+	Small   int64
+	// Pending says what P4 or P5 still waits for; empty if they hold, or nothing more can be done.
+	Pending string
+}
+
+// Even orders the merges and moves that make the cluster compact and
+// balanced. settling lists the jobs that wait for that.
+func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
+	c := newCensus(r, settling)
+	verdict := Verdict{Balance: &api.Balance{
+		ReplicaSkew: c.skew(replicas), LeaderSkew: c.skew(leading),
+		ByteSkew: c.skew(func(m *member) int { return int(m.bytes) }),
+	}}
+	for _, e := range c.entries {
+		if e.small {
+			verdict.Small++
+		}
+	}
+	even := c.within(replicas) && c.within(leading) && c.within(leads)
+	// Merges change the counts, so they come first.
+	if c.merge(b.resting) {
+		verdict.Pending = "merging small shards"
+		return verdict
+	}
+	before := len(r.Commands)
+	c.spreadReplicas()
+	c.spreadLeaders()
+	if len(r.Commands) == before && !c.settling && !c.moving {
+		c.spreadBytes()
+	}
+	if !even && (c.moving || len(r.Commands) > before) {
+		verdict.Pending = "evening out replicas and leaders"
+	}
+	return verdict
+}

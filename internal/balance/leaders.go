@@ -1,0 +1,72 @@
+package balance
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// spreadLeaders evens out leadership without moving data. A node may share no
+// shard with an emptier one, so leadership is passed along the shortest chain
+// of shards that ends at one. When no such chain is left, no assignment is more even.
+func (c *census) spreadLeaders() {
+	b := c.wanted(leads)
+	changed := map[*entry]bool{}
+	order := slices.Clone(c.members)
+	for again := true; again && len(changed) < 2048; {
+		again = false
+		slices.SortStableFunc(order, func(a, b *member) int { return b.leads - a.leads })
+		if !slices.ContainsFunc(order, func(m *member) bool { return m.leads > b.most || b.under(m, m.leads) }) {
+			break
+		}
+		fewest := order[len(order)-1].leads
+		dead := map[*member]bool{} // reach no node that could take a leader
+		for _, from := range order {
+			if from.leads-fewest >= 2 && !dead[from] && c.passLead(from, b, dead, changed) {
+				again = true
+			}
+		}
+	}
+	for _, e := range c.entries {
+		if changed[e] {
+			c.Add(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: e.Id, Replica: replicaOn(e, e.lead).Id}}}, e.Shard)
+		}
+	}
+}
+
+// passLead searches breadth first for a node that should take one leader from
+// `from`, and shifts leadership along the way to it.
+func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed map[*entry]bool) bool {
+	via := map[*member]*entry{from: nil}
+	queue := []*member{from}
+	for i := 0; i < len(queue); i++ {
+		for _, e := range queue[i].shards {
+			if e.lead != queue[i] || c.Busy(e.Shard) || !e.Settled {
+				continue
+			}
+			for _, r := range e.Replicas {
+				to := c.byName[r.Node]
+				if _, seen := via[to]; seen || to == nil || dead[to] || !c.View.Runs(e.Shard, r) {
+					continue
+				}
+				via[to] = e
+				queue = append(queue, to)
+				if from.leads-to.leads < 2 || to.leads >= b.most || from.leads <= b.most && !b.under(to, to.leads) {
+					continue
+				}
+				from.leads--
+				to.leads++
+				for to != from {
+					e := via[to]
+					to, e.lead = e.lead, to
+					changed[e] = true
+				}
+				return true
+			}
+		}
+	}
+	for _, m := range queue {
+		dead[m] = true
+	}
+	return false
+}

@@ -1,0 +1,108 @@
+package balance
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// JobPatience is how long an absent node may hold up a job.
+	JobPatience = 3 * time.Second
+	// Patience is how long an absent node keeps its other replicas.
+	Patience = 2 * time.Minute
+)
+
+// Repair replaces replicas that are ruined, or whose nodes are draining or stay away.
+func (b *Balancer) Repair(r *Round) {
+	v := r.View
+	if len(r.Targets) < catalog.Copies {
+		return
+	}
+	suspects := maps.Clone(b.ailing)
+	for _, n := range v.Nodes() {
+		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience || v.Away(n.Name) > JobPatience && v.Waiting() {
+			maps.Copy(suspects, v.Holding(n.Name).Shards)
+		}
+	}
+	running := v.Running()
+	exempted := map[string]bool{}
+	for _, id := range slices.Sorted(maps.Keys(suspects)) {
+		s := v.Shard(id)
+		if s == nil {
+			delete(b.ailing, id)
+			continue
+		}
+		if r.Full() {
+			return
+		}
+		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool { return r.unfit(s, replica, running) })
+		if i < 0 || s.State == pb.Shard_DAMAGED || s.Reshaping() || !r.replace(s, s.Replicas[i]) {
+			continue
+		}
+		if node := s.Replicas[i].Node; !exempted[node] {
+			exempted[node] = true
+			r.Exempt(node)
+		}
+	}
+}
+
+// Exempt frees a node from P5's minimum in every running job.
+func (r *Round) Exempt(node string) {
+	for _, job := range r.View.Running() {
+		if !slices.Contains(job.ExemptNodes, node) {
+			r.Add(&pb.Command{Kind: &pb.Command_Exempt{Exempt: &pb.Exempt{Job: job.Number, Node: node}}})
+		}
+	}
+}
+
+// Owns reports whether s holds any of a job's tables.
+func Owns(job *pb.JobRecord, s *pb.Shard) bool {
+	return s.Job == job.Number || catalog.JobSpan(job).Overlaps(s.Span())
+}
+
+func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, running []*pb.JobRecord) bool {
+	v := r.View
+	patience := Patience
+	if s.Job == 0 && !s.Published || slices.ContainsFunc(running, func(job *pb.JobRecord) bool { return !job.Held && Owns(job, s) }) {
+		patience = JobPatience
+	}
+	return v.Ruined(s, replica) || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > patience
+}
+
+// replace moves a replica if the shard can fill a new one. If it cannot and
+// holds no client data yet, it starts again from the backup.
+func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
+	v := r.View
+	if s.State == pb.Shard_SEALED && !v.Serves(s) {
+		return r.rebuild(s)
+	}
+	t := r.Best(s, from, func(t *Target) float64 {
+		if t.Name == from.Node {
+			return 0 // staying put keeps the balance as it was
+		}
+		return float64(t.Replicas)
+	})
+	if t == nil || s.State == pb.Shard_SEALED && t.Filling >= maxFilling {
+		return false
+	}
+	r.Move(s, from, t)
+	return true
+}
+
+func (r *Round) rebuild(s *pb.Shard) bool {
+	v := r.View
+	// An election takes a moment; only a shard that cannot hold one is given up.
+	stuck := v.Lost(s) || slices.ContainsFunc(s.Members(), func(m *pb.Replica) bool { return v.Away(m.Node) > 2*JobPatience })
+	if s.Published || !stuck || v.Job(s.Job).GetState() != pb.JobRecord_RUNNING {
+		return false
+	}
+	team := r.Team(s.StoredBytes)
+	if team != nil {
+		r.Add(&pb.Command{Kind: &pb.Command_Rebuild{Rebuild: &pb.Rebuild{At: catalog.At(s), Nodes: team}}}, s)
+	}
+	return team != nil
+}

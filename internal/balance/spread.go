@@ -1,0 +1,124 @@
+package balance
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// spreadReplicas moves replicas from full nodes to empty ones. It first tries
+// moves that keep zones apart, and doubles up only where P5 requires it.
+func (c *census) spreadReplicas() {
+	if !c.shift(c.wanted(replicas), false) && !c.moving {
+		c.shift(c.required(replicas), true)
+	}
+}
+
+// shift moves replicas until the counts are within b, and reports whether it moved any.
+func (c *census) shift(b bounds, doubleUp bool) (moved bool) {
+	order := slices.Clone(c.members)
+	tries := 4 * len(order) // a stuck cluster must not cost nodes squared
+	for again := true; again && !c.Full(); {
+		again = false
+		slices.SortStableFunc(order, func(a, b *member) int { return b.count - a.count })
+		for _, from := range order {
+			for _, to := range slices.Backward(order) {
+				if from.count-to.count < 2 || tries < 0 {
+					continue
+				}
+				if from.count <= b.most && !b.under(to, to.count) || to.Filling >= maxFilling || to.exempt && !doubleUp {
+					continue
+				}
+				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), doubleUp); e != nil {
+					c.transfer(e, from, to)
+					moved, again = true, true
+					break
+				}
+				tries--
+			}
+		}
+	}
+	return moved
+}
+
+// choose returns the shard to move between two nodes: the one that does most
+// for zones, then the one nearest to size. It returns nil if none can go.
+func (c *census) choose(from, to *member, size int64, doubleUp bool) (best *entry) {
+	const enough = 128
+	var bestHarm, seen int
+	for _, e := range from.shards {
+		if !e.healthy || c.Busy(e.Shard) {
+			continue
+		}
+		r := replicaOn(e, from)
+		clashes := c.Clashes(e.Shard, r, to.Zone)
+		harm := clashes - c.Clashes(e.Shard, r, from.Zone)
+		if !c.Fits(e.Shard, r, to.Target) || harm > 0 && (!doubleUp || clashes == catalog.Copies-1) {
+			continue
+		}
+		if best == nil || cmp.Or(harm-bestHarm, cmp.Compare(abs(e.stored-size), abs(best.stored-size))) < 0 {
+			best, bestHarm = e, harm
+		}
+		if seen++; seen == enough {
+			break
+		}
+	}
+	return best
+}
+
+func (c *census) transfer(e *entry, from, to *member) {
+	c.Move(e.Shard, replicaOn(e, from), to.Target)
+	from.count--
+	to.count++
+	from.bytes -= e.stored
+	to.bytes += e.stored
+}
+
+func replicaOn(e *entry, m *member) *pb.Replica {
+	return e.Replicas[slices.IndexFunc(e.Replicas, func(r *pb.Replica) bool { return r.Node == m.Name })]
+}
+
+func abs(n int64) int64 { return max(n, -n) }
+
+// spreadBytes swaps a large replica for a small one between a heavy and a
+// light node, which leaves the counts as they are.
+func (c *census) spreadBytes() {
+	order := slices.SortedFunc(slices.Values(c.members), func(a, b *member) int { return cmp.Compare(b.bytes, a.bytes) })
+	mean := int64(c.mean(func(m *member) int { return int(m.bytes) }))
+	used := map[*member]bool{}
+	for _, heavy := range order {
+		if heavy.bytes <= mean+mean/25 {
+			return
+		}
+		for _, light := range slices.Backward(order) {
+			if light.bytes >= mean || used[light] {
+				continue
+			}
+			if c.swap(heavy, light, mean/100) {
+				used[light] = true
+				break
+			}
+		}
+	}
+}
+
+// swap narrows the gap between two nodes by at least gain on each side, if it can.
+func (c *census) swap(heavy, light *member, gain int64) bool {
+	gap := heavy.bytes - light.bytes
+	small := c.choose(light, heavy, 0, false)
+	if small == nil {
+		return false
+	}
+	large := c.choose(heavy, light, small.stored+gap/2, false)
+	if large == nil {
+		return false
+	}
+	if shift := large.stored - small.stored; shift <= gain || shift >= gap-gain {
+		return false
+	}
+	c.transfer(large, heavy, light)
+	c.transfer(small, light, heavy)
+	return true
+}

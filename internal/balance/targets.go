@@ -1,0 +1,173 @@
+package balance
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// Reserve is the disk space that placement leaves free on every node.
+	Reserve = 256 << 20
+	// maxFilling bounds the snapshots on their way to one node.
+	maxFilling = 8
+)
+
+// Most returns the largest count that P5 allows a node, given its factor over the mean.
+func Most(mean, factor float64) int { return int(max(mean*factor+1e-9, math.Ceil(mean-1e-9))) }
+
+// Target is a node that can take replicas, with what it holds and has been given in this round.
+type Target struct {
+	Name, Zone string
+	Replicas   int
+	Filling    int
+	Room       int64
+}
+
+// Round gathers the commands of one pass, and keeps them from clashing: a
+// shard gets one command at most, and no node is promised more than it can take.
+type Round struct {
+	View     *health.View
+	Targets  []*Target
+	Commands []*pb.Command
+
+	most int // replicas that P5 allows one node
+	busy map[uint64]bool
+}
+
+// NewRound starts a pass over the cluster as v has it.
+func NewRound(v *health.View) *Round {
+	r := &Round{View: v, busy: map[uint64]bool{}}
+	for _, n := range v.Usable() {
+		h := v.Holding(n.Name)
+		r.Targets = append(r.Targets, &Target{Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Filling: h.Filling, Room: Room(v, n.Name)})
+	}
+	r.most = Most(float64(catalog.Copies*v.ShardCount())/float64(max(1, len(r.Targets))), 1.25)
+	return r
+}
+
+// Room returns the stored bytes that a node can still be given.
+func Room(v *health.View, node string) int64 {
+	status := v.Status(node)
+	return max(0, status.Free-status.Backlog()-Reserve)
+}
+
+// Add adds a command that concerns the given shards.
+func (r *Round) Add(command *pb.Command, shards ...*pb.Shard) {
+	r.Commands = append(r.Commands, command)
+	for _, s := range shards {
+		r.busy[s.Id] = true
+	}
+}
+
+// Busy reports whether a shard already has its command.
+func (r *Round) Busy(s *pb.Shard) bool { return r.busy[s.Id] }
+
+// Full reports whether the round has as many commands as one batch should carry.
+func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
+
+// Crowded reports whether one more replica would put t past P5.
+func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
+
+// Move orders one of s's replicas to t.
+func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {
+	r.Add(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(s), Replica: from.Id, To: t.Name}}}, s)
+	if t.Name != from.Node {
+		t.Replicas++
+	}
+	t.Room -= s.StoredBytes
+	if s.State == pb.Shard_SEALED {
+		t.Filling++
+	}
+}
+
+// Fits reports whether t can take the place of one of s's replicas.
+func (r *Round) Fits(s *pb.Shard, from *pb.Replica, t *Target) bool {
+	if t.Room < s.StoredBytes {
+		return false
+	}
+	others := 0
+	for _, o := range s.Replicas {
+		if o != from && o.Node == t.Name {
+			return false
+		}
+		if o != from && r.View.Runs(s, o) {
+			others++
+		}
+	}
+	// A node deletes what it has of the shard to make way. Unless that is
+	// ruined anyway, the shard must be able to do without it.
+	for _, o := range s.Members() {
+		if o.Node == t.Name && !r.View.Ruined(s, o) && (o == from || others < catalog.Copies-1) {
+			return false
+		}
+	}
+	return true
+}
+
+// Clashes counts the replicas of s, other than from, that are in a zone.
+func (r *Round) Clashes(s *pb.Shard, from *pb.Replica, zone string) (count int) {
+	for _, o := range s.Replicas {
+		if o != from && zone != "" && r.View.Node(o.Node).Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// Best returns the target that should replace a replica, or nil if none fits.
+// It keeps P5 first, then zones apart, then cost low. An infinite cost rules a target out.
+func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) (best *Target) {
+	var bestRank int
+	var bestCost float64
+	for _, t := range r.Targets {
+		c := cost(t)
+		if math.IsInf(c, 1) || !r.Fits(s, from, t) {
+			continue
+		}
+		rank := r.Clashes(s, from, t.Zone)
+		if rank == catalog.Copies-1 {
+			rank = 10 // one zone for all is worse than a crowded node
+		}
+		if r.Crowded(t) && t.Name != from.Node {
+			rank += 5
+		}
+		if best == nil || rank < bestRank || rank == bestRank && c < bestCost {
+			best, bestRank, bestCost = t, rank, c
+		}
+	}
+	return best
+}
+
+// Team picks the nodes for one new shard, leader first: the emptiest, in
+// different zones where it can. It returns nil if too few have room.
+func (r *Round) Team(stored int64) (names []string) {
+	var team []*Target
+	for range catalog.Copies {
+		free := slices.DeleteFunc(slices.Clone(r.Targets), func(t *Target) bool { return t.Room < stored || slices.Contains(team, t) })
+		if len(free) == 0 {
+			return nil
+		}
+		clash := func(t *Target) (count int) {
+			for _, o := range team {
+				if o.Zone == t.Zone {
+					count++
+				}
+			}
+			return count
+		}
+		team = append(team, slices.MinFunc(free, func(a, b *Target) int {
+			return cmp.Or(clash(a)-clash(b), a.Replicas-b.Replicas)
+		}))
+	}
+	for _, t := range team {
+		t.Replicas++
+		t.Room -= stored
+		names = append(names, t.Name)
+	}
+	return names
+}

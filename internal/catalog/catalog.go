@@ -1,0 +1,173 @@
+// Package catalog is the cluster's replicated state: its nodes, tables, shards
+// and jobs. It is a deterministic state machine with no I/O and no clock.
+// Every command names the ids that it expects and is checked when applied, so
+// a repeated, late or stale one changes nothing.
+//
+// Invariants:
+//  1. Shards do not overlap, and a ready table lies wholly in published shards.
+//  2. A name belongs to at most one table.
+//  3. Table, shard, replica and job ids are never reused.
+//  4. Table and shard records are never changed in place, so a reader may keep
+//     one. Node and job records are, and must be read under the owner's lock.
+//
+// A Catalog is not safe for concurrent use.
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/google/btree"
+
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+)
+
+// Copies is the number of replicas of every shard.
+const Copies = plan.Copies
+
+var (
+	// ErrStale refuses a command that was decided on an older state.
+	ErrStale = errors.New("the catalog has changed")
+	// ErrBusy refuses a command that can succeed once other work has finished.
+	ErrBusy = errors.New("the catalog is busy")
+	// ErrNoTable refuses a change to a table that does not exist.
+	ErrNoTable = errors.New("no such table")
+)
+
+// Watcher hears of changes while they are applied. It must not call back.
+type Watcher interface {
+	// ShardChanged gives a shard's old and new records. One of them may be nil.
+	ShardChanged(before, after *pb.Shard)
+	NodeChanged(name string)
+}
+
+// Catalog is the state. The zero value is not usable; call New.
+type Catalog struct {
+	header *pb.Header
+	nodes  map[string]*pb.NodeRecord
+	jobs   map[uint64]*pb.JobRecord
+	tables *btree.BTreeG[*pb.TableRecord] // by id
+	shards *btree.BTreeG[*pb.Shard]       // by start key
+
+	// Indexes, rebuilt from the records above.
+	names      *btree.BTreeG[name]
+	shardByID  map[uint64]*pb.Shard
+	jobByID    map[string]*pb.JobRecord
+	holdings   map[string]*Holding
+	open       map[uint64]int // by job: shards that are neither published nor damaged
+	unsealed   map[uint64]int // by table: its pieces that are not sealed
+	unfinished map[uint64]*pb.JobRecord
+
+	watcher Watcher
+	now     int64 // the time of the batch being applied
+}
+
+type name struct {
+	text  string
+	table uint64
+}
+
+// New returns an empty catalog.
+func New() *Catalog {
+	const degree = 32
+	return &Catalog{
+		header:     &pb.Header{},
+		nodes:      map[string]*pb.NodeRecord{},
+		jobs:       map[uint64]*pb.JobRecord{},
+		tables:     btree.NewG(degree, func(a, b *pb.TableRecord) bool { return a.Id < b.Id }),
+		shards:     btree.NewG(degree, func(a, b *pb.Shard) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
+		names:      btree.NewG(degree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
+		shardByID:  map[uint64]*pb.Shard{},
+		jobByID:    map[string]*pb.JobRecord{},
+		holdings:   map[string]*Holding{},
+		open:       map[uint64]int{},
+		unsealed:   map[uint64]int{},
+		unfinished: map[uint64]*pb.JobRecord{},
+	}
+}
+
+// Watch sets the watcher, which may be nil.
+func (c *Catalog) Watch(w Watcher) { c.watcher = w }
+
+// Cluster returns the cluster's identity, or zero before it is founded.
+func (c *Catalog) Cluster() uint64 { return c.header.Cluster }
+
+// Revision returns the log index of the last batch applied.
+func (c *Catalog) Revision() uint64 { return c.header.Revision }
+
+// NamesRevision returns the revision at which a name was last claimed.
+func (c *Catalog) NamesRevision() uint64 { return c.header.NamesRevision }
+
+// Apply carries out a batch, and returns for each command why it was refused, or nil.
+func (c *Catalog) Apply(revision uint64, batch *pb.Batch) []error {
+	c.header.Revision, c.now = revision, batch.UnixMs
+	errs := make([]error, len(batch.Commands))
+	for i, command := range batch.Commands {
+		errs[i] = c.apply(command)
+	}
+	return errs
+}
+
+func (c *Catalog) apply(command *pb.Command) error {
+	switch k := command.Kind.(type) {
+	case *pb.Command_Found:
+		if c.header.Cluster == 0 {
+			c.header.Cluster = k.Found
+		}
+		return nil
+	case *pb.Command_Register:
+		return c.register(k.Register)
+	case *pb.Command_SetNodeState:
+		return c.setNodeState(k.SetNodeState)
+
+	case *pb.Command_OpenJob:
+		return c.openJob(k.OpenJob)
+	case *pb.Command_AddTables:
+		return c.addTables(k.AddTables)
+	case *pb.Command_AddShards:
+		return c.addShards(k.AddShards)
+	case *pb.Command_Seal:
+		return c.seal(k.Seal)
+	case *pb.Command_Exclude:
+		return c.exclude(k.Exclude)
+	case *pb.Command_Publish:
+		return c.publish(k.Publish)
+	case *pb.Command_Rebuild:
+		return c.rebuild(k.Rebuild)
+	case *pb.Command_Retry:
+		return c.retry(k.Retry)
+	case *pb.Command_ControlJob:
+		return c.controlJob(k.ControlJob)
+	case *pb.Command_FinishJob:
+		return c.finishJob(k.FinishJob)
+	case *pb.Command_Exempt:
+		return c.exempt(k.Exempt)
+	case *pb.Command_Prioritize:
+		return c.prioritize(k.Prioritize)
+
+	case *pb.Command_Move:
+		return c.move(k.Move)
+	case *pb.Command_Lead:
+		return c.lead(k.Lead)
+	case *pb.Command_Settle:
+		return c.settle(k.Settle)
+	case *pb.Command_BeginSplit:
+		return c.beginSplit(k.BeginSplit)
+	case *pb.Command_BeginMerge:
+		return c.beginMerge(k.BeginMerge)
+	case *pb.Command_CommitMerge:
+		return c.commitMerge(k.CommitMerge)
+	case *pb.Command_AbortMerge:
+		return c.abortMerge(k.AbortMerge)
+	case *pb.Command_Waive:
+		return c.waive(k.Waive)
+
+	case *pb.Command_ChangeTable:
+		return c.changeTable(k.ChangeTable)
+	}
+	// Skipping a command would let this copy drift from the others.
+	panic(fmt.Sprintf("catalog: unknown command %v; this coordinator is older than its peers", command))
+}

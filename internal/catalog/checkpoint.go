@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Capture returns a function that writes the catalog as it is now. Capturing
+// copies no table or shard, and the function may run while the catalog changes.
+func (c *Catalog) Capture() func(io.Writer) error {
+	records := []*pb.Record{{Kind: &pb.Record_Header{Header: proto.CloneOf(c.header)}}}
+	for _, n := range c.Nodes() {
+		records = append(records, &pb.Record{Kind: &pb.Record_Node{Node: proto.CloneOf(n)}})
+	}
+	for _, job := range c.Jobs() {
+		records = append(records, &pb.Record{Kind: &pb.Record_Job{Job: proto.CloneOf(job)}})
+	}
+	tables, shards := c.tables.Clone(), c.shards.Clone()
+
+	return func(to io.Writer) (err error) {
+		w := bufio.NewWriter(to)
+		write := func(r *pb.Record) bool {
+			if err == nil {
+				_, err = protodelim.MarshalTo(w, r)
+			}
+			return err == nil
+		}
+		for _, r := range records {
+			write(r)
+		}
+		tables.Ascend(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
+		shards.Ascend(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
+		if !write(&pb.Record{Kind: &pb.Record_End{End: true}}) {
+			return err
+		}
+		return w.Flush()
+	}
+}
+
+// Read returns the catalog that a capture wrote.
+func Read(from io.Reader) (*Catalog, error) {
+	c, r := New(), bufio.NewReader(from)
+	for {
+		var record pb.Record
+		if err := (protodelim.UnmarshalOptions{MaxSize: 32 << 20}).UnmarshalFrom(r, &record); err != nil {
+			return nil, fmt.Errorf("reading the catalog's checkpoint: %w", err)
+		}
+		switch k := record.Kind.(type) {
+		case *pb.Record_Header:
+			c.header = k.Header
+		case *pb.Record_Node:
+			c.nodes[k.Node.Name] = k.Node
+		case *pb.Record_Job:
+			c.putJob(k.Job)
+		case *pb.Record_Table:
+			c.addTable(k.Table)
+		case *pb.Record_Shard:
+			c.putShard(k.Shard)
+		case *pb.Record_End:
+			return c, nil
+		default:
+			return nil, fmt.Errorf("the catalog's checkpoint has a record from a newer version: %v", &record)
+		}
+	}
+}

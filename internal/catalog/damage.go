@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// keptDamage is how many damaged files a job names. Each failed table has its own reason.
+const keptDamage = 10
+
+// exclude fails the damaged tables of a loading shard. A shared shard goes on
+// without them; a piece waits for the job to be resumed.
+func (c *Catalog) exclude(cmd *pb.Exclude) error {
+	s, err := c.editLoading(cmd.Shard, cmd.Epoch)
+	if err != nil {
+		return err
+	}
+	pending := c.Pending(s)
+	damaged := slices.DeleteFunc(slices.Clone(pending), func(t *pb.TableRecord) bool { return cmd.Reasons[t.Id] == "" })
+	switch {
+	case len(damaged) == 0 || s.Job == 0:
+		return fmt.Errorf("shard %d has none of the damaged tables: %w", s.Id, ErrStale)
+	case s.Content.Piece:
+		c.damagePiece(s, cmd.Reasons[damaged[0].Id])
+		return nil
+	}
+	for _, t := range damaged {
+		c.fail(t, cmd.Reasons[t.Id])
+		s.StoredBytes -= t.StoredBytes
+		s.LogicalBytes -= int64(t.Bytes)
+		s.Content.Files -= t.Files
+	}
+	if len(damaged) == len(pending) {
+		c.deleteShard(s.Id)
+		return nil
+	}
+	s.Content.Epoch++
+	c.putShard(s)
+	return nil
+}
+
+func (c *Catalog) damagePiece(s *pb.Shard, reason string) {
+	c.unseal(c.jobs[s.Job], s)
+	c.fail(c.Pending(s)[0], reason)
+	s.State = pb.Shard_DAMAGED
+	c.putShard(s)
+}
+
+func (c *Catalog) fail(t *pb.TableRecord, reason string) {
+	job := c.jobs[t.Job]
+	if text := fmt.Sprintf("table %q: %s", t.Name, reason); len(job.Damage) < keptDamage && !slices.Contains(job.Damage, text) {
+		job.Damage = append(job.Damage, text)
+	}
+	if t.State == pb.TableRecord_FAILED {
+		return
+	}
+	c.editTable(t, func(t *pb.TableRecord) { t.State, t.Reason = pb.TableRecord_FAILED, reason })
+	job.TablesFailed++
+	c.noteProgress(job)
+}
+
+// revive makes a failed table, which the caller may change, one to restore again.
+func (c *Catalog) revive(t *pb.TableRecord) {
+	job := c.jobs[t.Job]
+	t.State, t.Reason = pb.TableRecord_RESTORING, ""
+	if job.TablesFailed--; job.TablesFailed == 0 {
+		job.Damage = nil
+	}
+	c.noteProgress(job)
+}
+
+// rebuild replaces an unpublished shard with a new one for the same content.
+// The old replicas may run on for a while, so the tables remember from which
+// revision on a node can be trusted to have dropped them.
+func (c *Catalog) rebuild(cmd *pb.Rebuild) error {
+	s, err := c.editAt(cmd.At)
+	if err != nil {
+		return err
+	}
+	job := c.unfinished[s.Job]
+	if s.Published || s.Job != 0 && job == nil {
+		return fmt.Errorf("rebuilding shard %d: %w", s.Id, ErrStale)
+	}
+	if err := c.checkNodes(cmd.Nodes); err != nil {
+		return err
+	}
+	c.unseal(job, s)
+	c.deleteShard(s.Id)
+	s.Content.ReadBack = nil
+	c.newShard(job, &pb.NewShard{
+		Start: s.Start, End: s.End, Content: s.Content,
+		StoredBytes: s.StoredBytes, LogicalBytes: s.LogicalBytes, Nodes: cmd.Nodes,
+	})
+	repaired := s.State == pb.Shard_DAMAGED && !c.hasDamagedPiece(s)
+	for _, t := range c.Pending(s) {
+		c.editTable(t, func(t *pb.TableRecord) {
+			t.MinRevision = c.header.Revision
+			if repaired {
+				c.revive(t)
+			}
+		})
+	}
+	return nil
+}
+
+// hasDamagedPiece looks to the right of s first, since pieces are rebuilt from left to right.
+func (c *Catalog) hasDamagedPiece(s *pb.Shard) bool {
+	table, _ := s.Span().Tables()
+	whole := keys.TableSpan(table)
+	for _, span := range []keys.Span{{Start: s.End, End: whole.End}, {Start: whole.Start, End: s.Start}} {
+		for piece := range c.ShardsIn(span) {
+			if piece.State == pb.Shard_DAMAGED && piece.Span().Overlaps(whole) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// LeftOut reports whether t failed and was left out of a shared shard.
+func (c *Catalog) LeftOut(t *pb.TableRecord) bool {
+	for s := range c.ShardsIn(keys.TableSpan(t.GetId())) {
+		if s.Content.GetPiece() {
+			return false
+		}
+		break
+	}
+	return t.GetState() == pb.TableRecord_FAILED
+}
+
+// retry gives tables that were left out new ids, and a shard of their own.
+func (c *Catalog) retry(cmd *pb.Retry) error {
+	job, err := c.running(cmd.Job)
+	if err != nil {
+		return err
+	}
+	if err := c.checkNodes(cmd.Nodes); err != nil {
+		return err
+	}
+	for i, id := range cmd.Tables {
+		if t := c.Table(id); !c.LeftOut(t) || t.Job != job.Number || i > 0 && id <= cmd.Tables[i-1] {
+			return fmt.Errorf("retrying table %d: %w", id, ErrStale)
+		}
+	}
+	span := keys.TablesSpan(c.header.LastTable+1, uint64(len(cmd.Tables)))
+	spec := &pb.NewShard{Start: span.Start, End: span.End, Content: &pb.Content{}, Nodes: cmd.Nodes}
+	for _, id := range cmd.Tables {
+		t := proto.CloneOf(c.Table(id))
+		c.deleteTable(t)
+		c.header.LastTable++
+		t.Id = c.header.LastTable
+		c.revive(t)
+		c.addTable(t)
+		spec.StoredBytes += t.StoredBytes
+		spec.LogicalBytes += int64(t.Bytes)
+		spec.Content.Files += t.Files
+	}
+	c.newShard(job, spec)
+	return nil
+}

@@ -1,0 +1,164 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Job returns a job's record by its number, or nil.
+func (c *Catalog) Job(number uint64) *pb.JobRecord { return c.jobs[number] }
+
+// JobNamed returns a job's record by the id that operators use, or nil.
+func (c *Catalog) JobNamed(id string) *pb.JobRecord { return c.jobByID[id] }
+
+// Jobs returns every job, oldest first.
+func (c *Catalog) Jobs() []*pb.JobRecord { return byNumber(c.jobs) }
+
+// Running returns the jobs that have not ended, oldest first.
+func (c *Catalog) Running() []*pb.JobRecord { return byNumber(c.unfinished) }
+
+func byNumber(jobs map[uint64]*pb.JobRecord) []*pb.JobRecord {
+	return slices.SortedFunc(maps.Values(jobs), func(a, b *pb.JobRecord) int { return cmp.Compare(a.Number, b.Number) })
+}
+
+// Planned reports whether all of a job's tables and shards are in the catalog.
+func Planned(job *pb.JobRecord) bool {
+	return job.TablesWritten == job.Tables && job.ShardsWritten == job.Shards
+}
+
+// Loaded reports whether each of a job's tables is published or has failed.
+func Loaded(job *pb.JobRecord) bool {
+	return Planned(job) && job.TablesDone+job.TablesFailed == job.Tables
+}
+
+// JobSpan returns the keys reserved for a job. Tables that it retried lie elsewhere.
+func JobSpan(job *pb.JobRecord) keys.Span { return keys.TablesSpan(job.FirstTable, uint64(job.Tables)) }
+
+// OpenShards counts a job's shards that are neither published nor damaged.
+func (c *Catalog) OpenShards(job uint64) int { return c.open[job] }
+
+// Unpublished returns a job's tables that are restoring or have failed, and its unpublished shards.
+func (c *Catalog) Unpublished(job *pb.JobRecord) (tables []*pb.TableRecord, shards []*pb.Shard) {
+	span := keys.TablesSpan(job.FirstTable, c.header.LastTable+1-job.FirstTable)
+	for t := range c.TablesIn(span) {
+		if t.Job == job.Number && (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) {
+			tables = append(tables, t)
+		}
+	}
+	for s := range c.ShardsIn(span) {
+		if s.Job == job.Number && !s.Published {
+			shards = append(shards, s)
+		}
+	}
+	return tables, shards
+}
+
+func (c *Catalog) putJob(job *pb.JobRecord) {
+	c.jobs[job.Number], c.jobByID[job.Id] = job, job
+	if job.State == pb.JobRecord_RUNNING {
+		c.unfinished[job.Number] = job
+	} else {
+		delete(c.unfinished, job.Number)
+	}
+}
+
+func (c *Catalog) running(number uint64) (*pb.JobRecord, error) {
+	if job := c.unfinished[number]; job != nil {
+		return job, nil
+	}
+	return nil, fmt.Errorf("job %d is not running: %w", number, ErrStale)
+}
+
+func (c *Catalog) end(job *pb.JobRecord, state pb.JobRecord_State) {
+	job.State, job.Held, job.EndedMs = state, false, c.now
+	c.putJob(job)
+}
+
+// finishJob ends a job that has nothing left to do. Only the catalog's own
+// counts decide whether that is a success.
+func (c *Catalog) finishJob(cmd *pb.FinishJob) error {
+	job, err := c.running(cmd.Job)
+	if err != nil {
+		return err
+	}
+	if !Loaded(job) {
+		return fmt.Errorf("job %s has tables to load: %w", job.Id, ErrStale)
+	}
+	job.Outcome = cmd.Outcome
+	if job.TablesFailed > 0 {
+		c.end(job, pb.JobRecord_FAILED)
+	} else {
+		c.end(job, pb.JobRecord_SUCCEEDED)
+	}
+	return nil
+}
+
+func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
+	job := c.jobs[cmd.Job]
+	switch {
+	case job == nil:
+		return fmt.Errorf("job %d: %w", cmd.Job, ErrStale)
+	case job.State == pb.JobRecord_CANCELLED && cmd.Action == api.ControlJobRequest_ACTION_CANCEL:
+		return nil
+	case job.State == pb.JobRecord_SUCCEEDED && cmd.Action == api.ControlJobRequest_ACTION_RESUME:
+		return nil
+	case job.State == pb.JobRecord_SUCCEEDED:
+		return fmt.Errorf("job %s has already succeeded", job.Id)
+	case job.State == pb.JobRecord_CANCELLED:
+		return fmt.Errorf("job %s was cancelled; start a new one", job.Id)
+	}
+	switch cmd.Action {
+	case api.ControlJobRequest_ACTION_PAUSE:
+		if job.State == pb.JobRecord_FAILED {
+			return fmt.Errorf("job %s has failed; resume or cancel it", job.Id)
+		}
+		job.Held = true
+	case api.ControlJobRequest_ACTION_RESUME:
+		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
+		c.putJob(job)
+	case api.ControlJobRequest_ACTION_LIMIT:
+		job.RateLimit = cmd.RateLimit
+	case api.ControlJobRequest_ACTION_CANCEL:
+		c.cancel(job)
+	default:
+		return fmt.Errorf("unknown job action %v", cmd.Action)
+	}
+	return nil
+}
+
+// cancel keeps the job's published tables and removes the rest. No shard
+// holds data of both kinds, because a shard's tables are published together.
+func (c *Catalog) cancel(job *pb.JobRecord) {
+	tables, shards := c.Unpublished(job)
+	for _, t := range tables {
+		c.deleteTable(t)
+	}
+	for _, s := range shards {
+		c.unseal(job, s)
+		c.deleteShard(s.Id)
+	}
+	c.end(job, pb.JobRecord_CANCELLED)
+}
+
+func (c *Catalog) exempt(cmd *pb.Exempt) error {
+	job, err := c.running(cmd.Job)
+	if err == nil {
+		addExempt(job, cmd.Node)
+	}
+	return err
+}
+
+func addExempt(job *pb.JobRecord, node string) {
+	if !slices.Contains(job.ExemptNodes, node) {
+		job.ExemptNodes = append(job.ExemptNodes, node)
+	}
+}
+
+// Waiting reports whether a job is running or a table is being created.
+func (c *Catalog) Waiting() bool { return len(c.unfinished) > 0 || c.open[0] > 0 }

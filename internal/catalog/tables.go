@@ -1,0 +1,224 @@
+package catalog
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// createBlock is how many created tables share one new shard's range of ids.
+	createBlock = 1 << 20
+	// keptChanges is how many table changes are remembered by their tokens.
+	keptChanges = 4096
+)
+
+// Table returns a table's record, or nil.
+func (c *Catalog) Table(id uint64) *pb.TableRecord {
+	t, _ := c.tables.Get(&pb.TableRecord{Id: id})
+	return t
+}
+
+// TableCount returns the number of tables, in any state.
+func (c *Catalog) TableCount() int { return c.tables.Len() }
+
+// Named returns the table that holds a name, or nil.
+func (c *Catalog) Named(text string) *pb.TableRecord {
+	n, ok := c.names.Get(name{text: text})
+	if !ok {
+		return nil
+	}
+	return c.Table(n.table)
+}
+
+// NamesFrom yields the claimed names from `from` on, in order, with their tables' ids.
+func (c *Catalog) NamesFrom(from string) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		c.names.AscendGreaterOrEqual(name{text: from}, func(n name) bool { return yield(n.text, n.table) })
+	}
+}
+
+// TablesIn yields the tables that span touches, in id order.
+func (c *Catalog) TablesIn(span keys.Span) iter.Seq[*pb.TableRecord] {
+	first, last := span.Tables()
+	return func(yield func(*pb.TableRecord) bool) {
+		c.tables.AscendRange(&pb.TableRecord{Id: first}, &pb.TableRecord{Id: last + 1}, yield)
+	}
+}
+
+// Changed returns the table that the change with this token applied to, if it has.
+func (c *Catalog) Changed(token uint64) (table uint64, ok bool) {
+	for _, change := range slices.Backward(c.header.Changes) {
+		if change.Token == token {
+			return change.Table, true
+		}
+	}
+	return 0, false
+}
+
+func (c *Catalog) addTable(t *pb.TableRecord) {
+	c.tables.ReplaceOrInsert(t)
+	c.names.ReplaceOrInsert(name{t.Name, t.Id})
+	if t.NewName != "" {
+		c.names.ReplaceOrInsert(name{t.NewName, t.Id})
+	}
+}
+
+// editTable stores a changed copy of t. The change must leave its names alone.
+func (c *Catalog) editTable(t *pb.TableRecord, change func(*pb.TableRecord)) {
+	t = proto.CloneOf(t)
+	change(t)
+	c.tables.ReplaceOrInsert(t)
+}
+
+func (c *Catalog) deleteTable(t *pb.TableRecord) {
+	c.tables.Delete(t)
+	c.names.Delete(name{text: t.Name})
+	c.names.Delete(name{text: t.NewName})
+}
+
+// checkFree refuses a name that is taken, or that a job may be about to claim.
+func (c *Catalog) checkFree(text string) error {
+	if c.Named(text) != nil {
+		return fmt.Errorf("table %q already exists; drop it or choose another name", text)
+	}
+	return c.checkNoClaims()
+}
+
+func (c *Catalog) checkNoClaims() error {
+	for _, job := range c.unfinished {
+		if job.TablesWritten < job.Tables {
+			return fmt.Errorf("job %s is claiming its table names: %w", job.Id, ErrBusy)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
+	r := cmd.Request
+	if _, repeated := c.Changed(r.Token); repeated {
+		return nil
+	}
+	var (
+		id  uint64
+		err error
+	)
+	if r.Action == api.ChangeTableRequest_ACTION_CREATE {
+		id, err = c.createTable(r.Name, cmd.Nodes)
+	} else {
+		id, err = c.dropOrRename(r)
+	}
+	if err != nil {
+		return err
+	}
+	changes := append(c.header.Changes, &pb.TableChange{Token: r.Token, Table: id})
+	c.header.Changes = changes[max(0, len(changes)-keptChanges):]
+	return nil
+}
+
+// createTable takes the next id of the block, and makes a shard only if none covers it.
+func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
+	if err := c.checkFree(text); err != nil {
+		return 0, err
+	}
+	h := c.header
+	var home *pb.Shard
+	if h.CreateNext < h.CreateEnd {
+		for s := range c.ShardsIn(keys.TableSpan(h.CreateNext)) {
+			home = s
+		}
+	}
+	if home == nil || home.Lost {
+		if err := c.checkNodes(nodes); err != nil {
+			return 0, err
+		}
+		h.CreateNext, h.CreateEnd = h.LastTable+1, h.LastTable+1+createBlock
+		h.LastTable += createBlock
+		span := keys.TablesSpan(h.CreateNext, createBlock)
+		home = c.newShard(nil, &pb.NewShard{Start: span.Start, End: span.End, Content: &pb.Content{}, Nodes: nodes})
+	}
+	// Nodes must know of any rebuild of the shard, and have dropped what it replaced.
+	t := &pb.TableRecord{Id: h.CreateNext, Name: text, State: pb.TableRecord_CREATING, MinRevision: home.Gen}
+	if home.Published {
+		t.State = pb.TableRecord_READY
+	}
+	h.CreateNext++
+	h.NamesRevision = h.Revision
+	c.addTable(t)
+	return t.Id, nil
+}
+
+// dropOrRename fences the table in each of its shards, since nodes cache what
+// a name means. countFences finishes the change.
+func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
+	t := c.Named(r.Name)
+	drop := r.Action == api.ChangeTableRequest_ACTION_DROP
+	switch state := t.GetState(); {
+	case t == nil:
+		return 0, fmt.Errorf("%w %q", ErrNoTable, r.Name)
+	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
+		return 0, fmt.Errorf("table %q is being restored; wait for job %s or cancel it", r.Name, c.jobs[t.Job].Id)
+	case state == pb.TableRecord_DROPPING && drop:
+		return t.Id, nil
+	case state != pb.TableRecord_READY:
+		return 0, fmt.Errorf("table %q is being changed: %w", r.Name, ErrBusy)
+	}
+	shards := slices.Collect(c.ShardsIn(keys.TableSpan(t.Id)))
+	if slices.ContainsFunc(shards, func(s *pb.Shard) bool { return s.Reshaping() && !s.Lost }) {
+		return 0, fmt.Errorf("a shard of table %q is splitting or merging: %w", r.Name, ErrBusy)
+	}
+	t = proto.CloneOf(t)
+	if drop {
+		t.State, t.Version = pb.TableRecord_DROPPING, pb.Tombstone
+	} else {
+		if err := c.checkFree(r.NewName); err != nil {
+			return 0, err
+		}
+		t.State, t.NewName = pb.TableRecord_RENAMING, r.NewName
+		t.Version++
+		c.header.NamesRevision = c.header.Revision
+	}
+	t.Fences = 1 // released below, which finishes the change if no shard must answer
+	c.addTable(t)
+	for _, s := range shards {
+		s = proto.CloneOf(s)
+		if !s.Reshaping() {
+			s.Fences = append(s.Fences, &pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost})
+			c.order(s)
+			c.putShard(s)
+		}
+		if s.Lost {
+			c.deleteIfUnused(s)
+		} else {
+			t.Fences++
+		}
+	}
+	c.countFences([]*pb.Fence{{Table: t.Id}})
+	return t.Id, nil
+}
+
+// countFences notes committed fences, and finishes each change that has all of its own.
+func (c *Catalog) countFences(fences []*pb.Fence) {
+	for _, f := range fences {
+		if f.Waived {
+			continue
+		}
+		t := c.Table(f.Table)
+		if t.Fences > 1 {
+			c.editTable(t, func(t *pb.TableRecord) { t.Fences-- })
+			continue
+		}
+		c.deleteTable(t)
+		if t.State == pb.TableRecord_RENAMING {
+			t = proto.CloneOf(t)
+			t.State, t.Name, t.NewName, t.Fences = pb.TableRecord_READY, t.NewName, "", 0
+			c.addTable(t)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package health
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Flow is a job's loading, kept as running totals so that status needs no scan.
+type Flow struct {
+	Loading int   // shards
+	Fetched int64 // bytes, over all the replicas of those shards
+	Left    int64 // bytes that those replicas still need
+	Traffic *api.Traffic
+	// When a node last said that the store throttled it, or that it had to repeat a request.
+	Throttled, Retried time.Time
+}
+
+// Flow returns a job's totals.
+func (v *View) Flow(job uint64) Flow {
+	if f := v.jobs[job]; f != nil {
+		return *f
+	}
+	return Flow{Traffic: &api.Traffic{}}
+}
+
+func (v *View) flow(job uint64) *Flow {
+	if v.jobs[job] == nil {
+		v.jobs[job] = new(v.Flow(job))
+	}
+	return v.jobs[job]
+}
+
+// Left returns the bytes that a loading replica still needs: at least one, until it is loaded.
+func (v *View) Left(s *pb.Shard, r *pb.Replica) int64 {
+	report := v.lastReport(s, r)
+	if report.GetState() == pb.ReplicaReport_LOADED {
+		return 0
+	}
+	return max(1, s.StoredBytes-report.GetFetched())
+}
+
+// count adds a loading shard to the totals, or with sign -1 takes it away.
+func (v *View) count(s *pb.Shard, sign int64) {
+	if s == nil || s.State != pb.Shard_LOADING {
+		return
+	}
+	f := v.flow(s.Job)
+	f.Loading += int(sign)
+	for _, r := range s.Replicas {
+		n, left := v.nodes[r.Node], v.Left(s, r)
+		f.Left += sign * left
+		f.Fetched += sign * max(0, s.StoredBytes-left)
+		if n.Left[s.Job] += sign * left; n.Left[s.Job] == 0 {
+			delete(n.Left, s.Job)
+		}
+	}
+}
+
+func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
+	var received int64
+	jobs := make(map[uint64]*pb.JobReport, len(reports))
+	for _, r := range reports {
+		jobs[r.Job] = r
+		f, now, was := v.flow(r.Job), r.Traffic, n.Jobs[r.Job].GetTraffic()
+		if now.GetRequests() < was.GetRequests() {
+			was = nil // the job was resumed, and the node counts afresh
+		}
+		store, peer := now.GetStoreBytes()-was.GetStoreBytes(), now.GetPeerBytes()-was.GetPeerBytes()
+		received += store + peer
+		f.Traffic.StoreBytes += store
+		f.Traffic.PeerBytes += peer
+		f.Traffic.Requests += now.GetRequests() - was.GetRequests()
+		f.Traffic.Hedged += now.GetHedged() - was.GetHedged()
+		if more := now.GetRetries() - was.GetRetries(); more > 0 {
+			f.Traffic.Retries += more
+			f.Retried = v.Now
+		}
+		if more := now.GetThrottled() - was.GetThrottled(); more > 0 {
+			f.Traffic.Throttled += more
+			f.Throttled = v.Now
+		}
+	}
+	n.Jobs = jobs
+	if v.working(n) {
+		n.meter.add(v.Now, received)
+	} else {
+		n.meter.pause()
+	}
+}
+
+func (v *View) working(n *Status) bool {
+	for number := range n.Left {
+		if job := v.Job(number); job != nil && !job.Held && n.Jobs[number] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Backlog returns the bytes that the node has yet to load, for all jobs.
+func (n *Status) Backlog() (bytes int64) {
+	for _, left := range n.Left {
+		bytes += left
+	}
+	return bytes
+}
+
+// Rate returns the node's download rate when it last had work, in bytes a
+// second, and whether that is a measure of the present.
+func (n *Status) Rate() (rate float64, current bool) { return n.meter.rate, n.Live && n.meter.current }
+
+// meter measures a rate over a sliding window of uninterrupted work.
+type meter struct {
+	samples []sample
+	rate    float64
+	current bool
+}
+
+type sample struct {
+	at    time.Time
+	total int64
+}
+
+const window = 1400 * time.Millisecond
+
+func (m *meter) add(now time.Time, bytes int64) {
+	if len(m.samples) > 0 {
+		bytes += m.samples[len(m.samples)-1].total
+	}
+	m.samples = append(m.samples, sample{now, bytes})
+	for len(m.samples) > 2 && now.Sub(m.samples[1].at) >= window {
+		m.samples = m.samples[1:]
+	}
+	if span := now.Sub(m.samples[0].at); span >= window {
+		m.rate, m.current = float64(bytes-m.samples[0].total)/span.Seconds(), true
+	}
+}
+
+func (m *meter) pause() { m.samples, m.current = nil, false }

@@ -1,0 +1,125 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Report returns what a replica last said, or nil if it has not or its node is not live.
+func (v *View) Report(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
+	if !v.nodes[r.Node].Live {
+		return nil
+	}
+	return v.lastReport(s, r)
+}
+
+func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
+	if report := v.nodes[r.Node].reports[s.Id]; report.GetReplica() == r.Id {
+		return report
+	}
+	return nil
+}
+
+// Runs reports whether a replica is a working member of its Raft group.
+func (v *View) Runs(s *pb.Shard, r *pb.Replica) bool {
+	return v.Report(s, r).GetState() == pb.ReplicaReport_RUNNING
+}
+
+// Ruined reports whether a replica can never work again.
+func (v *View) Ruined(s *pb.Shard, r *pb.Replica) bool {
+	return v.Vanished(r) || v.Report(s, r).GetState() == pb.ReplicaReport_BROKEN
+}
+
+// Leader returns the replica that leads in the latest term known, and its report, or nils.
+func (v *View) Leader(s *pb.Shard) (leader *pb.Replica, report *pb.ReplicaReport) {
+	for _, r := range s.Members() {
+		if got := v.Report(s, r); got.GetLeading() && got.Term >= report.GetTerm() {
+			leader, report = r, got
+		}
+	}
+	return leader, report
+}
+
+// Healthy reports whether a shard has a leader, all its replicas running, and no order pending.
+func (v *View) Healthy(s *pb.Shard) bool {
+	if s.State != pb.Shard_SEALED || !s.Settled {
+		return false
+	}
+	led := false
+	for _, r := range s.Replicas {
+		report := v.Report(s, r)
+		if report.GetState() != pb.ReplicaReport_RUNNING {
+			return false
+		}
+		led = led || report.Leading
+	}
+	return led
+}
+
+// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again.
+func (v *View) Lost(s *pb.Shard) bool {
+	voters := 0
+	for _, r := range s.Members() {
+		if !v.Ruined(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
+			voters++
+		}
+	}
+	return s.State == pb.Shard_SEALED && voters <= catalog.Copies/2
+}
+
+// Serves reports whether a sealed shard can answer clients, as far as is known.
+func (v *View) Serves(s *pb.Shard) bool {
+	if leader, _ := v.Leader(s); leader == nil {
+		return false
+	}
+	running := 0
+	for _, r := range s.Members() {
+		if v.Runs(s, r) {
+			running++
+		}
+	}
+	return running > catalog.Copies/2
+}
+
+// Sizes returns a shard's latest known sizes.
+func (v *View) Sizes(s *pb.Shard) (stored, logical int64) {
+	if _, report := v.Leader(s); report.GetSizes() != nil {
+		return report.Sizes.Stored, report.Sizes.Logical
+	}
+	return s.StoredBytes, s.LogicalBytes
+}
+
+// Note says in words what a shard waits for or is busy with; empty if nothing.
+func (v *View) Note(s *pb.Shard) string {
+	if v.Lost(s) {
+		return "has lost its majority; drop its tables and restore them again"
+	}
+	var notes, awaited []string
+	for _, r := range s.Members() {
+		switch report := v.Report(s, r); {
+		case v.Ruined(s, r):
+			notes = append(notes, strings.TrimSuffix(fmt.Sprintf("the replica on %s is lost: %s", r.Node, report.GetNote()), ": "))
+		case !v.nodes[r.Node].Live:
+			notes = append(notes, r.Node+" is away")
+		case report.GetState() == pb.ReplicaReport_JOINING:
+			notes = append(notes, "copying to "+r.Node)
+		case report.GetState() == pb.ReplicaReport_RECOVERING:
+			awaited = append(awaited, report.WaitingFor...)
+		}
+	}
+	slices.Sort(awaited)
+	for _, node := range slices.Compact(awaited) {
+		notes = append(notes, fmt.Sprintf("a restarted replica waits to hear from %s (if it will never return, run `longshore recover --gone %s`)", node, node))
+	}
+	switch {
+	case s.Split != nil:
+		notes = append(notes, "splitting")
+	case s.Reshaping():
+		notes = append(notes, "merging")
+	}
+	return strings.Join(notes, "; ")
+}

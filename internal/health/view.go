@@ -1,0 +1,189 @@
+// Package health is what the leading coordinator knows beyond the catalog:
+// which nodes are live, and what each replica last reported. None of it is
+// durable; a new leader starts empty and hears it all again. It does no I/O,
+// and time is passed in.
+package health
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// reconnect is how long nodes are given to find a new leader.
+const reconnect = 4 * time.Second
+
+// View is the catalog together with the nodes' reports. Methods that only
+// read may run concurrently.
+type View struct {
+	*catalog.Catalog
+	Now time.Time
+
+	began time.Time
+	nodes map[string]*Status
+	jobs  map[uint64]*Flow
+	dirty map[uint64]struct{} // shards to look at again
+}
+
+// Status is one node as the leader sees it.
+type Status struct {
+	Live        bool
+	Incarnation uint64 // of the run that made the reports
+	Free        int64
+	// Left holds, by job, the bytes that the node has yet to load.
+	Left map[uint64]int64
+	// Jobs holds the node's latest report on each job.
+	Jobs map[uint64]*pb.JobReport
+
+	since   time.Time // when it stopped being live
+	reports map[uint64]*pb.ReplicaReport
+	meter   meter
+}
+
+// New returns the view of a leader that has heard from nobody yet. The owner
+// must pass on the catalog's changes to ShardChanged and NodeChanged.
+func New(c *catalog.Catalog, now time.Time) *View {
+	v := &View{
+		Catalog: c, Now: now, began: now,
+		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
+	}
+	for _, n := range c.Nodes() {
+		v.NodeChanged(n.Name)
+	}
+	for s := range c.ShardsFrom(nil) {
+		v.ShardChanged(nil, s)
+	}
+	return v
+}
+
+// Status returns the status of a node that the catalog has.
+func (v *View) Status(node string) *Status { return v.nodes[node] }
+
+// ShardChanged implements catalog.Watcher.
+func (v *View) ShardChanged(before, after *pb.Shard) {
+	v.count(before, -1)
+	v.count(after, 1)
+	for _, r := range before.Members() {
+		if after.ReplicaOn(r.Node, v.Node(r.Node).Disk) == nil {
+			delete(v.nodes[r.Node].reports, before.Id)
+		}
+	}
+	if after != nil {
+		v.Touch(after.Id)
+	}
+}
+
+// NodeChanged implements catalog.Watcher.
+func (v *View) NodeChanged(node string) {
+	if v.nodes[node] == nil {
+		v.nodes[node] = &Status{since: v.Now.Add(reconnect), Left: map[uint64]int64{}}
+	}
+	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
+		v.Disconnect(node)
+	}
+	v.touchAll(node)
+}
+
+// Connect notes a new session with the node's registered run, which will repeat all its reports.
+func (v *View) Connect(node string) {
+	n := v.nodes[node]
+	for shard := range n.reports {
+		v.setReport(n, shard, nil)
+	}
+	n.reports = map[uint64]*pb.ReplicaReport{}
+	if incarnation := v.Node(node).Incarnation; n.Incarnation != incarnation {
+		n.Incarnation, n.Jobs = incarnation, nil
+	}
+	n.Live = true
+	n.meter.pause()
+}
+
+// Disconnect notes that a node's session has ended. Its reports stop counting.
+func (v *View) Disconnect(node string) {
+	if n := v.nodes[node]; n.Live {
+		n.Live, n.since = false, v.Now
+		v.touchAll(node)
+	}
+}
+
+// Take records a report from a connected node.
+func (v *View) Take(node string, report *pb.Report) {
+	n := v.nodes[node]
+	for _, r := range report.Replicas {
+		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
+			v.setReport(n, r.Shard, r)
+			v.Touch(r.Shard)
+		}
+	}
+	if report.FreeBytes != 0 {
+		n.Free = report.FreeBytes
+	}
+	if len(report.Jobs) > 0 {
+		v.takeJobs(n, report.Jobs)
+	}
+}
+
+func (v *View) setReport(n *Status, shard uint64, r *pb.ReplicaReport) {
+	s := v.Shard(shard)
+	v.count(s, -1)
+	n.reports[shard] = r
+	v.count(s, 1)
+}
+
+// Touch marks a shard to be looked at again.
+func (v *View) Touch(shard uint64) { v.dirty[shard] = struct{}{} }
+
+func (v *View) touchAll(node string) {
+	for shard := range v.Holding(node).Shards {
+		v.Touch(shard)
+	}
+}
+
+// Touched removes and returns up to limit of the marked shards, and whether more remain.
+func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
+	for id := range v.dirty {
+		if len(shards) == limit {
+			return shards, true
+		}
+		delete(v.dirty, id)
+		if s := v.Shard(id); s != nil {
+			shards = append(shards, s)
+		}
+	}
+	v.dirty = map[uint64]struct{}{} // a map that was once large stays slow to range over
+	return shards, false
+}
+
+// Away returns how long a node has been out of touch; zero or less if it is not, or may not be.
+func (v *View) Away(node string) time.Duration {
+	if n := v.nodes[node]; !n.Live {
+		return v.Now.Sub(n.since)
+	}
+	return 0
+}
+
+// Usable returns the live nodes that may take replicas, by name.
+func (v *View) Usable() (nodes []*pb.NodeRecord) {
+	for _, n := range v.Nodes() {
+		if n.State == pb.NodeRecord_ACTIVE && v.nodes[n.Name].Live {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Absent returns the names of the active nodes that are not live.
+func (v *View) Absent() (nodes []string) {
+	for _, n := range v.Nodes() {
+		if n.State == pb.NodeRecord_ACTIVE && !v.nodes[n.Name].Live {
+			nodes = append(nodes, n.Name)
+		}
+	}
+	return nodes
+}
+
+// Informed reports whether every node has connected to this leader, or has had time to.
+func (v *View) Informed() bool {
+	return v.Now.Sub(v.began) > reconnect || len(v.Absent()) == 0
+}

@@ -1,0 +1,34 @@
+package restore
+
+import (
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Orders returns what every node should know of the running jobs. A job has
+// no order until its plan is complete, so no data moves before then.
+func Orders(v *health.View) (orders []*pb.JobOrder) {
+	for _, job := range v.Running() {
+		if !catalog.Planned(job) {
+			continue
+		}
+		r := job.Request
+		orders = append(orders, &pb.JobOrder{
+			Job: job.Number, Url: r.Url, Source: r.Source, Policy: r.Policy,
+			Paused: !Active(v, job), RateLimit: job.RateLimit,
+			ReadBack: r.Policy.GetVerifyAtEnd() && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
+		})
+	}
+	return orders
+}
+
+// Share returns a node's part of a job's rate limit. Parts follow the bytes
+// left, so they add up to the limit and the nodes finish together.
+func Share(v *health.View, order *pb.JobOrder, node string) int64 {
+	if order.RateLimit == 0 {
+		return 0
+	}
+	left := float64(v.Status(node).Left[order.Job]) / float64(max(1, v.Flow(order.Job).Left))
+	return max(1, int64(float64(order.RateLimit)*left))
+}

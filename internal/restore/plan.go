@@ -1,0 +1,152 @@
+package restore
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+)
+
+// A batch of the fine plan holds at most this many records, and about this many bytes.
+const (
+	batchRecords = 4096
+	batchBytes   = 1 << 20
+)
+
+// Nodes describes the usable nodes to the planner.
+func Nodes(v *health.View) []plan.Node {
+	usable := v.Usable()
+	position := map[string]int{}
+	for i, n := range usable {
+		position[n.Name] = i
+	}
+	nodes := make([]plan.Node, len(usable))
+	for i, n := range usable {
+		h := v.Holding(n.Name)
+		partners := map[int]bool{}
+		for id := range h.Shards {
+			for _, r := range v.Shard(id).Replicas {
+				if j, ok := position[r.Node]; ok && j != i {
+					partners[j] = true
+				}
+			}
+		}
+		nodes[i] = plan.Node{
+			Name: n.Name, Zone: n.Zone, Free: balance.Room(v, n.Name),
+			Replicas: h.Replicas, Leaders: h.Leaders, Bytes: h.Bytes, Partners: slices.Sorted(maps.Keys(partners)),
+		}
+	}
+	return nodes
+}
+
+// SplitOptions returns the planner's options for a request on so many nodes.
+func SplitOptions(r *api.RestoreRequest, nodes int) plan.Options {
+	return plan.Options{ShardSize: r.ShardSize, Nodes: nodes, AllowSmall: r.Policy.GetAllowSmallShards()}
+}
+
+// NewJob returns the coarse plan: all that a later leader needs, with the
+// manifest, to make the same split again.
+func NewJob(r *api.RestoreRequest, digest []byte, nodes int, split plan.Split) *pb.JobRecord {
+	job := &pb.JobRecord{
+		Id: r.Id, Request: r, RateLimit: r.RateLimit, Digest: digest,
+		Planner: plan.Version, ShardSize: split.ShardSize, PlannedNodes: int32(nodes), Shards: int64(len(split.Shards)),
+	}
+	for _, tables := range split.Sections {
+		job.Sections = append(job.Sections, int64(tables))
+		job.Tables += int64(tables)
+	}
+	for _, s := range split.Shards {
+		job.Files += s.Files
+		job.Bytes += s.Stored
+	}
+	return job
+}
+
+// CheckSplit refuses a split that is not the one that the job was opened with.
+func CheckSplit(job *pb.JobRecord, split plan.Split) error {
+	if job.Planner != plan.Version || job.ShardSize != split.ShardSize || job.Shards != int64(len(split.Shards)) {
+		return fmt.Errorf("another version began this job's plan; cancel the job and start it again")
+	}
+	return nil
+}
+
+// TableBatches yields the commands that write the rest of a job's tables.
+func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command] {
+	return func(yield func(*pb.Command) bool) {
+		position := job.TablesWritten
+		for chunk := range slices.Chunk(tables[position:], batchRecords) {
+			add := &pb.AddTables{Job: job.Number, Position: position}
+			for _, t := range chunk {
+				add.Tables = append(add.Tables, &pb.TableRecord{
+					Name: job.Request.Prefix + t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum,
+					StoredBytes: t.StoredBytes, FirstFile: t.FirstFile, Files: t.Files,
+				})
+			}
+			position += int64(len(chunk))
+			if !yield(&pb.Command{Kind: &pb.Command_AddTables{AddTables: add}}) {
+				return
+			}
+		}
+	}
+}
+
+// ShardBatches yields the commands that write the rest of a job's shards, as placed on nodes.
+func ShardBatches(job *pb.JobRecord, rest []plan.Shard, nodes []plan.Node, placement plan.Placement) iter.Seq[*pb.Command] {
+	return func(yield func(*pb.Command) bool) {
+		for i := 0; i < len(rest); {
+			add := &pb.AddShards{Job: job.Number, Position: job.ShardsWritten + int64(i)}
+			for size := 0; i < len(rest) && len(add.Shards) < batchRecords && size < batchBytes; i++ {
+				s := newShard(job, rest[i])
+				for _, node := range placement.Replicas[i] {
+					s.Nodes = append(s.Nodes, nodes[node].Name)
+				}
+				add.Shards = append(add.Shards, s)
+				size += len(s.Start) + len(s.End)
+			}
+			if !yield(&pb.Command{Kind: &pb.Command_AddShards{AddShards: add}}) {
+				return
+			}
+		}
+	}
+}
+
+func newShard(job *pb.JobRecord, s plan.Shard) *pb.NewShard {
+	first := job.FirstTable + uint64(s.FirstTable)
+	shard := &pb.NewShard{
+		Start: keys.Encode(first, s.StartKey), End: keys.Encode(first+uint64(s.Tables), nil),
+		Content:     &pb.Content{Piece: s.Piece, FirstFile: s.FirstFile, Files: s.Files, Priority: 1},
+		StoredBytes: s.Stored, LogicalBytes: s.Logical,
+	}
+	if s.EndKey != nil {
+		shard.End = keys.Encode(first, s.EndKey)
+	}
+	if s.First {
+		shard.Content.Priority = 0
+	}
+	return shard
+}
+
+// First returns the command that puts the job's tables that match ahead of its others.
+func First(v *health.View, job *pb.JobRecord, match func(name string) bool) (*pb.Command, bool) {
+	var shards []uint64
+	matched := false
+	tables, _ := v.Unpublished(job)
+	for _, t := range tables {
+		if !match(t.Name) && !match(t.Name[len(job.Request.Prefix):]) {
+			continue
+		}
+		matched = true
+		for s := range v.ShardsIn(keys.TableSpan(t.Id)) {
+			shards = append(shards, s.Id)
+		}
+	}
+	return &pb.Command{Kind: &pb.Command_Prioritize{Prioritize: &pb.Prioritize{Shards: slices.Compact(shards)}}}, matched
+}

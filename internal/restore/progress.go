@@ -1,0 +1,148 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Notes is what the leader knows of a job beyond the view.
+type Notes struct {
+	Trouble  string // why the leader itself cannot go on
+	WaitsFor string // what a settling job waits for
+}
+
+// Progress describes a job. It costs time in nodes, never in shards or tables.
+func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
+	flow := v.Flow(job.Number)
+	end := cmp.Or(job.EndedMs, v.Now.UnixMilli())
+	p := &api.Job{
+		Id: job.Id, Kind: "restore", State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "done",
+		Tables: job.Tables, TablesDone: job.TablesDone, TablesFailed: job.TablesFailed,
+		Bytes: job.Bytes, BytesDone: min(job.Bytes, job.BytesSealed+flow.Fetched/catalog.Copies), Files: job.Files,
+		Shards: job.Shards, ShardsDone: max(0, job.ShardsWritten-int64(v.OpenShards(job.Number))),
+		Seconds: seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs, Phases: phases(job, end),
+		RateLimit: job.RateLimit, Moved: job.Moved, ExemptNodes: slices.Clone(job.ExemptNodes),
+		Traffic: job.Outcome.GetTraffic(), Balance: job.Outcome.GetBalance(), SmallShards: job.Outcome.GetSmallShards(),
+		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
+	}
+	if job.State == pb.JobRecord_FAILED {
+		p.Reason = fmt.Sprintf("%d of %d tables failed: %s; put the right files back, then run `longshore job resume %s`",
+			job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id)
+	}
+	if job.State != pb.JobRecord_RUNNING {
+		return p
+	}
+	p.Traffic, p.SecondsLeft = proto.CloneOf(flow.Traffic), -1
+	switch {
+	case !catalog.Planned(job):
+		p.Phase = "split"
+	case catalog.Loaded(job) && flow.Loading == 0:
+		p.Phase, p.Bottleneck = "settle", notes.WaitsFor
+	default:
+		p.Phase = "load"
+	}
+	if p.Reason = pauseReason(v, job, notes); p.Reason != "" {
+		p.State = "paused"
+	} else if p.Phase == "load" {
+		estimate(v, job, p)
+	}
+	return p
+}
+
+func seconds(fromMs, toMs int64) float64 { return float64(max(0, toMs-fromMs)) / 1000 }
+
+func phases(job *pb.JobRecord, end int64) (list []*api.Phase) {
+	marks := []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, job.LoadedMs, 0}
+	for i, name := range []string{"plan", "split", "load", "settle"} {
+		if marks[i] == 0 {
+			break
+		}
+		list = append(list, &api.Phase{Name: name, Seconds: seconds(marks[i], cmp.Or(marks[i+1], end))})
+	}
+	return list
+}
+
+// pauseReason says why a running job makes no headway, or is empty.
+func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
+	usable := v.Usable()
+	switch {
+	case job.Held:
+		return fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
+	case Queued(v, job):
+		return fmt.Sprintf("waiting for one of %d running jobs to finish", MaxActive)
+	case notes.Trouble != "":
+		return notes.Trouble
+	case len(usable) < catalog.Copies && v.Informed():
+		return fmt.Sprintf("too few nodes: %d are live and %d are needed; away: %s", len(usable), catalog.Copies, Some(v.Absent()))
+	}
+	var troubled []string
+	var trouble string
+	working := 0
+	for _, n := range usable {
+		status := v.Status(n.Name)
+		if status.Left[job.Number] == 0 {
+			continue
+		}
+		working++
+		if t := status.Jobs[job.Number].GetTrouble(); t != "" {
+			troubled, trouble = append(troubled, n.Name), t
+		}
+	}
+	if 2*len(troubled) > working {
+		return fmt.Sprintf("%s (on %s)", trouble, Some(troubled))
+	}
+	return ""
+}
+
+// estimate fills in a loading job's rate, time left and bottleneck.
+func estimate(v *health.View, job *pb.JobRecord, p *api.Job) {
+	flow := v.Flow(job.Number)
+	var total float64
+	for _, n := range v.Usable() {
+		status := v.Status(n.Name)
+		if rate, current := status.Rate(); current {
+			total += rate * float64(status.Left[job.Number]) / float64(max(1, status.Backlog()))
+		}
+		if trouble := status.Jobs[job.Number].GetTrouble(); trouble != "" && status.Left[job.Number] > 0 {
+			p.Bottleneck = n.Name + ": " + trouble
+		}
+	}
+	if p.Rate = total / catalog.Copies; total > 0 {
+		p.SecondsLeft = float64(flow.Left) / total
+	}
+	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
+	const recent = 3 * time.Second
+	switch pace := measure(v); {
+	case p.Bottleneck != "":
+	case len(absent) > 0:
+		p.Bottleneck = Some(absent) + " away; moving the work"
+	case len(pace.slow) > 0:
+		node := pace.slow[0]
+		p.Bottleneck = fmt.Sprintf("%s runs at %.0f%% of its peers; moving its work", node, 100*pace.rate[node]/pace.median)
+	case v.Now.Sub(flow.Throttled) < recent:
+		p.Bottleneck = "the store is throttling"
+	case job.RateLimit > 0:
+		p.Bottleneck = "held to the job's rate limit"
+	case v.Now.Sub(flow.Retried) < recent:
+		p.Bottleneck = "the store is failing some requests; retrying"
+	}
+}
+
+// Some lists the first few names, and counts the rest.
+func Some(names []string) string {
+	const few = 5
+	if len(names) > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
+}

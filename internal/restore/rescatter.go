@@ -1,0 +1,124 @@
+package restore
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// slowShare is the share of the median rate under which a node is slow.
+	// Behind a full store every node is equally slow, and nothing moves.
+	slowShare = 0.5
+	// margin is the least gain, in seconds, that is worth a move.
+	margin = 0.5
+)
+
+// pace is how fast the nodes load, and when each will be done.
+type pace struct {
+	median float64            // bytes a second
+	rate   map[string]float64 // the median, for a node not yet measured
+	eta    map[string]float64 // seconds
+	slow   []string
+}
+
+func measure(v *health.View) pace {
+	p := pace{rate: map[string]float64{}, eta: map[string]float64{}}
+	nodes := v.Usable()
+	var rates, etas []float64
+	for _, n := range nodes {
+		if rate, current := v.Status(n.Name).Rate(); current || rate > 0 {
+			p.rate[n.Name] = max(rate, 1)
+			rates = append(rates, rate)
+		}
+	}
+	if p.median = median(rates); p.median == 0 {
+		return p
+	}
+	for _, n := range nodes {
+		p.rate[n.Name] = cmp.Or(p.rate[n.Name], p.median)
+		p.eta[n.Name] = float64(v.Status(n.Name).Backlog()) / p.rate[n.Name]
+		etas = append(etas, p.eta[n.Name])
+	}
+	late := 1.5*median(etas) + 2*margin
+	for _, n := range nodes {
+		if _, current := v.Status(n.Name).Rate(); current && p.rate[n.Name] < slowShare*p.median && p.eta[n.Name] > late {
+			p.slow = append(p.slow, n.Name)
+		}
+	}
+	return p
+}
+
+func median(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// Rescatter moves unfinished replicas from slow nodes to nodes that will
+// finish them sooner, within P5. Started replicas move too, last of all.
+func Rescatter(r *balance.Round) {
+	v := r.View
+	movable := map[uint64]bool{}
+	for _, job := range v.Running() {
+		if Active(v, job) && !job.Request.Policy.GetStayPut() {
+			movable[job.Number] = true
+		}
+	}
+	if len(movable) == 0 {
+		return
+	}
+	p := measure(v)
+	for _, node := range p.slow {
+		moved := false
+		for _, w := range unfinished(v, node, movable) {
+			done := func(t *balance.Target) float64 {
+				if r.Crowded(t) || v.Status(t.Name).Jobs[w.shard.Job].GetTrouble() != "" {
+					return math.Inf(1)
+				}
+				if eta := p.eta[t.Name] + float64(w.shard.StoredBytes)/p.rate[t.Name]; eta+margin < p.eta[node] {
+					return eta
+				}
+				return math.Inf(1)
+			}
+			if r.Full() || r.Busy(w.shard) {
+				continue
+			}
+			if t := r.Best(w.shard, w.replica, done); t != nil {
+				p.eta[t.Name] = done(t)
+				p.eta[node] -= float64(w.left) / p.rate[node]
+				r.Move(w.shard, w.replica, t)
+				moved = true
+			}
+		}
+		if moved {
+			r.Exempt(node)
+		}
+	}
+}
+
+type work struct {
+	shard   *pb.Shard
+	replica *pb.Replica
+	left    int64
+}
+
+// unfinished lists a node's loading replicas, the least begun first, and among equals the last in its queue.
+func unfinished(v *health.View, node string, jobs map[uint64]bool) (list []work) {
+	for id := range v.Holding(node).Shards {
+		s := v.Shard(id)
+		if r := s.ReplicaOn(node, v.Node(node).Disk); r != nil && s.State == pb.Shard_LOADING && jobs[s.Job] && v.Left(s, r) > 0 {
+			list = append(list, work{s, r, v.Left(s, r)})
+		}
+	}
+	slices.SortFunc(list, func(a, b work) int {
+		return cmp.Or(cmp.Compare(a.shard.StoredBytes-a.left, b.shard.StoredBytes-b.left), cmp.Compare(b.shard.Id, a.shard.Id))
+	})
+	return list
+}

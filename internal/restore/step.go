@@ -1,0 +1,82 @@
+package restore
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Step returns the commands that follow from changes to these shards or their reports.
+func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
+	tried := map[uint64]bool{} // by first table, since a table's pieces are published together
+	for _, s := range shards {
+		var command *pb.Command
+		table, _ := s.Span().Tables()
+		switch {
+		case s.State == pb.Shard_LOADING:
+			command = seal(v, s)
+		case s.State == pb.Shard_SEALED && !s.Published && v.Healthy(s) && !tried[table]:
+			tried[table] = true
+			command = publish(v, s)
+		}
+		if command != nil {
+			commands = append(commands, command)
+		}
+	}
+	return commands
+}
+
+// seal seals a shard once every replica holds the same files and one has read
+// them back. If a replica found damage, it leaves the damaged tables out instead.
+func seal(v *health.View, s *pb.Shard) *pb.Command {
+	seal := &pb.Seal{Shard: s.Id, Epoch: s.Content.Epoch}
+	var digest []byte
+	for _, r := range s.Replicas {
+		report := v.Report(s, r)
+		if report == nil || report.Epoch != s.Content.Epoch {
+			continue
+		}
+		if len(report.Damage) > 0 {
+			return exclude(s, report.Damage)
+		}
+		if report.State != pb.ReplicaReport_LOADED || len(seal.Replicas) > 0 && !bytes.Equal(digest, report.Digest) {
+			continue
+		}
+		digest = report.Digest
+		seal.Replicas = append(seal.Replicas, &pb.Replica{Id: r.Id, Incarnation: v.Status(r.Node).Incarnation})
+		if report.ReadBack != nil {
+			seal.ReadBack = report.ReadBack
+		}
+	}
+	if len(seal.Replicas) < catalog.Copies || seal.ReadBack == nil {
+		return nil
+	}
+	return &pb.Command{Kind: &pb.Command_Seal{Seal: seal}}
+}
+
+func exclude(s *pb.Shard, damage []*pb.Damage) *pb.Command {
+	exclude := &pb.Exclude{Shard: s.Id, Epoch: s.Content.Epoch, Reasons: map[uint64]string{}}
+	for _, d := range damage {
+		exclude.Reasons[d.Table] = d.Reason
+	}
+	return &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}}
+}
+
+// publish reports the tables of s, once every shard that they lie in serves with all its replicas.
+func publish(v *health.View, s *pb.Shard) *pb.Command {
+	if table, _ := s.Span().Tables(); s.Content.Piece && !v.AllSealed(table) {
+		return nil
+	}
+	unit := v.Unit(s)
+	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Healthy(s) }) {
+		return nil
+	}
+	publish := &pb.Publish{}
+	for _, s := range unit {
+		publish.Shards = append(publish.Shards, catalog.At(s))
+	}
+	return &pb.Command{Kind: &pb.Command_Publish{Publish: publish}}
+}
