@@ -57,8 +57,16 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 }
 
 // noteStart sets started when a command's own code begins: any earlier error is bad usage. It also
-// makes a command that only groups others refuse a word that it does not know.
+// makes the refusal of wrong arguments, or of an unknown subcommand, say what is expected.
 func noteStart(command *cobra.Command, started *bool) {
+	if check := command.Args; check != nil {
+		command.Args = func(command *cobra.Command, args []string) error {
+			if check(command, args) == nil {
+				return nil
+			}
+			return usagef("got %s, but the usage is `%s`", counted(len(args), "argument"), command.UseLine())
+		}
+	}
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, args []string) error {
 			*started = true

@@ -6,6 +6,7 @@
 package trust
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -141,7 +142,8 @@ func readConfig(dir string) (config, error) {
 	if err != nil {
 		return cfg, err
 	}
-	if err = json.Unmarshal(data, &cfg); err == nil {
+	// People edit this file, and some editors add a byte-order mark.
+	if err = json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &cfg); err == nil {
 		err = CheckCoordinators(cfg.Coordinators)
 	}
 	if err != nil {
