@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// checksums serves pb.Replicas.
+type checksums struct {
+	pb.UnimplementedReplicasServer
+	n *node
+}
+
+// Checksum has every voter watch for a mark, commits the mark, and gathers what
+// each of them summed there.
+func (c *checksums) Checksum(ctx context.Context, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error) {
+	n := c.n
+	n.mu.RLock()
+	r := n.named(request.Shard)
+	n.mu.RUnlock()
+	if r == nil {
+		return nil, api.Errorf(api.Reason_REASON_WRONG_NODE, "unavailable: %s does not hold shard %d", n.cfg.Name, request.Shard)
+	}
+	group := r.status()
+	if !group.Leading {
+		return nil, n.failure(&replication.NotLeaderError{Leader: group.Leader})
+	}
+
+	var watching, summing sync.WaitGroup
+	defer summing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mark := rand.Uint64()
+	sums := make([]*pb.SumResponse, len(group.Voters))
+	errs := make([]error, len(group.Voters))
+	for i, voter := range group.Voters {
+		watching.Add(1)
+		summing.Go(func() {
+			sum := &pb.SumRequest{Shard: r.shard, Replica: voter.ID, Mark: mark, Start: request.Start, End: request.End}
+			sums[i], errs[i] = c.ask(ctx, n.address(voter.Node), sum, sync.OnceFunc(watching.Done))
+		})
+	}
+	watching.Wait()
+	commit, cancelCommit := context.WithTimeout(ctx, 10*time.Second)
+	defer cancelCommit()
+	if err := r.propose(commit, &pb.ShardCommand{Command: &pb.ShardCommand_Mark{Mark: mark}}); err != nil {
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: shard %d cannot commit (%v); try again", r.shard, err)
+	}
+	summing.Wait()
+
+	response := &pb.ChecksumResponse{}
+	for i, voter := range group.Voters {
+		if voter.ID == r.id && api.ReasonOf(errs[i]) == api.Reason_REASON_WRONG_NODE {
+			return nil, errs[i]
+		}
+		answer := &pb.ReplicaSums{Node: voter.Node, Tables: sums[i].GetTables()}
+		if errs[i] != nil {
+			answer.Error = status.Convert(errs[i]).Message()
+		}
+		response.Replicas = append(response.Replicas, answer)
+	}
+	return response, nil
+}
+
+// ask calls watching once the replica is watching for the mark, or has failed.
+func (c *checksums) ask(ctx context.Context, address string, request *pb.SumRequest, watching func()) (*pb.SumResponse, error) {
+	defer watching()
+	ctx, cancel := c.n.pool.Watch(ctx, address)
+	defer cancel()
+	stream, err := pb.NewMarksClient(c.n.pool.Conn(address)).Sum(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := stream.Recv(); err != nil {
+		return nil, err
+	}
+	watching()
+	return stream.Recv()
+}

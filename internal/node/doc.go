@@ -1,0 +1,13 @@
+// Package node runs a storage node: it hosts shard replicas and serves clients.
+//
+// The leading coordinator sends the catalog's records of the node's shards
+// (orders.go). Whenever a record or a replica changes, that shard is reconciled
+// (reconcile.go): the difference between the record and the disk decides what to
+// load, found, join or delete, and what to report. A shard's leader also commits
+// the record's fences, split or merge to the log (lead.go), where every replica's
+// machine carries them out (machine.go, snapshot.go). Requests pass through kv.go.
+//
+// Locks are taken in this order: the replica that absorbs or installs, the
+// replica that it takes over, then node.mu. Nothing waits for a disk or the
+// network under node.mu.
+package node

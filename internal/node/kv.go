@@ -1,0 +1,159 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/route"
+)
+
+// A page of a scan stops before it passes either limit, but holds at least one pair.
+const (
+	pageBytes = 1 << 20
+	pagePairs = 1 << 14
+)
+
+// kv serves api.KV. A request that is not direct goes through the router, which
+// sends it, as a direct one, to the shard's leader, even if that is this node.
+type kv struct {
+	api.UnimplementedKVServer
+	n      *node
+	router *route.Router
+}
+
+func (s *kv) Get(ctx context.Context, request *api.GetRequest) (_ *api.GetResponse, err error) {
+	if err := checkPair(request.Table, request.Key, nil); err != nil {
+		return nil, err
+	}
+	if !request.Direct {
+		return s.router.Get(ctx, request)
+	}
+	defer s.observe("get", time.Now(), &err)
+	var value []byte
+	var found bool
+	err = s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
+		return t.read(ctx, func(_ *shard.State, lease *engine.Lease) (err error) {
+			value, found, err = lease.Get(t.key)
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, api.Errorf(api.Reason_REASON_NO_SUCH_KEY, "no such key in table %q", request.Table)
+	}
+	return &api.GetResponse{Value: value}, nil
+}
+
+func (s *kv) Put(ctx context.Context, request *api.PutRequest) (_ *api.PutResponse, err error) {
+	if err := checkPair(request.Table, request.Key, request.Value); err != nil {
+		return nil, err
+	}
+	if !request.Direct {
+		return s.router.Put(ctx, request)
+	}
+	defer s.observe("put", time.Now(), &err)
+	return &api.PutResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
+		return t.write(ctx, &pb.ShardWrite{Value: request.Value})
+	})
+}
+
+func (s *kv) Delete(ctx context.Context, request *api.DeleteRequest) (_ *api.DeleteResponse, err error) {
+	if err := checkPair(request.Table, request.Key, nil); err != nil {
+		return nil, err
+	}
+	if !request.Direct {
+		return s.router.Delete(ctx, request)
+	}
+	defer s.observe("delete", time.Now(), &err)
+	return &api.DeleteResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
+		return t.write(ctx, &pb.ShardWrite{Delete: true})
+	})
+}
+
+func (s *kv) Scan(ctx context.Context, request *api.ScanRequest) (page *api.ScanResponse, err error) {
+	if err := invalid(backup.CheckTableName(request.Table)); err != nil {
+		return nil, err
+	}
+	// One byte more than a key lets a bound lie just after any key.
+	if max(len(request.Start), len(request.End)) > backup.MaxKey+1 {
+		return nil, api.Errorf(api.Reason_REASON_INVALID, "a scan's start or end is longer than the longest key, of %d bytes", backup.MaxKey)
+	}
+	if !request.Direct {
+		return s.router.Scan(ctx, request)
+	}
+	defer s.observe("scan", time.Now(), &err)
+	err = s.n.serve(ctx, request.Table, request.Start, request.TableId, func(t target) error {
+		return t.read(ctx, func(state *shard.State, lease *engine.Lease) (err error) {
+			page, err = scanPage(lease, state.Span, t.table.ID, request)
+			return err
+		})
+	})
+	return page, err
+}
+
+// scanPage reads from the request's start, which lies in held, to the end of
+// the page, the request or the shard.
+func scanPage(lease *engine.Lease, held keys.Span, table uint64, request *api.ScanRequest) (*api.ScanResponse, error) {
+	page := &api.ScanResponse{TableId: table}
+	span := keys.Span{Start: keys.Encode(table, request.Start), End: keys.TableSpan(table).End}
+	if len(request.End) > 0 {
+		span.End = keys.Encode(table, request.End)
+	}
+	if bytes.Compare(span.Start, span.End) >= 0 {
+		return page, nil
+	}
+	limit := pagePairs
+	if request.Limit > 0 {
+		limit = int(min(request.Limit, pagePairs))
+	}
+	pairs, next, err := lease.Scan(span, limit, pageBytes)
+	if err != nil {
+		return nil, err
+	}
+	if next == nil && bytes.Compare(held.End, span.End) < 0 {
+		next = held.End
+	}
+	if next != nil {
+		_, page.Next = keys.Decode(next)
+	}
+	messages := make([]api.Pair, len(pairs))
+	page.Pairs = make([]*api.Pair, len(pairs))
+	for i, pair := range pairs {
+		messages[i].Key, messages[i].Value = pair.Key[keys.PrefixLen:], pair.Value
+		page.Pairs[i] = &messages[i]
+	}
+	return page, nil
+}
+
+// observe counts a request, and lets the loader yield to slow ones. A scan's
+// time says more about its size than about the load.
+func (s *kv) observe(method string, began time.Time, err *error) {
+	took, reason := time.Since(began), api.ReasonOf(*err)
+	s.n.metrics.request(method, reason, took)
+	if method != "scan" && (*err == nil || reason == api.Reason_REASON_NO_SUCH_KEY) {
+		s.n.loader.ObserveClient(took)
+	}
+}
+
+func checkPair(table string, key, value []byte) error {
+	if err := backup.CheckTableName(table); err != nil {
+		return invalid(err)
+	}
+	return invalid(backup.CheckPair(key, value))
+}
+
+func invalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.Errorf(api.Reason_REASON_INVALID, "%v", err)
+}

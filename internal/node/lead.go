@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// orderPatience bounds the wait for an order to commit, which holds up the shard's reports.
+const orderPatience = 2 * time.Second
+
+// lead completes and sends a leader's report, and commits the record's order if that is due.
+func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, report *pb.ReplicaReport) (retry time.Duration) {
+	// The state is read first: sizes that are known afterwards are those of its span.
+	order := r.durable.Load().Due(record)
+	report.Sizes, retry = n.weigh(r, record)
+	settled := status.Settled >= record.Gen
+	if settled && order == nil && (report.Sizes != nil || record.Split == nil && record.Absorb == nil) {
+		report.DoneGen = record.Gen
+	}
+	n.report(record, report)
+
+	// A fence need not wait for a new member to be filled, but a split copies the members.
+	if order == nil || record.Reshaping() && !settled {
+		return retry
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, orderPatience)
+	defer cancel()
+	if err := r.propose(ctx, &pb.ShardCommand{Command: &pb.ShardCommand_Order{Order: order}}); err != nil {
+		n.log.Debug("an order has not been committed yet", "shard", r.shard, "gen", order.Gen, "error", err)
+	}
+	return recheck
+}
+
+// propose commits a command. The error is the group's, or the machine's refusal.
+func (r *replica) propose(ctx context.Context, command *pb.ShardCommand) error {
+	data, err := proto.Marshal(command)
+	if err != nil {
+		return err
+	}
+	result, err := r.group.Load().Propose(ctx, data)
+	if refusal, ok := result.(error); ok {
+		return refusal
+	}
+	return err
+}

@@ -1,0 +1,206 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// gapPatience bounds a merge's wait for a dead shard's data to leave the gap.
+const gapPatience = time.Minute
+
+// Apply implements replication.Machine. Its result is nil, or the error that refuses a write.
+func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error) {
+	var command pb.ShardCommand
+	if err := proto.Unmarshal(data, &command); err != nil {
+		return nil, nil, fmt.Errorf("read a log entry: %w", err)
+	}
+	switch c := command.Command.(type) {
+	case *pb.ShardCommand_Write:
+		refusal, err := r.applyWrite(c.Write)
+		return refusal, nil, err
+	case *pb.ShardCommand_Order:
+		effect, err := r.applyOrder(c.Order)
+		return nil, effect, err
+	case *pb.ShardCommand_Mark:
+		r.applyMark(c.Mark)
+		return nil, nil, nil
+	}
+	return nil, nil, errors.New("a log entry holds an unknown command; upgrade this node")
+}
+
+// applyWrite checks the write again, because an order may have got into the log before it.
+func (r *replica) applyWrite(w *pb.ShardWrite) (refusal, err error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if refusal := r.state.Load().Admit(w.Key, w.Version); refusal != nil {
+		return refusal, nil
+	}
+	if r.lease == nil {
+		return nil, errOutlived
+	}
+	if r.sizes.wrote(len(w.Key) + len(w.Value)) {
+		r.n.work.kick(r.shard)
+	}
+	if w.Delete {
+		return nil, r.lease.Delete(w.Key)
+	}
+	return nil, r.lease.Put(w.Key, w.Value)
+}
+
+func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state := r.state.Load()
+	if order.Gen <= state.Gen {
+		return nil, nil
+	}
+	if r.lease == nil {
+		return nil, errOutlived
+	}
+	defer func() {
+		if err != nil {
+			r.spoiled = true
+		}
+	}()
+	var right *replica
+	var rightState *shard.State
+	if state.Absorbs(order) {
+		if right = r.n.holderOf(order.Absorb.Right); right != nil {
+			right.mu.Lock()
+			defer right.mu.Unlock()
+			if right.lease != nil && !right.spoiled {
+				rightState = right.state.Load()
+			}
+		}
+	}
+	change, err := state.Apply(r.shard, order, rightState)
+	if err != nil {
+		return nil, err
+	}
+
+	effect := &replication.Effect{State: change.State.Marshal()}
+	if change.Reshapes() {
+		r.sizes.reshape()
+	}
+	if change.Absorbed {
+		if err := r.absorb(right, change.State); err != nil {
+			return nil, fmt.Errorf("absorb shard %d: %w", right.shard, err)
+		}
+		effect.Absorb = right.shard
+	}
+	for _, table := range change.Drop {
+		if err := r.lease.DropTable(table); err != nil {
+			return nil, fmt.Errorf("drop table %d: %w", table, err)
+		}
+	}
+	if change.Right != nil {
+		if effect.Spawn, err = r.split(order.Split.Right, change.Right); err != nil {
+			return nil, fmt.Errorf("split off shard %d: %w", order.Split.Right, err)
+		}
+	}
+	r.state.Store(change.State)
+
+	effect.Done = func(g *replication.Group) {
+		r.durable.Store(change.State)
+		if child := r.child.Swap(nil); child != nil {
+			child.start(g)
+			r.n.work.kick(child.shard)
+		}
+		if change.Absorbed {
+			r.n.work.kick(right.shard)
+		}
+		r.n.work.kick(r.shard)
+	}
+	return effect, nil
+}
+
+// split makes the right half's replica, whose group starts once the split is durable.
+func (r *replica) split(id uint64, state *shard.State) (*replication.Spawn, error) {
+	lease, err := r.lease.Split(state.Span.Start)
+	if err != nil {
+		return nil, err
+	}
+	child := r.n.newReplica(id, r.id)
+	child.assume(state)
+	child.sizes.reshape()
+	child.mu.Lock()
+	defer child.mu.Unlock()
+	r.child.Store(child)
+	r.n.add(child)
+	child.hold(lease)
+	return &replication.Spawn{Group: id, State: state.Marshal(), Machine: child}, nil
+}
+
+// absorb extends r's lease over right's and the gap before it. Both replicas' locks are held.
+func (r *replica) absorb(right *replica, next *shard.State) error {
+	gap := keys.Span{Start: r.lease.Span().End, End: right.lease.Span().Start}
+	if !bytes.Equal(gap.Start, gap.End) {
+		lease, err := r.claimGap(gap, next)
+		if err != nil {
+			return err
+		}
+		if err := r.lease.Join(lease); err != nil {
+			return errors.Join(err, lease.Release())
+		}
+	}
+	if err := r.lease.Join(right.lease); err != nil {
+		return err
+	}
+	right.yield()
+	return nil
+}
+
+// claimGap waits for the loader or the reconciler to let go of shards that the
+// catalog has removed. Giving up at once could break every replica together.
+func (r *replica) claimGap(gap keys.Span, next *shard.State) (*engine.Lease, error) {
+	for deadline := time.Now().Add(gapPatience); ; {
+		if err := r.evict(gap, next); err != nil {
+			return nil, err
+		}
+		lease, err := r.n.engine.Claim(gap)
+		if !errors.Is(err, engine.ErrOverlap) || time.Now().After(deadline) {
+			return lease, err
+		}
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-r.n.ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// inTheWay returns the other replicas that hold keys of span. It fails unless
+// next, which r is about to take on, has outlived them all.
+func (r *replica) inTheWay(span keys.Span, next *shard.State) ([]*replica, error) {
+	var dead []*replica
+	for _, other := range r.n.overlapping(span) {
+		if other == r {
+			continue
+		}
+		if !next.Outlived(other.state.Load()) {
+			return nil, fmt.Errorf("this node's replica of shard %d still holds some of the keys", other.shard)
+		}
+		dead = append(dead, other)
+	}
+	return dead, nil
+}
+
+// evict erases the replicas that are in the way.
+func (r *replica) evict(span keys.Span, next *shard.State) error {
+	dead, err := r.inTheWay(span, next)
+	for _, other := range dead {
+		other.fail(errOutlived)
+		other.erase()
+	}
+	return err
+}

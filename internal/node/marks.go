@@ -1,0 +1,138 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// markPatience bounds the wait for a lagging replica to reach a mark.
+const markPatience = 30 * time.Second
+
+// watches are the marks at which a replica is to pin its pairs. A watch's
+// channel is closed, after at most one view, by whoever takes it from the map.
+type watches struct {
+	mu    sync.Mutex
+	marks map[uint64]chan *engine.View
+}
+
+func (w *watches) add(mark uint64) <-chan *engine.View {
+	w.drop(mark)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.marks == nil {
+		w.marks = map[uint64]chan *engine.View{}
+	}
+	w.marks[mark] = make(chan *engine.View, 1)
+	return w.marks[mark]
+}
+
+func (w *watches) take(mark uint64) chan<- *engine.View {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	watch := w.marks[mark]
+	delete(w.marks, mark)
+	return watch
+}
+
+func (w *watches) drop(mark uint64) {
+	if watch := w.take(mark); watch != nil {
+		close(watch)
+	}
+}
+
+// cancel ends every watch, because the replica may never apply its mark.
+func (w *watches) cancel() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, watch := range w.marks {
+		close(watch)
+	}
+	w.marks = nil
+}
+
+func (r *replica) applyMark(mark uint64) {
+	if watch := r.watches.take(mark); watch != nil {
+		defer close(watch)
+		if view, err := r.view(); err == nil {
+			watch <- view
+		}
+	}
+}
+
+// marks serves pb.Marks.
+type marks struct {
+	pb.UnimplementedMarksServer
+	n       *node
+	summing chan struct{} // holds a token for each sum in progress
+}
+
+func newMarks(n *node) *marks {
+	return &marks{n: n, summing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
+}
+
+func (m *marks) Sum(request *pb.SumRequest, stream pb.Marks_SumServer) error {
+	m.n.mu.RLock()
+	r := m.n.named(request.Shard)
+	m.n.mu.RUnlock()
+	if r == nil || r.id != request.Replica {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", errMissing)
+	}
+	if status := r.status(); status.Phase == replication.Broken {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the replica is broken: %v", status.Err)
+	}
+	watch := r.watches.add(request.Mark)
+	defer func() {
+		r.watches.drop(request.Mark)
+		for view := range watch {
+			view.Close()
+		}
+	}()
+	if err := stream.Send(&pb.SumResponse{}); err != nil {
+		return err
+	}
+	var view *engine.View
+	select {
+	case view = <-watch:
+	case <-time.After(markPatience):
+	case <-stream.Context().Done():
+	}
+	if view == nil {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the replica is catching up; try again")
+	}
+	defer view.Close()
+	response, err := m.sum(stream.Context(), view, keys.Span{Start: request.Start, End: request.End})
+	if err != nil {
+		return err
+	}
+	return stream.Send(response)
+}
+
+func (m *marks) sum(ctx context.Context, view *engine.View, span keys.Span) (*pb.SumResponse, error) {
+	if held := view.Span(); !held.Contains(span.Start) || bytes.Compare(span.End, held.End) > 0 {
+		return nil, api.Errorf(api.Reason_REASON_WRONG_NODE, "unavailable: the shard does not cover those keys; look them up again")
+	}
+	select {
+	case m.summing <- struct{}{}:
+		defer func() { <-m.summing }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	tables, err := view.Totals(ctx, span)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.SumResponse{Tables: map[uint64]*pb.Totals{}}
+	for _, t := range tables {
+		response.Tables[t.Table] = &pb.Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
+	}
+	return response, nil
+}

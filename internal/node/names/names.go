@@ -1,0 +1,89 @@
+// Package names turns table names into ids on a node.
+//
+// It remembers only that a table was ready. Every other answer comes from the
+// catalog, in a call that began after the request did, so no node says "being
+// restored" once a table has been reported. A remembered answer may be stale,
+// which is safe because the table's shards are fenced before its name changes.
+package names
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+const (
+	capacity = 1 << 16
+	patience = 5 * time.Second
+)
+
+// Table is a ready table, as api.LocateResponse describes it.
+type Table struct{ ID, Version, MinRevision uint64 }
+
+// A Cache is safe for concurrent use.
+type Cache struct {
+	directory api.DirectoryClient
+	ready     *lru.Cache[string, Table]
+	doubted   sync.Map // the names that Doubt is checking
+	checks    sync.WaitGroup
+}
+
+// New returns an empty cache that asks directory.
+func New(directory api.DirectoryClient) *Cache {
+	ready, err := lru.New[string, Table](capacity)
+	if err != nil {
+		panic(err) // only for a capacity below one
+	}
+	return &Cache{directory: directory, ready: ready}
+}
+
+// Get returns the table with the given name, from memory if it can. Its errors
+// are fit for a client.
+func (c *Cache) Get(ctx context.Context, name string) (Table, error) {
+	if table, ok := c.ready.Get(name); ok {
+		return table, nil
+	}
+	return c.Confirm(ctx, name)
+}
+
+// Confirm is Get, but always asks the catalog.
+func (c *Cache) Confirm(ctx context.Context, name string) (Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	found, err := c.directory.Locate(ctx, &api.LocateRequest{Table: name})
+	if err == nil {
+		table := Table{ID: found.TableId, Version: found.Version, MinRevision: found.MinRevision}
+		c.ready.Add(name, table)
+		return table, nil
+	}
+	switch api.ReasonOf(err) {
+	case api.Reason_REASON_NO_SUCH_TABLE, api.Reason_REASON_BEING_RESTORED, api.Reason_REASON_REFUSED, api.Reason_REASON_INVALID:
+		c.ready.Remove(name)
+		return Table{}, err
+	}
+	return Table{}, api.Errorf(api.Reason_REASON_UNAVAILABLE,
+		"unavailable: the catalog cannot confirm table %q (%s); try again", name, status.Convert(err).Message())
+}
+
+// Forget drops a name whose table a shard has refused.
+func (c *Cache) Forget(name string) { c.ready.Remove(name) }
+
+// Doubt confirms a name in the background, for as long as ctx lasts. The name
+// stays usable meanwhile, and also if the catalog is down.
+func (c *Cache) Doubt(ctx context.Context, name string) {
+	if _, running := c.doubted.LoadOrStore(name, nil); running {
+		return
+	}
+	c.checks.Go(func() {
+		defer c.doubted.Delete(name)
+		_, _ = c.Confirm(ctx, name) // the cache keeps the answer
+	})
+}
+
+// Wait returns once the checks that Doubt started have ended.
+func (c *Cache) Wait() { c.checks.Wait() }

@@ -1,0 +1,191 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/load"
+	"github.com/longshore-db/longshore/internal/node/names"
+	"github.com/longshore-db/longshore/internal/node/session"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/route"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+// A node is one opening of a data directory.
+type node struct {
+	cfg     process.Config
+	log     *slog.Logger
+	ctx     context.Context // ends when the node closes
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+	opened  chan struct{} // closed once open has returned
+	engine  *engine.Engine
+	server  *rpc.Server
+	pool    *rpc.Pool
+	host    *replication.Host
+	loader  *load.Loader
+	names   *names.Cache
+	outbox  *session.Outbox
+	work    *workers
+	metrics *metrics
+	scales  scales
+	loads   sync.Mutex // keeps a stale Drop from following a newer Want to the loader
+
+	mu       sync.RWMutex
+	cluster  uint64 // the catalog that this disk follows, or 0
+	orders   orders
+	replicas map[uint64][]*replica // by shard; more than one while a replica is being replaced
+	holders  holders
+}
+
+func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
+	n := &node{
+		cfg: cfg, log: cfg.Log, opened: make(chan struct{}), outbox: session.NewOutbox(),
+		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(),
+	}
+	n.ctx, n.stop = context.WithCancel(ctx)
+	n.work = newWorkers(n.reconcile)
+	defer func() {
+		if err != nil {
+			n.close()
+		}
+	}()
+	n.server = rpc.NewServer(cfg.Folder, cfg.Log)
+	n.pool = rpc.NewPool(cfg.Folder, cfg.Dial)
+	n.metrics = newMetrics(n)
+	coordinator := rpc.NewLeader(n.pool, cfg.Folder.Coordinators)
+	control := pb.NewControlClient(coordinator)
+	n.names = names.New(api.NewDirectoryClient(coordinator))
+
+	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, OnDamage: n.damaged}); err != nil {
+		return nil, err
+	}
+	if err := n.readCluster(); err != nil {
+		return nil, err
+	}
+	n.host, err = replication.Open(replication.Config{
+		Name: cfg.Name, DB: n.engine.LogDB(), Server: n.server, Pool: n.pool, Log: cfg.Log,
+		Resolve: n.address, SyncData: n.engine.SyncData,
+		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the replicas' logs: %w", err)
+	}
+	// Groups claim their spans first, then the loader, and what is left is swept away.
+	stored, err := n.claimStored()
+	if err != nil {
+		return nil, err
+	}
+	n.loader, err = load.New(load.Config{
+		Node: cfg.Name, Engine: n.engine, Control: control, Dial: cfg.Dial, Peers: n.pool.HTTP(),
+		Address: n.address, Report: n.loaderReport, Log: cfg.Log,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the loader: %w", err)
+	}
+	if err := n.engine.Sweep(); err != nil {
+		return nil, fmt.Errorf("remove data that no replica owns: %w", err)
+	}
+	for _, r := range stored {
+		g, err := n.host.Reopen(r.shard, r.id, r)
+		if err != nil {
+			return nil, fmt.Errorf("reopen replica %d of shard %d: %w", r.id, r.shard, err)
+		}
+		r.start(g)
+	}
+
+	n.server.Handle(load.CopyPattern, trust.Node, n.loader)
+	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, coordinator)})
+	pb.RegisterReplicasServer(n.server, &checksums{n: n})
+	pb.RegisterMarksServer(n.server, newMarks(n))
+	close(n.opened)
+	n.work.start()
+	client := &session.Client{Control: control, Node: n, Outbox: n.outbox, Log: cfg.Log}
+	n.tasks.Go(func() { client.Run(n.ctx) })
+	n.log.Info("node started", "address", cfg.Advertise, "replicas", len(stored))
+	return n, nil
+}
+
+// claimStored gives the stored replicas their leases. Spans overlap only where a
+// crash came between taking a dead shard's keys and removing it, so the newer
+// state wins. A replica that gets no lease is broken; a broken one keeps its data
+// until it has been replaced.
+func (n *node) claimStored() ([]*replica, error) {
+	var all, filled []*replica
+	for _, s := range n.host.Stored() {
+		r := n.newReplica(s.Group, s.Replica)
+		r.sizes.restarted = true
+		all = append(all, r)
+		n.add(r)
+		if s.Empty || s.Installing != nil {
+			continue
+		}
+		state, err := shard.Unmarshal(s.State)
+		if err != nil {
+			r.fail(err)
+			continue
+		}
+		r.assume(state)
+		r.spoiled = s.Broken
+		filled = append(filled, r)
+	}
+	slices.SortFunc(filled, func(a, b *replica) int { return cmp.Compare(b.state.Load().Gen, a.state.Load().Gen) })
+	for _, r := range filled {
+		lease, err := n.engine.Claim(r.state.Load().Span)
+		if errors.Is(err, engine.ErrOverlap) {
+			r.fail(errOutlived)
+		} else if err != nil {
+			return nil, fmt.Errorf("claim the keys of shard %d: %w", r.shard, err)
+		} else {
+			r.hold(lease)
+		}
+	}
+	return all, nil
+}
+
+// damaged breaks whatever depends on a corrupt or missing file.
+func (n *node) damaged(span keys.Span, cause error) {
+	select {
+	case <-n.opened:
+	case <-n.ctx.Done():
+		return
+	}
+	n.loader.Corrupt(span)
+	for _, r := range n.overlapping(span) {
+		r.fail(cause)
+	}
+}
+
+// close also undoes a failed open.
+func (n *node) close() {
+	n.stop()
+	n.server.Close()
+	n.work.stop()
+	if n.host != nil {
+		n.host.Close()
+	}
+	n.tasks.Wait()
+	n.names.Wait()
+	if n.loader != nil {
+		n.loader.Close()
+	}
+	n.pool.Close()
+	if n.engine != nil {
+		if err := n.engine.Close(); err != nil {
+			n.log.Warn("cannot close the storage engine", "error", err)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// clusterKey is where the log database holds the id of the catalog that the disk follows.
+var clusterKey = []byte("ncluster")
+
+// orders is the node's part of the catalog at one revision. Records are never
+// changed in place.
+type orders struct {
+	// revision never falls, and is 0 until the first batch, which the catalog read
+	// after this process started.
+	revision uint64
+	advanced chan struct{} // closed and replaced when revision rises
+	records  map[uint64]*pb.Shard
+	halves   map[uint64]*pb.Shard // the records that order a split, by the right half's id
+	peers    map[string]*pb.Peer
+	gone     []string // replaced, never changed
+	jobs     map[uint64]bool
+}
+
+func newOrders() orders {
+	return orders{
+		advanced: make(chan struct{}), records: map[uint64]*pb.Shard{}, halves: map[uint64]*pb.Shard{},
+		peers: map[string]*pb.Peer{}, jobs: map[uint64]bool{},
+	}
+}
+
+// set replaces a shard's record, which may be nil, and returns the shards that it bears on.
+func (o *orders) set(id uint64, record *pb.Shard) []uint64 {
+	touched := []uint64{id}
+	if split := o.records[id].GetSplit(); split != nil {
+		delete(o.halves, split.Right)
+		touched = append(touched, split.Right)
+	}
+	if record == nil {
+		delete(o.records, id)
+		return touched
+	}
+	o.records[id] = record
+	if record.Split != nil {
+		o.halves[record.Split.Right] = record
+		touched = append(touched, record.Split.Right)
+	}
+	return touched
+}
+
+// meet notes peers, and reports whether the set of gone ones has changed.
+func (o *orders) meet(peers []*pb.Peer) (changed bool) {
+	for _, p := range peers {
+		changed = changed || p.Gone != o.peers[p.Name].GetGone()
+		o.peers[p.Name] = p
+	}
+	if changed {
+		o.gone = slices.DeleteFunc(slices.Sorted(maps.Keys(o.peers)), func(name string) bool { return !o.peers[name].Gone })
+	}
+	return changed
+}
+
+// Hello implements session.Node.
+func (n *node) Hello() *pb.Hello {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return &pb.Hello{
+		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone,
+		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.cluster,
+	}
+}
+
+// Vitals implements session.Node.
+func (n *node) Vitals() *pb.Report {
+	free, err := n.engine.FreeDisk()
+	if err != nil {
+		n.log.Debug("cannot read the disk's free space", "error", err)
+	}
+	return &pb.Report{FreeBytes: free, Jobs: n.loader.JobReports()}
+}
+
+// Probe implements session.Node.
+func (n *node) Probe(ctx context.Context, probe *pb.Probe) *pb.ProbeResult {
+	return n.loader.Probe(ctx, probe)
+}
+
+// Follow implements session.Node.
+func (n *node) Follow(batch *pb.Orders, first bool) error {
+	if err := n.adopt(batch.Cluster); err != nil {
+		return err
+	}
+	// Only this goroutine changes the orders, so it may read them unlocked.
+	o := &n.orders
+	if batch.Revision < o.revision {
+		return fmt.Errorf("the orders are of revision %d, but this node has followed %d", batch.Revision, o.revision)
+	}
+	removed := batch.Removed
+	if first {
+		n.metrics.sessions.Inc()
+		removed = slices.AppendSeq(n.loader.Shards(), maps.Keys(o.records))
+	}
+
+	n.mu.Lock()
+	var touched []uint64
+	for _, id := range removed {
+		touched = append(touched, o.set(id, nil)...)
+		n.outbox.Forget(id)
+	}
+	for _, record := range batch.Shards {
+		touched = append(touched, o.set(record.Id, record)...)
+		n.outbox.Forget(record.Id)
+	}
+	if o.meet(batch.Peers) || first {
+		touched = slices.AppendSeq(touched, maps.Keys(n.replicas))
+	}
+	if batch.Revision > o.revision {
+		o.revision = batch.Revision
+		close(o.advanced)
+		o.advanced = make(chan struct{})
+	}
+	n.mu.Unlock()
+
+	// A job starts once it has all of the batch's shards to choose from.
+	n.wantLoads(batch.Shards)
+	n.followJobs(batch, first)
+	slices.Sort(touched)
+	for _, id := range slices.Compact(touched) {
+		n.work.kick(id)
+	}
+	return nil
+}
+
+func (n *node) followJobs(batch *pb.Orders, first bool) {
+	ended := batch.EndedJobs
+	if first {
+		ended = slices.DeleteFunc(slices.Collect(maps.Keys(n.orders.jobs)), func(id uint64) bool {
+			return slices.ContainsFunc(batch.Jobs, func(j *pb.JobOrder) bool { return j.Job == id })
+		})
+	}
+	for _, id := range ended {
+		delete(n.orders.jobs, id)
+		n.loader.EndJob(id)
+	}
+	for _, job := range batch.Jobs {
+		n.orders.jobs[job.Job] = true
+		n.loader.SetJob(job)
+	}
+}
+
+// adopt binds the disk to the first catalog that it follows, before any order is carried out.
+func (n *node) adopt(cluster uint64) error {
+	if cluster == 0 || cluster == n.cluster {
+		return nil
+	}
+	if n.cluster != 0 {
+		return fmt.Errorf("the data in %s belongs to another cluster; start the node with an empty data directory to join this one", n.cfg.Data)
+	}
+	if err := n.engine.LogDB().Set(clusterKey, binary.BigEndian.AppendUint64(nil, cluster), pebble.Sync); err != nil {
+		return fmt.Errorf("store the cluster's id: %w", err)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cluster = cluster
+	return nil
+}
+
+func (n *node) readCluster() error {
+	value, closer, err := n.engine.LogDB().Get(clusterKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err == nil {
+		defer closer.Close()
+		_, err = binary.Decode(value, binary.BigEndian, &n.cluster)
+	}
+	if err != nil {
+		return fmt.Errorf("read the cluster's id: %w", err)
+	}
+	return nil
+}
+
+// address returns where a node listens, or "" if that is not known.
+func (n *node) address(name string) string {
+	if name == n.cfg.Name {
+		return n.cfg.Advertise
+	}
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.orders.peers[name].GetAddress()
+}
+
+// awaitRevision reports whether the orders have reached revision, or soon do.
+func (n *node) awaitRevision(ctx context.Context, revision uint64) bool {
+	var timeout <-chan time.Time
+	for {
+		n.mu.RLock()
+		reached, advanced := n.orders.revision >= revision, n.orders.advanced
+		n.mu.RUnlock()
+		if reached {
+			return true
+		}
+		if timeout == nil {
+			timeout = time.After(readPatience)
+		}
+		select {
+		case <-advanced:
+		case <-timeout:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// mine returns the member of record that belongs on this disk, or nil.
+func (n *node) mine(record *pb.Shard) *pb.Replica {
+	return record.ReplicaOn(n.cfg.Name, n.engine.DiskID())
+}
+
+// recordOf returns the record that names r, or nil. The right half of a split
+// is named by its parent's record until it has its own. n.mu is held.
+func (n *node) recordOf(r *replica) *pb.Shard {
+	record := n.orders.records[r.shard]
+	if record == nil {
+		record = n.orders.halves[r.shard]
+	}
+	if n.mine(record).GetId() != r.id {
+		return nil
+	}
+	return record
+}
+
+// disowned reports whether the catalog has let go of r. A replica that a split
+// made may be ahead of the orders, which then say nothing about it. n.mu is held.
+func (n *node) disowned(r *replica) bool {
+	state := r.state.Load()
+	return n.recordOf(r) == nil && n.orders.revision > 0 && (state == nil || state.Gen <= n.orders.revision)
+}

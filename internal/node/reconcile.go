@@ -1,0 +1,208 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// recheck is how soon a shard is reconciled again while it waits for another
+// shard, for newer orders, or after a failure.
+const recheck = 100 * time.Millisecond
+
+// reconcile brings one shard's local replicas in line with its record, and
+// reports on them. It may run at any time, any number of times.
+func (n *node) reconcile(id uint64) (retry time.Duration) {
+	n.mu.RLock()
+	revision, record, local := n.orders.revision, n.orders.records[id], slices.Clone(n.replicas[id])
+	n.mu.RUnlock()
+	if revision == 0 {
+		return 0
+	}
+	me := n.mine(record)
+	if me == nil {
+		n.dropLoad(id)
+	}
+	for _, r := range local {
+		if r.id != me.GetId() && !n.retire(r) {
+			retry = recheck
+		}
+	}
+	if me == nil || record.State != pb.Shard_SEALED {
+		return retry
+	}
+
+	i := slices.IndexFunc(local, func(r *replica) bool { return r.id == me.Id })
+	if i < 0 {
+		if n.create(record, me) {
+			n.work.kick(id)
+			return 0
+		}
+		n.report(record, &pb.ReplicaReport{Shard: id, Replica: me.Id, State: pb.ReplicaReport_JOINING, Note: "waiting for its parent shard to split"})
+		return recheck
+	}
+	if wait := n.tend(local[i], record); retry == 0 || wait > 0 && wait < retry {
+		return wait
+	}
+	return retry
+}
+
+// create adds the replica that a sealed record names and the disk lacks: founded
+// on the loader's data, joining, or broken. It returns false while a local split
+// may yet make it.
+func (n *node) create(record *pb.Shard, me *pb.Replica) bool {
+	r := n.newReplica(record.Id, me.Id)
+	n.mu.Lock()
+	// A split adds its right half before it narrows the left, so one of them is seen.
+	parent := n.holders.of(record.Start)
+	spawned := slices.ContainsFunc(n.replicas[r.shard], func(o *replica) bool { return o.id == r.id })
+	awaited := me.Incarnation == 0 && parent != nil && parent.shard != r.shard && parent.fault.Load() == nil
+	if !spawned && !awaited {
+		n.replicas[r.shard] = append(n.replicas[r.shard], r)
+	}
+	n.mu.Unlock()
+	if spawned || awaited {
+		return spawned
+	}
+
+	err := errMissing
+	if !me.Joiner && me.Incarnation != 0 {
+		err = n.found(r, record, me)
+	} else if me.Incarnation == n.host.Incarnation() {
+		var g *replication.Group
+		if g, err = n.host.Join(r.shard, r.id, r); err == nil {
+			r.start(g)
+		}
+	}
+	if err != nil {
+		r.fail(err)
+	}
+	if !r.loaded {
+		n.dropLoad(r.shard)
+	}
+	return true
+}
+
+// tend gives a replica its record, reports on it, and leads if it should.
+func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
+	if g := r.group.Load(); g != nil {
+		g.Want(n.want(record))
+	}
+	status := r.status()
+	if status.Phase == replication.Broken {
+		r.fail(status.Err)
+	}
+	if r.loaded && status.Settled > 0 {
+		// The group has stored an entry, so its record is durable and replaces the loader's.
+		r.loaded = false
+		n.dropLoad(r.shard)
+	}
+	report := &pb.ReplicaReport{
+		Shard: r.shard, Replica: r.id, State: reportStates[status.Phase], WaitingFor: status.WaitingFor,
+		Term: status.Term, Leading: status.Leading, FrozenGen: r.durable.Load().FrozenGen(),
+	}
+	if status.Phase == replication.Broken {
+		report.Note, report.FrozenGen = status.Err.Error(), 0
+	}
+	if !report.Leading {
+		n.report(record, report)
+		return 0
+	}
+	return n.lead(r, record, status, report)
+}
+
+var reportStates = map[replication.Phase]pb.ReplicaReport_State{
+	replication.Recovering: pb.ReplicaReport_RECOVERING,
+	replication.Joining:    pb.ReplicaReport_JOINING,
+	replication.Running:    pb.ReplicaReport_RUNNING,
+	replication.Broken:     pb.ReplicaReport_BROKEN,
+	replication.Stopped:    pb.ReplicaReport_RUNNING, // absorbed, so its pairs live on
+}
+
+// report sends a report, unless the record that it answers has been replaced.
+func (n *node) report(record *pb.Shard, report *pb.ReplicaReport) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.orders.records[record.Id] == record {
+		n.outbox.Put(report)
+	}
+}
+
+func (n *node) want(record *pb.Shard) replication.Want {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return replication.Want{
+		Gen: record.Gen, Members: members(record.Replicas), Leaving: members(record.Leaving),
+		Leader: record.Leader, Gone: n.orders.gone,
+	}
+}
+
+func members(replicas []*pb.Replica) []replication.Member {
+	out := make([]replication.Member, len(replicas))
+	for i, r := range replicas {
+		out[i] = replication.Member{ID: r.Id, Node: r.Node}
+	}
+	return out
+}
+
+// retire deals with a replica that its shard's own record does not name. It
+// returns false if that must be tried again later.
+func (n *node) retire(r *replica) (done bool) {
+	n.mu.RLock()
+	parent, keep := n.recordOf(r), !n.disowned(r) || n.awaitsAbsorb(r)
+	n.mu.RUnlock()
+	g := r.group.Load()
+	if parent != nil {
+		// The right half of a split serves before the catalog has heard of it.
+		if g != nil {
+			g.Want(n.want(parent))
+		}
+		return true
+	}
+	if keep || g == nil && r.fault.Load() == nil {
+		return false
+	}
+
+	// The durable record goes first: data without a record is swept after a crash,
+	// but a record without its data would be believed.
+	if g != nil {
+		if err := g.Destroy(); err != nil {
+			if !errors.Is(err, replication.ErrClosed) {
+				n.log.Warn("cannot delete a replica yet", "shard", r.shard, "error", err)
+			}
+			return false
+		}
+	}
+	if r.loaded {
+		n.dropLoad(r.shard)
+	}
+	if child := r.child.Load(); child != nil {
+		child.fail(errMissing)
+	}
+	r.erase()
+	n.remove(r)
+	n.log.Debug("deleted a replica", "shard", r.shard, "replica", r.id)
+	return true
+}
+
+// awaitsAbsorb reports whether r is frozen, and its left neighbour here has yet
+// to apply, durably, the order that needs it. n.mu is held.
+func (n *node) awaitsAbsorb(r *replica) bool {
+	state := r.state.Load()
+	if state == nil || state.FrozenFor == 0 || r.fault.Load() != nil {
+		return false
+	}
+	record := n.orders.records[state.FrozenFor]
+	if n.mine(record) == nil || record.Gen <= state.Gen {
+		return false
+	}
+	left := n.named(state.FrozenFor)
+	if left == nil {
+		return true // it is about to be created, if only as a broken one
+	}
+	leftState := left.durable.Load()
+	return left.fault.Load() == nil && leftState != nil && leftState.Gen < record.Gen
+}

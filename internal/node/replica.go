@@ -1,0 +1,135 @@
+package node
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+var (
+	errMissing  = errors.New("the replica is not on this disk")
+	errOutlived = errors.New("another shard has taken over the replica's keys")
+)
+
+// A replica is this node's part of one shard, and the machine of its group. It
+// stays in node.replicas for as long as a record names it, even if it is broken
+// or absorbed, so that its id is never started twice.
+type replica struct {
+	n         *node
+	shard, id uint64
+
+	// group is nil until the replica has started, and stays nil if it is missing.
+	group atomic.Pointer[replication.Group]
+	// fault, once set, is why the replica is broken.
+	fault atomic.Pointer[error]
+	// durable follows state, once that is on disk. Only it may be reported.
+	durable atomic.Pointer[shard.State]
+	// child is the right half of a split, until its group has started.
+	child atomic.Pointer[replica]
+	// loaded says that the loader still has a record. It is the reconciler's own.
+	loaded bool
+
+	// mu is held to read or write pairs, and held exclusively to change state or
+	// lease. So whoever holds it sees a state whose span is the lease's, and whose
+	// fences match the data.
+	mu    sync.RWMutex
+	state atomic.Pointer[shard.State] // nil until the replica is filled
+	lease *engine.Lease               // not nil exactly while the replica is in node.holders
+
+	// spoiled says that an order may have failed halfway, so the pairs may not be read.
+	spoiled bool
+
+	sizes   sizes
+	watches watches
+}
+
+func (n *node) newReplica(shard, id uint64) *replica { return &replica{n: n, shard: shard, id: id} }
+
+func (r *replica) start(g *replication.Group) {
+	r.group.Store(g)
+	if fault := r.fault.Load(); fault != nil {
+		g.Break(*fault)
+	}
+}
+
+// fail breaks the replica for good, without blocking.
+func (r *replica) fail(cause error) {
+	if !r.fault.CompareAndSwap(nil, &cause) {
+		return
+	}
+	r.n.log.Warn("a replica is broken and must be replaced", "shard", r.shard, "replica", r.id, "cause", cause)
+	if g := r.group.Load(); g != nil {
+		g.Break(cause)
+	}
+	r.n.work.kick(r.shard)
+}
+
+// status is the group's, with what the replica itself knows.
+func (r *replica) status() replication.Status {
+	if fault := r.fault.Load(); fault != nil {
+		return replication.Status{Phase: replication.Broken, Err: *fault}
+	}
+	if g := r.group.Load(); g != nil {
+		return g.Status()
+	}
+	return replication.Status{Phase: replication.Joining}
+}
+
+// assume sets a state that is, or is as good as, durable.
+func (r *replica) assume(state *shard.State) {
+	r.state.Store(state)
+	r.durable.Store(state)
+}
+
+// hold gives the replica its lease. Its state is set, and r.mu is held unless r is new.
+func (r *replica) hold(lease *engine.Lease) {
+	r.lease = lease
+	r.n.mu.Lock()
+	defer r.n.mu.Unlock()
+	r.n.holders.insert(r)
+}
+
+// yield takes the replica's lease away, and returns it or nil. r.mu is held.
+func (r *replica) yield() *engine.Lease {
+	lease := r.lease
+	if lease != nil {
+		r.lease = nil
+		r.n.mu.Lock()
+		defer r.n.mu.Unlock()
+		r.n.holders.remove(r)
+	}
+	return lease
+}
+
+// erase removes the replica's pairs and frees its span.
+func (r *replica) erase() {
+	r.mu.Lock()
+	lease := r.yield()
+	r.mu.Unlock()
+	r.watches.cancel()
+	if lease == nil {
+		return
+	}
+	if err := lease.Release(); err != nil {
+		r.n.log.Warn("cannot remove a replica's data yet", "shard", r.shard, "error", err)
+	}
+}
+
+// read runs f on the replica's pairs if its state admits key. f sees that state
+// and the pairs that belong to it, whatever splits, merges or drops run beside it.
+func (r *replica) read(key []byte, version uint64, f func(*shard.State, *engine.Lease) error) error {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	state := r.state.Load()
+	if r.lease == nil || r.spoiled {
+		return shard.ErrOutside
+	}
+	if err := state.Admit(key, version); err != nil {
+		return err
+	}
+	return f(state, r.lease)
+}

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/node/names"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+const (
+	// readPatience bounds waits after which a request can safely be sent again.
+	readPatience = 3 * time.Second
+	// writePatience bounds the wait for a write to commit.
+	writePatience = 30 * time.Second
+)
+
+var errBehind = errors.New("this node has not yet heard that the table is ready")
+
+// A target is where a request is served: a cluster key of a ready table, in the
+// local replica that held the key a moment ago.
+type target struct {
+	replica *replica
+	table   names.Table
+	key     []byte
+}
+
+// serve runs do on the target for a table's key, and returns an error fit for a
+// client. If id is not 0, the name must still mean that table.
+func (n *node) serve(ctx context.Context, name string, key []byte, id uint64, do func(target) error) error {
+	table, err := n.names.Get(ctx, name)
+	for retried := false; ; retried = true {
+		if id != 0 && (err == nil && table.ID != id && retried || api.ReasonOf(err) == api.Reason_REASON_BEING_RESTORED) {
+			return api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table: %q was dropped or renamed during the scan", name)
+		}
+		if err != nil {
+			return err
+		}
+		if id == 0 || table.ID == id {
+			var t target
+			if t, err = n.target(ctx, table, key); err == nil {
+				err = do(t)
+			}
+			if errors.Is(err, shard.ErrFenced) {
+				n.names.Forget(name)
+			} else if errors.Is(err, shard.ErrOutside) {
+				// The name may mean a new table by now, whose old shards are gone and cannot say so.
+				n.names.Doubt(n.ctx, name)
+			}
+			if retried || !errors.Is(err, shard.ErrFenced) {
+				return n.failure(err)
+			}
+		}
+		table, err = n.names.Confirm(ctx, name)
+	}
+}
+
+func (n *node) target(ctx context.Context, table names.Table, key []byte) (target, error) {
+	t := target{table: table, key: keys.Encode(table.ID, key)}
+	// Before this revision, a replica from an abandoned load of the table may still seem to be ours.
+	if !n.awaitRevision(ctx, table.MinRevision) {
+		return t, errBehind
+	}
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	t.replica = n.holders.of(t.key)
+	if t.replica == nil || t.replica.fault.Load() != nil || n.disowned(t.replica) {
+		return t, shard.ErrOutside
+	}
+	// Fences only rise, so even a follower's is true.
+	if err := t.replica.state.Load().Admit(t.key, table.Version); errors.Is(err, shard.ErrFenced) {
+		return t, err
+	}
+	// The catalog has not waited for a waived fence, so the name may be in use again.
+	if slices.ContainsFunc(n.recordOf(t.replica).GetFences(), func(f *pb.Fence) bool {
+		return f.Waived && f.Table == table.ID && f.Version > table.Version
+	}) {
+		return t, shard.ErrFenced
+	}
+	if t.replica.group.Load() == nil {
+		return t, &replication.NotLeaderError{}
+	}
+	return t, nil
+}
+
+// read runs f once the replica holds every write acknowledged before now.
+func (t target) read(ctx context.Context, f func(*shard.State, *engine.Lease) error) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	if err := t.replica.group.Load().Read(ctx); err != nil {
+		return err
+	}
+	return t.replica.read(t.key, t.table.Version, f)
+}
+
+func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	write.Key, write.Version = t.key, t.table.Version
+	return t.replica.propose(ctx, &pb.ShardCommand{Command: &pb.ShardCommand_Write{Write: write}})
+}
+
+// failure tells a client what to do about err. Only replication.ErrUnknown
+// leaves open whether a write was applied.
+func (n *node) failure(err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, replication.ErrUnknown) {
+		return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "unavailable: %v; read the key to find out", err)
+	}
+	if other, ok := errors.AsType[*replication.NotLeaderError](err); ok {
+		return api.NotLeader(n.address(other.Leader.Node))
+	}
+	if errors.Is(err, shard.ErrOutside) {
+		return api.Errorf(api.Reason_REASON_WRONG_NODE, "unavailable: %s does not hold the key; locate it again", n.cfg.Name)
+	}
+	return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable on %s: %v; try again", n.cfg.Name, err)
+}

@@ -1,0 +1,166 @@
+// Package session keeps a node's stream to the leading coordinator: whole
+// batches of orders come in, and changed reports go out.
+package session
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	beat     = 400 * time.Millisecond
+	coalesce = 2 * time.Millisecond
+	// silence ends a session whose coordinator is reachable but says nothing. It is long because
+	// a message may crawl over a full link; the transport notices a dead peer much sooner.
+	silence    = 20 * time.Second
+	firstPause = 10 * time.Millisecond
+	lastPause  = 500 * time.Millisecond
+)
+
+var errSilent = errors.New("the coordinator has gone silent")
+
+// A Node is the session's owner.
+type Node interface {
+	// Hello opens each session.
+	Hello() *pb.Hello
+	// Follow takes one whole batch. A session's first has everything: the node must
+	// then Forget its reports and Put them again. An error ends the session.
+	Follow(orders *pb.Orders, first bool) error
+	// Vitals returns a new report with the free bytes and the jobs.
+	Vitals() *pb.Report
+	// Probe carries out a probe, on a goroutine of its own.
+	Probe(context.Context, *pb.Probe) *pb.ProbeResult
+}
+
+// A Client opens one session after another.
+type Client struct {
+	Control pb.ControlClient
+	Node    Node
+	Outbox  *Outbox
+	Log     *slog.Logger
+}
+
+// Run returns when ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	pause, logged := firstPause, ""
+	for {
+		s := &session{Client: c, probed: make(chan *pb.ProbeResult)}
+		err := s.run(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if s.following.Load() {
+			pause, logged = firstPause, ""
+		}
+		if api.ReasonOf(err) == api.Reason_REASON_REFUSED && err.Error() != logged {
+			logged = err.Error()
+			c.Log.Error("the coordinator refuses this node", "error", err)
+		} else if s.following.Load() {
+			c.Log.Info("lost the leading coordinator", "error", err)
+		} else {
+			c.Log.Debug("no session yet", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		pause = min(2*pause, lastPause)
+	}
+}
+
+type session struct {
+	*Client
+	stream    pb.Control_SessionClient
+	following atomic.Bool // the first batch has been followed, so reports may go out
+	probed    chan *pb.ProbeResult
+	tasks     sync.WaitGroup
+}
+
+func (s *session) run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer s.tasks.Wait()
+	defer cancel(nil)
+	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	if s.stream, err = s.Control.Session(ctx); err != nil {
+		return err
+	}
+	s.tasks.Go(func() { s.send(ctx) })
+
+	batch := &pb.Orders{}
+	for {
+		part, err := s.stream.Recv()
+		if err != nil {
+			if cause := context.Cause(ctx); cause != nil {
+				return cause
+			}
+			return err
+		}
+		watchdog.Reset(silence)
+		for _, probe := range part.Probes {
+			s.tasks.Go(func() {
+				select {
+				case s.probed <- s.Node.Probe(ctx, probe):
+				case <-ctx.Done():
+				}
+			})
+		}
+		proto.Merge(batch, part)
+		if part.Revision == 0 {
+			continue
+		}
+		first := !s.following.Load()
+		if err := s.Node.Follow(batch, first); err != nil {
+			s.Log.Error("cannot follow the coordinator's orders", "error", err)
+			return err
+		}
+		if first {
+			s.Log.Info("following the leading coordinator", "revision", batch.Revision, "shards", len(batch.Shards))
+			s.following.Store(true)
+			s.Outbox.signal()
+		}
+		batch = &pb.Orders{}
+	}
+}
+
+// send stops at the first failure, whose cause the receiving side learns.
+func (s *session) send(ctx context.Context) {
+	report := s.Node.Vitals()
+	report.Hello = s.Node.Hello()
+	ticker := time.NewTicker(beat)
+	defer ticker.Stop()
+	for more := false; s.stream.Send(report) == nil; {
+		var probes []*pb.ProbeResult
+		if !more {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			case result := <-s.probed:
+				probes = append(probes, result)
+			case <-s.Outbox.wake:
+				time.Sleep(coalesce)
+				select {
+				case <-s.Outbox.wake:
+				default:
+				}
+			}
+		}
+		report = s.Node.Vitals()
+		report.Probes = probes
+		if s.following.Load() {
+			report.Replicas, more = s.Outbox.take()
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// A run gives the tables from first up to, but not including, end one version.
+type run struct{ first, end, version uint64 }
+
+// fences holds each table's lowest admitted version. Runs are sorted, disjoint
+// and not empty, and two that touch differ in version, so a range of dropped
+// tables costs as much as one.
+type fences []run
+
+func (f fences) at(table uint64) uint64 {
+	i := sort.Search(len(f), func(i int) bool { return f[i].end > table })
+	if i < len(f) && f[i].first <= table {
+		return f[i].version
+	}
+	return 0
+}
+
+// raise returns the higher of f and more, table by table. The runs in more may
+// overlap and come in any order.
+func (f fences) raise(more []run) fences {
+	switch len(more) {
+	case 0:
+		return f
+	case 1:
+		return higher(f, more)
+	}
+	half := len(more) / 2
+	return higher(f, fences{}.raise(more[:half]).raise(more[half:]))
+}
+
+func higher(a, b fences) fences {
+	var edges []uint64
+	for _, r := range slices.Concat(a, b) {
+		edges = append(edges, r.first, r.end)
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	var out fences
+	for i := 1; i < len(edges); i++ {
+		r := run{edges[i-1], edges[i], max(a.at(edges[i-1]), b.at(edges[i-1]))}
+		if last := len(out) - 1; last >= 0 && out[last].end == r.first && out[last].version == r.version {
+			out[last].end = r.end
+		} else if r.version != 0 {
+			out = append(out, r)
+		}
+	}
+	return out
+}
+
+// within returns the fences of the tables that span touches.
+func (f fences) within(span keys.Span) fences {
+	first, last := span.Tables()
+	var out fences
+	for _, r := range f {
+		if r.first, r.end = max(r.first, first), min(r.end, last+1); r.first < r.end {
+			out = append(out, r)
+		}
+	}
+	return out
+}
+
+func (f fences) pack() []uint64 {
+	var out []uint64
+	var end uint64
+	for _, r := range f {
+		out = append(out, r.first-end, r.end-r.first, r.version+1)
+		end = r.end
+	}
+	return out
+}
+
+func unpack(packed []uint64) fences {
+	var out fences
+	var end uint64
+	for triple := range slices.Chunk(packed, 3) {
+		first := end + triple[0]
+		end = first + triple[1]
+		out = append(out, run{first, end, triple[2] - 1})
+	}
+	return out
+}

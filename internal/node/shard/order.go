@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A Change is what an order does to a replica, in the order of its fields.
+type Change struct {
+	// Absorbed says that the shard takes over its right neighbour and any gap before it.
+	Absorbed bool
+	// Drop lists the tables whose pairs go.
+	Drop []uint64
+	// Right is the state of the half that is split off, or nil.
+	Right *State
+	// State is the shard's own state afterwards.
+	State *State
+}
+
+// Reshapes reports whether the change alters which pairs the shard holds.
+func (c *Change) Reshapes() bool { return c.Absorbed || len(c.Drop) > 0 || c.Right != nil }
+
+// Due returns the order that the leader has yet to commit for record, or nil.
+// A seal needs none, which spares every restored shard a sync.
+func (s *State) Due(record *pb.Shard) *pb.ShardOrder {
+	idle := len(record.Fences) == 0 && !record.Reshaping() && s.FrozenFor == 0
+	if s.Gen >= record.Gen || idle && (record.Settled || !record.Published) {
+		return nil
+	}
+	return &pb.ShardOrder{Gen: record.Gen, Fences: record.Fences, Split: record.Split, Freeze: record.Freeze, Absorb: record.Absorb}
+}
+
+// Absorbs reports whether Apply needs the right neighbour's state for order.
+func (s *State) Absorbs(order *pb.ShardOrder) bool {
+	return order.Gen > s.Gen && order.Absorb != nil && bytes.Compare(order.Absorb.End, s.Span.End) > 0
+}
+
+// Apply returns what order does to the shard with the given id, or nil if the
+// order is stale. A split or merge that a later gen repeats is not done twice.
+// right is the local replica's state of the shard to absorb, if there is one;
+// the only error is that it is not the frozen one.
+func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, error) {
+	if order.Gen <= s.Gen {
+		return nil, nil
+	}
+	next := *s
+	next.Gen, next.FrozenFor = order.Gen, order.Freeze.GetLeft()
+	change := &Change{State: &next, Absorbed: s.Absorbs(order)}
+
+	var raised []run
+	var dead []uint64 // tables that may be dropped and still have pairs
+	if change.Absorbed {
+		if !s.canAbsorb(id, order.Absorb, right) {
+			return nil, fmt.Errorf("shard %d is to be absorbed, but this node has no replica of it frozen at gen %d", order.Absorb.Right, order.Absorb.FrozenGen)
+		}
+		next.Span.End = right.Span.End
+		raised = slices.Clone(right.fences)
+		// The tables in a gap are gone, and a node with a stale name must not find them empty.
+		_, last := s.Span.Tables()
+		first, _ := right.Span.Tables()
+		if last+1 < first {
+			raised = append(raised, run{last + 1, first, pb.Tombstone})
+		}
+		dead = []uint64{last, first}
+	}
+	for _, f := range order.Fences {
+		raised = append(raised, run{f.Table, f.Table + 1, f.Version})
+		if change.Absorbed || s.fences.at(f.Table) != pb.Tombstone {
+			dead = append(dead, f.Table)
+		}
+	}
+	next.fences = s.fences.raise(raised)
+	slices.Sort(dead)
+	change.Drop = slices.DeleteFunc(slices.Compact(dead), func(table uint64) bool {
+		return next.fences.at(table) != pb.Tombstone || !next.Span.Overlaps(keys.TableSpan(table))
+	})
+
+	if key := order.Split.GetKey(); next.Span.Contains(key) && !bytes.Equal(key, next.Span.Start) {
+		span := keys.Span{Start: key, End: next.Span.End}
+		change.Right = &State{Span: span, Gen: order.Gen, fences: next.fences.within(span)}
+		next.Span.End = key
+		next.fences = next.fences.within(next.Span)
+	}
+	return change, nil
+}
+
+func (s *State) canAbsorb(id uint64, order *pb.Absorb, right *State) bool {
+	return right != nil && right.FrozenFor == id && right.Gen >= order.FrozenGen &&
+		bytes.Equal(right.Span.End, order.End) && bytes.Compare(s.Span.End, right.Span.Start) <= 0
+}

@@ -1,0 +1,88 @@
+// Package shard is the pure core of a shard's state machine: which keys a
+// replica may serve, and how an order from the catalog changes that. It holds
+// no pairs and does no I/O.
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Reasons for which a shard refuses a request.
+var (
+	ErrOutside = errors.New("the key is in another shard")
+	ErrFenced  = errors.New("the table was dropped or renamed")
+	ErrFrozen  = errors.New("the shard is being merged")
+)
+
+// State is the same on every replica at the same log position. It is never
+// changed in place.
+type State struct {
+	// Span's Start is fixed for the shard's life: a split or merge moves its End.
+	Span keys.Span
+	// Gen is that of the newest order applied, or 0 if there has been none.
+	Gen uint64
+	// FrozenFor is the shard that is to absorb this one, or 0. The pairs of a
+	// frozen shard do not change until its Gen does.
+	FrozenFor uint64
+	fences    fences
+}
+
+// Admit returns why the shard refuses key, of a table known at version, or nil.
+func (s *State) Admit(key []byte, version uint64) error {
+	table, _ := keys.Decode(key)
+	switch {
+	case version < s.fences.at(table):
+		return ErrFenced
+	case !s.Span.Contains(key):
+		return ErrOutside
+	case s.FrozenFor != 0:
+		return ErrFrozen
+	}
+	return nil
+}
+
+// FrozenGen returns the gen at which the shard is frozen, or 0. s may be nil.
+func (s *State) FrozenGen() uint64 {
+	if s == nil || s.FrozenFor == 0 {
+		return 0
+	}
+	return s.Gen
+}
+
+// Fenced reports whether any table in the shard has been dropped or renamed.
+func (s *State) Fenced() bool { return len(s.fences) > 0 }
+
+// Outlived reports whether s proves that the shard with the state o is no more.
+// A shard never gives up its first key, so a later owner of that key has
+// absorbed it, or the gap that it left.
+func (s *State) Outlived(o *State) bool { return s.Gen > o.Gen && s.Span.Contains(o.Span.Start) }
+
+// Marshal returns the stored form of s.
+func (s *State) Marshal() []byte {
+	data, err := proto.Marshal(&pb.ShardState{
+		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, Fences: s.fences.pack(),
+	})
+	if err != nil {
+		panic(err) // the message has no field that can fail
+	}
+	return data
+}
+
+// Unmarshal reads what Marshal wrote.
+func Unmarshal(data []byte) (*State, error) {
+	var m pb.ShardState
+	if err := proto.Unmarshal(data, &m); err != nil {
+		return nil, fmt.Errorf("read a shard's state: %w", err)
+	}
+	if len(m.Start) < keys.PrefixLen || len(m.End) < keys.PrefixLen || bytes.Compare(m.Start, m.End) >= 0 || len(m.Fences)%3 != 0 {
+		return nil, errors.New("read a shard's state: its span or fences are malformed")
+	}
+	return &State{Span: keys.Span{Start: m.Start, End: m.End}, Gen: m.Gen, FrozenFor: m.FrozenFor, fences: unpack(m.Fences)}, nil
+}

@@ -1,0 +1,205 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Measuring reads a whole shard, so it is rationed.
+const (
+	// A shard that is written to is measured after this long, or, until the writes
+	// reach a quarter of its size, after a second for each MiB that it holds.
+	measureDelay = 2 * time.Second
+	// After a measurement that no order waits for, the node rests this many times as long.
+	measureRest = 4
+	// A shard below this size is cheap to measure, and near enough to the limit for
+	// small shards that an estimate will not do.
+	smallShard = 4 << 20
+	// No split may leave a half below this size.
+	leastHalf = 1 << 20
+)
+
+// scales hold a token for each measurement in progress.
+type scales struct{ urgent, routine chan struct{} }
+
+func newScales() scales { return scales{make(chan struct{}, 2), make(chan struct{}, 1)} }
+
+// sizes tracks how far a replica has drifted from its last measurement. Every
+// replica keeps it, so that a new leader knows whether to measure.
+type sizes struct {
+	mu        sync.Mutex
+	known     *pb.Sizes // the last measurement, or nil if the record's sizes are the latest
+	shape     int       // counts drops, splits and merges
+	reshaped  bool      // shape has changed since the last measurement began
+	restarted bool      // the replica was reopened or filled, so earlier drift is unknown
+	written   int64     // bytes written since the last measurement began
+	since     time.Time // when the first of them was
+	quarter   int64     // the value of written that brings the measurement forward
+	running   map[chan struct{}]bool
+}
+
+// wrote notes a write, and reports whether the next measurement has moved.
+func (s *sizes) wrote(bytes int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.written
+	s.written += int64(bytes)
+	if before == 0 {
+		s.since = time.Now()
+	}
+	return before == 0 || before < s.quarter && s.written >= s.quarter
+}
+
+// reshape voids the sizes. It is called before the new state is published.
+func (s *sizes) reshape() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shape++
+	s.known, s.reshaped = nil, true
+}
+
+// refill notes that a snapshot has replaced the pairs.
+func (s *sizes) refill() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shape++
+	s.known, s.restarted = nil, true
+}
+
+// weigh returns the sizes that a leader should report, or nil if none were
+// measured since the last drop, split or merge. It starts a measurement if one
+// is due, or else says when one will be.
+func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, retry time.Duration) {
+	s := &r.sizes
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	logical := record.LogicalBytes
+	if s.known != nil {
+		logical = s.known.Logical
+	}
+	s.quarter = logical / 4
+
+	switch {
+	case s.known == nil && (s.reshaped || record.Split != nil || record.Absorb != nil):
+		if !record.Reshaping() || r.state.Load().Gen >= record.Gen {
+			n.measure(r, record, n.scales.urgent)
+		}
+	case s.restarted, s.known == nil && oversize(record, record.StoredBytes):
+		n.measure(r, record, n.scales.routine)
+	case s.written > 0:
+		delay := measureDelay
+		if s.written < s.quarter {
+			delay = max(delay, time.Duration(logical>>20)*time.Second)
+		}
+		if retry = delay - time.Since(s.since); retry <= 0 {
+			n.measure(r, record, n.scales.routine)
+		}
+	}
+	return s.known, retry
+}
+
+// measure starts a measurement on the given scale, unless one is under way there.
+// r.sizes.mu is held.
+func (n *node) measure(r *replica, record *pb.Shard, scale chan struct{}) {
+	s := &r.sizes
+	if s.running[scale] {
+		return
+	}
+	if s.running == nil {
+		s.running = map[chan struct{}]bool{}
+	}
+	s.running[scale] = true
+	n.tasks.Go(func() {
+		select {
+		case scale <- struct{}{}:
+			defer func() { <-scale }()
+		case <-n.ctx.Done():
+			return
+		}
+		began := time.Now()
+		rest := time.Duration(0)
+		if err := r.measure(record, scale == n.scales.routine); err != nil {
+			n.log.Debug("cannot measure a shard", "shard", r.shard, "error", err)
+			rest = time.Second
+		} else if scale == n.scales.routine {
+			rest = measureRest * time.Since(began)
+		}
+		s.mu.Lock()
+		delete(s.running, scale)
+		s.mu.Unlock()
+		n.work.kick(r.shard)
+		select {
+		case <-time.After(rest):
+		case <-n.ctx.Done():
+		}
+	})
+}
+
+func (r *replica) measure(record *pb.Shard, routine bool) error {
+	s := &r.sizes
+	r.mu.RLock()
+	lease, state := r.lease, r.state.Load()
+	s.mu.Lock()
+	shape, written, unchanged := s.shape, s.written, s.known == nil && !s.reshaped && s.written == 0
+	s.mu.Unlock()
+	r.mu.RUnlock()
+	if lease == nil {
+		return errOutlived
+	}
+
+	var known *pb.Sizes
+	if !routine || !unchanged || state.Fenced() || !looksLike(lease, record) {
+		size, err := lease.Measure(r.n.ctx)
+		if err != nil {
+			return err
+		}
+		known = &pb.Sizes{Stored: size.Stored, Logical: size.Logical}
+		if oversize(record, size.Stored) && size.Middle != nil {
+			if known.Middle, err = r.fairMiddle(size); err != nil {
+				return err
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shape == shape && (known != nil || s.known == nil) {
+		s.known, s.reshaped, s.restarted = known, false, false
+		s.written, s.since = max(s.written-written, 0), time.Now()
+	}
+	return nil
+}
+
+// fairMiddle returns size.Middle, or nil if a few large values would leave one half small.
+func (r *replica) fairMiddle(size engine.Size) ([]byte, error) {
+	view, err := r.view()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	var left int64
+	err = view.Each(r.n.ctx, keys.Span{Start: view.Span().Start, End: size.Middle}, func(key, value []byte) error {
+		left += int64(len(key) - keys.PrefixLen + len(value))
+		return nil
+	})
+	share := float64(min(left, size.Logical-left)) / float64(size.Logical)
+	if err != nil || share*float64(min(size.Stored, size.Logical)) < leastHalf {
+		return nil, err
+	}
+	return size.Middle, nil
+}
+
+func oversize(record *pb.Shard, stored int64) bool {
+	return record.SplitSize > 0 && stored > record.SplitSize
+}
+
+// looksLike reports whether a large shard takes about the disk space that its
+// record says, which spares a restarted node from reading all that it leads.
+func looksLike(lease *engine.Lease, record *pb.Shard) bool {
+	usage, err := lease.DiskUsage()
+	stored := record.StoredBytes
+	return err == nil && !oversize(record, stored) && min(stored, record.LogicalBytes) >= smallShard && usage > stored*7/8 && usage < stored*9/8
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// Capture implements replication.Machine.
+func (r *replica) Capture() (replication.Image, error) {
+	view, err := r.view()
+	if err != nil {
+		return nil, err
+	}
+	return image{view}, nil
+}
+
+func (r *replica) view() (*engine.View, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.lease == nil {
+		return nil, errOutlived
+	}
+	return r.lease.View()
+}
+
+type image struct{ *engine.View }
+
+func (i image) Send(ctx context.Context, w io.Writer) error { return i.Stream(ctx, w) }
+
+// Stage implements replication.Machine. A snapshot waits while its span overlaps
+// a local replica that may still be alive.
+func (r *replica) Stage(ctx context.Context, stored []byte, body io.Reader) (replication.Staged, error) {
+	state, err := shard.Unmarshal(stored)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := r.inTheWay(state.Span, state); err != nil {
+		return nil, err
+	}
+	data, err := r.n.engine.Stage(ctx, body)
+	if err != nil {
+		return nil, err
+	}
+	s := &staged{r: r, state: state, data: data}
+	if span := data.Span(); !bytes.Equal(span.Start, state.Span.Start) || !bytes.Equal(span.End, state.Span.End) {
+		err = errors.New("the snapshot's pairs and state cover different keys")
+	} else if r.state.Load() == nil {
+		// Claiming now refuses a snapshot whose span is busy. At Install that would break the replica.
+		err = s.claim()
+	} else {
+		_, err = r.inTheWay(state.Span, state)
+	}
+	if err != nil {
+		s.Discard()
+		return nil, err
+	}
+	return s, nil
+}
+
+type staged struct {
+	r     *replica
+	state *shard.State
+	data  *engine.Staged
+	lease *engine.Lease // claimed for a replica that has none yet
+}
+
+func (s *staged) claim() (err error) {
+	if err := s.r.evict(s.state.Span, s.state); err != nil {
+		return err
+	}
+	s.lease, err = s.r.n.engine.Claim(s.state.Span)
+	return err
+}
+
+// Install skips any splits on the way to the snapshot, so their right halves
+// never start here, and their pairs go with the rest.
+func (s *staged) Install(uint64) error {
+	defer s.Discard()
+	r := s.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lease := s.lease
+	if lease == nil {
+		if lease = r.lease; lease == nil {
+			return errOutlived
+		}
+		if err := r.evict(s.state.Span, s.state); err != nil {
+			return err
+		}
+	}
+	if err := lease.Install(s.data); err != nil {
+		return fmt.Errorf("install a snapshot: %w", err)
+	}
+	r.sizes.refill()
+	r.assume(s.state) // a crash before it is stored breaks the replica
+	if s.lease != nil {
+		r.hold(s.lease)
+		s.lease = nil
+	}
+	r.watches.cancel()
+	r.n.metrics.snapshots.Inc()
+	r.n.work.kick(r.shard)
+	return nil
+}
+
+func (s *staged) Discard() {
+	s.data.Discard()
+	if s.lease != nil {
+		if err := s.lease.Release(); err != nil {
+			s.r.n.log.Warn("cannot free the span of a discarded snapshot", "shard", s.r.shard, "error", err)
+		}
+	}
+}
