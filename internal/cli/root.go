@@ -38,12 +38,18 @@ func newRootCommand(env *environment) *cobra.Command {
 		newBackupCommand(env),
 	})
 	group("Restores", []*cobra.Command{
+		newPlanCommand(env),
 		newRestoreCommand(env),
 		newJobsCommand(env),
 		newJobCommand(env),
 	})
 	group("Data", []*cobra.Command{
-		// get, put, delete, scan, export, tables
+		newTablesCommand(env),
+		newGetCommand(env),
+		newPutCommand(env),
+		newDeleteCommand(env),
+		newScanCommand(env),
+		newExportCommand(env),
 	})
 	group("Operations", []*cobra.Command{
 		newNodesCommand(env),

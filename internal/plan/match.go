@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -22,7 +23,7 @@ const (
 	// fewer, because chance alone evens out thousands of shards per node.
 	triesPerShard = 300
 	mostTries     = 2_000_000
-	// totalsSlack is how far a node's bytes from all jobs may lie from the mean
+	// totalsSlack is how far a node's bytes from all jobs may exceed the mean
 	// before this job gives up its own evenness, and so speed, to correct them.
 	totalsSlack = 0.02
 	// overfullCost outweighs any gain in evenness.
@@ -82,12 +83,11 @@ func newMatcher(shards []Shard, teams []team, nodes []Node) *matcher {
 	for _, n := range nodes {
 		held += float64(n.Bytes) / float64(len(nodes))
 	}
-	slack := totalsSlack * (held + mean[ofBytes])
-	for i, n := range nodes {
-		ahead := float64(n.Bytes) - held
-		ahead -= min(max(ahead, -slack), slack)
-		m.excess[i][ofBytes] = ahead / mean[ofBytes]
-		m.spare[i] = (ahead + float64(n.Free)) / mean[ofBytes]
+	ceiling := (1 + totalsSlack) * (held + mean[ofBytes])
+	for i, share := range shares(teams, len(nodes)) {
+		m.excess[i] = load{ofFiles: -share}
+		m.excess[i][ofBytes] = -min(share, (ceiling-float64(nodes[i].Bytes))/mean[ofBytes])
+		m.spare[i] = m.excess[i][ofBytes] + float64(nodes[i].Free)/mean[ofBytes]
 	}
 
 	for i := range m.loads {
@@ -101,6 +101,26 @@ func newMatcher(shards []Shard, teams []team, nodes []Node) *matcher {
 		m.ledBytes[teams[i][0]] += l[ofBytes]
 	}
 	return m
+}
+
+// shares returns the part of the job that each node should get, in units of the
+// mean. A replica more or less is rounding, to be made up for in sizes. A larger
+// difference has a reason, such as a zone or a disk, and bytes follow it.
+func shares(teams []team, nodes int) []float64 {
+	share := make([]float64, nodes)
+	for _, t := range teams {
+		for _, node := range t {
+			share[node]++
+		}
+	}
+	mean := float64(Copies*len(teams)) / float64(nodes)
+	for i, replicas := range share {
+		share[i] = 1
+		if math.Abs(replicas-mean) >= 2 {
+			share[i] = replicas / mean
+		}
+	}
+	return share
 }
 
 func (l *load) add(other *load, times float64) {

@@ -75,33 +75,39 @@ func (c *cluster) width(cell []int32) float64 {
 	return float64(len(cell))
 }
 
-// quotas returns how many replicas of a cell's shards each of its nodes gets.
-// Each goes to the node that holds fewest, subject to these, gravest first: the
+// quotas returns how many replicas of a cell's shards each of its nodes gets,
+// and how many of them it should lead. Each goes to the node that holds fewest, subject to these, gravest first: the
 // node's disk, P5's limit, no three copies in a zone, no two copies in a zone.
-func (c *cluster) quotas(cell []int32, shards int) []int {
-	// Among equals, prefer a node that is short of leaders or of bytes.
-	preferred := slices.Clone(cell)
-	slices.SortStableFunc(preferred, func(a, b int32) int {
-		return cmp.Or(c.nodes[a].Leaders-c.nodes[b].Leaders, cmp.Compare(c.nodes[a].Bytes, c.nodes[b].Bytes))
-	})
-	quota, inZone := make([]int, len(c.nodes)), make([]int, c.zones)
-	for range Copies * shards {
+// The first third go to the nodes that lead fewest, so that those can catch up.
+func (c *cluster) quotas(cell []int32, shards int) (quota, leads []int) {
+	lightest := slices.Clone(cell)
+	slices.SortStableFunc(lightest, func(a, b int32) int { return cmp.Compare(c.nodes[a].Bytes, c.nodes[b].Bytes) })
+	quota, leads = make([]int, len(c.nodes)), make([]int, len(c.nodes))
+	inZone := make([]int, c.zones)
+	for given := range Copies * shards {
 		best, lowest := int32(-1), int64(0)
-		for _, node := range preferred {
+		for _, node := range lightest {
 			if quota[node] == shards {
 				continue
 			}
-			held, zoned := c.nodes[node].Replicas+quota[node], inZone[c.zone[node]]
+			n := &c.nodes[node]
+			held, zoned := n.Replicas+quota[node], inZone[c.zone[node]]
 			rank := 8*oneIf(quota[node] >= c.room[node]) + 4*oneIf(held >= c.limit) +
 				oneIf(zoned >= 2*shards) + oneIf(zoned >= shards)
-			if cost := int64(rank)<<40 + int64(held); best < 0 || cost < lowest {
+			// Ties go to nodes that lead more, to leave room on the others.
+			major, minor := held, -n.Leaders-leads[node]
+			if given < shards {
+				major, minor = n.Leaders+leads[node], held
+			}
+			if cost := int64(rank)<<56 + int64(major)<<28 + int64(minor); best < 0 || cost < lowest {
 				best, lowest = node, cost
 			}
 		}
 		quota[best]++
+		leads[best] += oneIf(given < shards)
 		inZone[c.zone[best]]++
 	}
-	return quota
+	return quota, leads
 }
 
 func oneIf(b bool) int {

@@ -12,6 +12,9 @@ const (
 	// evenLeaders is the number of shards per node from which any count meets
 	// P5's 1.25 for leaders. An explicit size shrinks only that far.
 	evenLeaders = 4
+	// modestSize is how large a table may be kept whole, past an explicit size,
+	// to avoid a small shard.
+	modestSize = 64 << 20
 	// largestSize keeps sums of weights far from overflow.
 	largestSize = 1 << 42
 )
@@ -171,8 +174,8 @@ func (s *Splitter) sum(tables []int) amount {
 }
 
 // keepOneWhole takes back the cuts of the smallest table that has any, when the
-// whole tables alone would make a small shard. It leaves a table that exceeds
-// the size bound, or whose pieces are needed to give the nodes leaders.
+// whole tables alone would make a small shard. It leaves a table that is too
+// large, or whose pieces are needed to give the nodes leaders.
 func (s *Splitter) keepOneWhole() {
 	var whole amount
 	smallest, pieces := -1, 0
@@ -187,7 +190,7 @@ func (s *Splitter) keepOneWhole() {
 			smallest = i
 		}
 	}
-	if s.allowSmall || smallest < 0 || whole.tables == 0 || s.enough(whole) || s.tables[smallest].Stored > max(s.bound, 4*SmallBytes) {
+	if s.allowSmall || smallest < 0 || whole.tables == 0 || s.enough(whole) || s.tables[smallest].Stored > max(s.bound, modestSize) {
 		return
 	}
 	before, after := pieces+1, pieces+1-len(s.pieces[smallest])

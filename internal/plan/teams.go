@@ -11,9 +11,10 @@ func (c *cluster) teams(shards int, random *rand.Rand) []team {
 	teams := make([]team, 0, shards)
 	cells := c.cells()
 	for i, count := range c.shareOut(cells, shards) {
-		own := deal(cells[i], c.quotas(cells[i], count), count)
+		quota, leads := c.quotas(cells[i], count)
+		own := deal(cells[i], quota, count)
 		c.mix(own, random)
-		c.elect(cells[i], own)
+		c.elect(cells[i], own, leads)
 		teams = append(teams, own...)
 	}
 	return teams
@@ -39,17 +40,24 @@ func deal(cell []int32, quota []int, shards int) []team {
 func (c *cluster) mix(teams []team, random *rand.Rand) {
 	for i := range teams {
 		for seat := range Copies {
-			j := random.IntN(len(teams))
-			a, b := teams[i], teams[j]
-			if slices.Contains(a[:], b[seat]) || slices.Contains(b[:], a[seat]) {
-				continue
-			}
-			a[seat], b[seat] = b[seat], a[seat]
-			if c.zonesOf(a) == c.zonesOf(teams[i]) && c.zonesOf(b) == c.zonesOf(teams[j]) {
-				teams[i], teams[j] = a, b
-			}
+			c.trade(&teams[i], seat, &teams[random.IntN(len(teams))], seat)
 		}
 	}
+}
+
+// trade swaps two teams' members, unless that repeats a node within a team or
+// changes the number of zones that either is in.
+func (c *cluster) trade(a *team, seatA int, b *team, seatB int) bool {
+	if slices.Contains(a[:], b[seatB]) || slices.Contains(b[:], a[seatA]) {
+		return false
+	}
+	newA, newB := *a, *b
+	newA[seatA], newB[seatB] = b[seatB], a[seatA]
+	if c.zonesOf(newA) != c.zonesOf(*a) || c.zonesOf(newB) != c.zonesOf(*b) {
+		return false
+	}
+	*a, *b = newA, newB
+	return true
 }
 
 // promoteIdlest makes the member with the fewest leads the leader, and counts it.
@@ -62,32 +70,69 @@ func promoteIdlest(t *team, leads []int) {
 	leads[t[0]]++
 }
 
-// elect puts a leader first in each team. It ends when no chain of hand-overs
-// leads from a node to one with two leads fewer, which is the most even choice
-// that these teams allow.
-func (c *cluster) elect(cell []int32, teams []team) {
-	e := election{teams: teams, leads: make([]int, len(c.nodes)), led: make([][]int, len(c.nodes))}
+// elect puts a leader first in each team: as near to the wanted numbers as it
+// can, and then as evenly as the teams allow over the cluster's totals.
+func (c *cluster) elect(cell []int32, teams []team, wanted []int) {
+	e := election{teams: teams, leads: make([]int, len(c.nodes))}
 	for _, node := range cell {
-		e.leads[node] = c.nodes[node].Leaders
+		e.leads[node] = -wanted[node]
 	}
 	for i := range teams {
 		promoteIdlest(&teams[i], e.leads)
-		e.led[teams[i][0]] = append(e.led[teams[i][0]], i)
 	}
-	for again := true; again; {
-		again = false
-		for _, node := range cell {
-			for e.handOver(node, e.leads[node]-2, make([]bool, len(c.nodes))) {
-				again = true
+	e.level(cell)
+	for _, node := range cell {
+		for e.leads[node] < 0 && c.recruit(node, teams, e.leads) {
+		}
+	}
+	for _, node := range cell {
+		e.leads[node] += wanted[node] + c.nodes[node].Leaders
+	}
+	e.level(cell)
+}
+
+// recruit trades a node that is short of leads into a team whose leader has one
+// too many, and puts it in charge. A small job needs this when chance has put
+// two of its wanted leaders in one team.
+func (c *cluster) recruit(node int32, teams []team, surplus []int) bool {
+	for i := range teams {
+		from := slices.Index(teams[i][:], node)
+		for j := 0; from > 0 && j < len(teams); j++ {
+			to, leader := &teams[j], teams[j][0]
+			for seat := 0; surplus[leader] > 0 && seat < Copies; seat++ {
+				if c.trade(&teams[i], from, to, seat) {
+					to[0], to[seat] = to[seat], to[0]
+					surplus[leader]--
+					surplus[node]++
+					return true
+				}
 			}
 		}
 	}
+	return false
 }
 
 type election struct {
 	teams []team
-	leads []int   // by node, with those that it had before
+	leads []int   // by node: the numbers to be made level
 	led   [][]int // by node: the teams that it leads
+}
+
+// level hands leads over until no chain of teams goes from a node to one with
+// two leads fewer. No other choice of leaders is then more even.
+func (e *election) level(cell []int32) {
+	e.led = make([][]int, len(e.leads))
+	for i, t := range e.teams {
+		e.led[t[0]] = append(e.led[t[0]], i)
+	}
+	for again := true; again; {
+		again = false
+		for _, node := range cell {
+			for e.handOver(node, e.leads[node]-2, make([]bool, len(e.leads))) {
+				again = true
+			}
+		}
+	}
 }
 
 // handOver passes one of from's leads along a chain of teams to a node with at

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+// Test for these with [errors.Is]. An error matches at most one of them. One
+// that a deadline or a cancellation caused also matches the context's error.
+var (
+	// ErrNoSuchKey means that the table is ready and does not hold the key.
+	ErrNoSuchKey = errors.New("no such key")
+	// ErrNoSuchTable means that the table does not exist, or was dropped or
+	// renamed in the middle of a scan.
+	ErrNoSuchTable = errors.New("no such table")
+	// ErrBeingRestored means that the table is not whole yet.
+	ErrBeingRestored = errors.New("table is being restored")
+	// ErrUnavailable means that time ran out and nothing was changed. The request
+	// is safe to repeat.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOutcomeUnknown means that a write was sent and not answered. It may have
+	// taken effect, may do so later, or may never. Repeating it is safe only if
+	// applying it twice is harmless, even with other clients' writes in between.
+	ErrOutcomeUnknown = errors.New("unavailable: outcome unknown")
+	// ErrInvalid means that a name, key, value or pattern is malformed or too long.
+	ErrInvalid = errors.New("invalid request")
+	// ErrClosed means that the client was closed before the request.
+	ErrClosed = errors.New("the client is closed")
+)
+
+var sentinels = map[api.Reason]error{
+	api.Reason_REASON_NO_SUCH_KEY:     ErrNoSuchKey,
+	api.Reason_REASON_NO_SUCH_TABLE:   ErrNoSuchTable,
+	api.Reason_REASON_BEING_RESTORED:  ErrBeingRestored,
+	api.Reason_REASON_UNAVAILABLE:     ErrUnavailable,
+	api.Reason_REASON_OUTCOME_UNKNOWN: ErrOutcomeUnknown,
+	api.Reason_REASON_INVALID:         ErrInvalid,
+}
+
+// failure is the cluster's message, matching the sentinel for its reason.
+type failure struct {
+	message string
+	causes  []error
+}
+
+func (f *failure) Error() string   { return f.message }
+func (f *failure) Unwrap() []error { return f.causes }
+
+// translate turns a gRPC status into one of this package's errors.
+func translate(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	sentinel := sentinelOf(err)
+	if sentinel == nil {
+		return err
+	}
+	f := &failure{message: status.Convert(err).Message(), causes: []error{sentinel}}
+	if !strings.Contains(f.message, strings.TrimPrefix(sentinel.Error(), "table is ")) {
+		f.message = sentinel.Error() + ": " + f.message
+	}
+	if ctx.Err() != nil && (sentinel == ErrUnavailable || sentinel == ErrOutcomeUnknown) { //nolint:errorlint // never wrapped
+		f.causes = append(f.causes, ctx.Err())
+	}
+	return f
+}
+
+func sentinelOf(err error) error {
+	if sentinel := sentinels[api.ReasonOf(err)]; sentinel != nil {
+		return sentinel
+	}
+	// The router gives every failed write a reason, so these come only from reads.
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		return ErrUnavailable
+	default:
+		return nil
+	}
+}

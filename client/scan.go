@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"math"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+// Pair is a key and its value. The caller may keep both.
+type Pair struct{ Key, Value []byte }
+
+// Range selects the pairs of a scan. The zero value is the whole table.
+type Range struct {
+	Start []byte // inclusive; empty is the table's start
+	End   []byte // exclusive; empty is the table's end
+	Limit int    // the most pairs to return; 0 is no limit
+	// TableID, if set, makes the scan fail with ErrNoSuchTable unless the name
+	// still means the table that had this [Table.ID].
+	TableID uint64
+}
+
+// Prefix returns the range of the keys that begin with prefix.
+func Prefix(prefix []byte) Range {
+	end := append([]byte(nil), prefix...)
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if len(end) > 0 {
+		end[len(end)-1]++
+	}
+	return Range{Start: prefix, End: end}
+}
+
+// Scan yields a table's pairs in bytewise order of key. An error ends it.
+//
+// Each page is a linearizable read, but the scan as a whole is no snapshot: a
+// key that is written meanwhile may appear with its old or its new value. A key
+// that is there throughout appears exactly once.
+func (c *Client) Scan(ctx context.Context, table string, r Range) iter.Seq2[Pair, error] {
+	return func(yield func(Pair, error) bool) {
+		for page, err := range c.ScanPages(ctx, table, r) {
+			if err != nil {
+				yield(Pair{}, err)
+				return
+			}
+			for _, pair := range page {
+				if !yield(pair, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ScanPages is like [Client.Scan], but yields the answer to each request as it
+// arrives. A page may be empty.
+func (c *Client) ScanPages(ctx context.Context, table string, r Range) iter.Seq2[[]Pair, error] {
+	return func(yield func([]Pair, error) bool) {
+		next := &api.ScanRequest{Table: table, Start: r.Start, End: r.End, TableId: r.TableID}
+		for left := r.Limit; ; {
+			next.Limit = uint32(min(max(left, 0), math.MaxInt32))
+			response, err := request(ctx, c, c.router.Scan, next)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			page := make([]Pair, len(response.Pairs))
+			for i, pair := range response.Pairs {
+				page[i] = Pair{Key: pair.Key, Value: pair.Value}
+			}
+			left -= len(page)
+			if !yield(page, nil) || len(response.Next) == 0 || r.Limit > 0 && left <= 0 {
+				return
+			}
+			next.Start, next.TableId = response.Next, response.TableId
+		}
+	}
+}
+
+// Ranges divides a table at its shards' edges, into ranges that different nodes
+// can serve at once. They are in order and cover the table, even if its shards
+// change afterwards.
+func (c *Client) Ranges(ctx context.Context, table string) ([]Range, error) {
+	edges, err := request(ctx, c, c.router.Boundaries, table)
+	if err != nil {
+		return nil, err
+	}
+	ranges := make([]Range, len(edges)+1)
+	for i, edge := range edges {
+		edge = append([]byte(nil), edge...) // the router keeps its own
+		ranges[i].End, ranges[i+1].Start = edge, edge
+	}
+	return ranges, nil
+}

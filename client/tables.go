@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+// The states of a table.
+const (
+	StateRestoring   = "restoring"
+	StateReady       = "ready"
+	StateFailed      = "failed"      // its restore met a damaged file
+	StateUnavailable = "unavailable" // it was ready, and one of its shards has no leader
+)
+
+// relistPause separates the tries of a listing that broke.
+const relistPause = 100 * time.Millisecond
+
+// Table describes a table.
+type Table struct {
+	Name string
+	// ID is never reused: a table that is dropped and restored again has a new one.
+	ID    uint64
+	State string
+	// Keys, Bytes and Checksum are as restored. Later writes do not change them.
+	Keys, Bytes, Checksum uint64
+	// Reason says why the table failed.
+	Reason string
+}
+
+// Tables yields, in order of name, the tables that match any of the globs, or
+// all tables if there is none. An error ends it. If a coordinator fails
+// meanwhile, the listing goes on from the last name.
+func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, error] {
+	return func(yield func(Table, error) bool) {
+		l := listing{client: c, request: &api.ListTablesRequest{Patterns: globs}, ctx: ctx}
+		defer l.drop()
+		for {
+			tables, err := request(ctx, c, l.next, struct{}{})
+			if errors.Is(err, io.EOF) {
+				return
+			}
+			if err != nil {
+				yield(Table{}, err)
+				return
+			}
+			for _, t := range tables {
+				l.request.After = t.Name
+				table := Table{Name: t.Name, ID: t.Id, State: t.State, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Reason: t.Reason}
+				if !yield(table, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listing is a stream of tables that is opened again when it breaks.
+type listing struct {
+	client  *Client
+	request *api.ListTablesRequest
+	ctx     context.Context // of the whole listing, which outlives each page's
+
+	stream api.Directory_ListTablesClient // nil until opened
+	cancel context.CancelFunc
+}
+
+// next returns the next page, or io.EOF.
+func (l *listing) next(ctx context.Context, _ struct{}) ([]*api.Table, error) {
+	for {
+		page, err := l.receive(ctx)
+		if err == nil || !errors.Is(sentinelOf(err), ErrUnavailable) {
+			return page.GetTables(), err
+		}
+		l.drop()
+		select {
+		case <-time.After(relistPause):
+		case <-ctx.Done():
+			return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE,
+				"unavailable: no leading coordinator listed the tables in time; check that most coordinators are running and reachable")
+		}
+	}
+}
+
+func (l *listing) receive(ctx context.Context) (_ *api.ListTablesResponse, err error) {
+	if l.stream == nil {
+		var streamCtx context.Context
+		streamCtx, l.cancel = context.WithCancel(l.ctx)
+		if l.stream, err = l.client.directory.ListTables(streamCtx, l.request); err != nil {
+			return nil, err
+		}
+	}
+	defer context.AfterFunc(ctx, l.cancel)()
+	return l.stream.Recv()
+}
+
+func (l *listing) drop() {
+	if l.cancel != nil {
+		l.cancel()
+	}
+	l.stream = nil
+}

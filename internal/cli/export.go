@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/export"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// exportTimeout lets a long export ride out a restart.
+const exportTimeout = time.Minute
+
+func newExportCommand(env *environment) *cobra.Command {
+	var flags dataFlags
+	var options export.Options
+	command := &cobra.Command{
+		Use:   "export",
+		Short: "Print the pairs of ready tables, in the form that import reads",
+		Long: `Print the pairs of ready tables as JSON Lines, in order of table and key.
+
+Tables that are not restored yet are left out, and counted on stderr. If a ready
+table cannot be read to its end, the command fails. Writes made meanwhile may or
+may not appear.`,
+		Example: `  longshore export > all.jsonl
+  longshore export --tables 'billing/*' | longshore import - --to s3://backups/billing`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			skipped, example := 0, ""
+			options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
+			err := flags.withClient(env, func(c *client.Client) error { return export.Write(command.Context(), c, env.stdout, options) })
+			if skipped > 0 {
+				env.logf("Tables left out because they are not restored: %s, such as %q. See `longshore tables`.", units.Count(skipped), example)
+			}
+			return err
+		},
+	}
+	flags.addTimeout(command, exportTimeout)
+	command.Flags().StringArrayVar(&options.Tables, "tables", nil, "only tables that match this `glob` (repeatable)")
+	return command
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/pairs"
+)
+
+func newScanCommand(env *environment) *cobra.Command {
+	var flags dataFlags
+	var start, end, prefix string
+	var limit int
+	command := &cobra.Command{
+		Use:   "scan TABLE",
+		Short: "Print a table's pairs in key order",
+		Long: `Print a table's pairs in key order: a key, a tab and a value on each line, with
+control characters shown as escapes. For the exact bytes use --json, which prints
+pairs as export does.`,
+		Example: `  longshore scan orders --limit 10
+  longshore scan orders --prefix 2026- --json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			from, startErr := flags.decode("--start", start)
+			to, endErr := flags.decode("--end", end)
+			common, prefixErr := flags.decode("--prefix", prefix)
+			if err := cmp.Or(startErr, endErr, prefixErr); err != nil {
+				return err
+			}
+			if limit < 0 {
+				return usagef("--limit cannot be negative")
+			}
+			keys := client.Range{Start: from, End: to}
+			if len(common) > 0 {
+				keys = client.Prefix(common)
+			}
+			keys.Limit = limit
+			return flags.withClient(env, func(c *client.Client) error {
+				for page, err := range c.ScanPages(command.Context(), args[0], keys) {
+					if err == nil {
+						err = printPage(env, args[0], page)
+					}
+					if err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		},
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&start, "start", "", "begin at this `key`")
+	command.Flags().StringVar(&end, "end", "", "stop before this `key`")
+	command.Flags().StringVar(&prefix, "prefix", "", "only keys that begin with this `text`")
+	command.Flags().IntVar(&limit, "limit", 0, "print at most this many pairs (default all)")
+	command.MarkFlagsMutuallyExclusive("prefix", "start")
+	command.MarkFlagsMutuallyExclusive("prefix", "end")
+	return command
+}
+
+func printPage(env *environment, table string, page []client.Pair) (err error) {
+	var lines []byte
+	for _, pair := range page {
+		if !env.json {
+			lines = fmt.Appendf(lines, "%s\t%s\n", printable(string(pair.Key)), printable(string(pair.Value)))
+		} else if lines, err = pairs.Append(lines, pairs.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
+			return err
+		}
+	}
+	_, err = env.stdout.Write(lines)
+	return err
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// tableRow is a table under --json. A checksum is text, because 64 bits do not fit every reader's numbers.
+type tableRow struct {
+	Name     string `json:"name"`
+	State    string `json:"state"`
+	Keys     uint64 `json:"keys"`
+	Bytes    uint64 `json:"bytes"`
+	Checksum string `json:"checksum"`
+	Reason   string `json:"reason,omitempty"`
+}
+
+func newTablesCommand(env *environment) *cobra.Command {
+	var flags dataFlags
+	var globs []string
+	command := &cobra.Command{
+		Use:   "tables",
+		Short: "List tables, with their state and restored size",
+		Long:  "List tables. Keys, bytes and checksum are as restored: later writes do not change them.",
+		Example: `  longshore tables
+  longshore tables --tables 'billing/*' --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.withClient(env, func(c *client.Client) error {
+				list := env.list("NAME", "STATE", "KEYS", "BYTES", "CHECKSUM")
+				for t, err := range c.Tables(command.Context(), globs...) {
+					if err != nil {
+						return err
+					}
+					row := tableRow{t.Name, t.State, t.Keys, t.Bytes, fmt.Sprintf("%016x", t.Checksum), t.Reason}
+					cells := []any{t.Name, t.State, units.Count(t.Keys), units.Size(int64(t.Bytes)), row.Checksum}
+					if t.Reason != "" {
+						cells = append(cells, t.Reason)
+					}
+					if err := list.row(row, cells...); err != nil {
+						return err
+					}
+				}
+				return list.flush()
+			})
+		},
+	}
+	flags.addTimeout(command, client.DefaultTimeout)
+	command.Flags().StringArrayVar(&globs, "tables", nil, "only tables that match this `glob` (repeatable)")
+	return command
+}

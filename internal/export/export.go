@@ -1,0 +1,227 @@
+// Package export prints a cluster's tables in the form that import reads,
+// through the client API. Output is in order of table and key, while many tables
+// and shards are read at once, in bounded memory.
+package export
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/pairs"
+)
+
+const (
+	// readAhead is shared by the parts being read or waiting to be printed. Each
+	// takes its expected size, within partLeast and partMost. That allows 512 tiny
+	// tables at once, or 8 shards of a large one.
+	readAhead = 128 << 20
+	partLeast = 256 << 10
+	partMost  = 16 << 20
+	// partUnknown is for a table that began empty, and may have grown to any size.
+	partUnknown = 2 << 20
+	// A table under this size is read without asking where its shards end.
+	oneShard = 2 << 20
+	// lineFrame is about what a line holds besides its name, key and value.
+	lineFrame = 56
+)
+
+// Options say what to export.
+type Options struct {
+	// Tables holds globs. With none, every ready table is exported. Each must
+	// match a table that is ready.
+	Tables []string
+	// Skipped, if set, is told of each selected table that is not restored yet.
+	Skipped func(client.Table)
+}
+
+// part is a range of one table, on its way to the output.
+type part struct {
+	table  string
+	keys   client.Range
+	last   bool // of its table
+	weight int64
+	// lines is closed once the part is whole, and stays open if reading it fails.
+	lines chan []byte
+	// room holds back the reader while weight bytes of lines await printing.
+	room *semaphore.Weighted
+}
+
+type exporter struct {
+	client *client.Client
+	group  *errgroup.Group
+	budget *semaphore.Weighted // taken in output order, so the next part to print always has its share
+	parts  chan *part
+}
+
+// Write prints the selected tables to out. It returns nil only if every one of
+// them was read to its end. Otherwise out has received a prefix of the export.
+func Write(ctx context.Context, c *client.Client, out io.Writer, o Options) error {
+	group, ctx := errgroup.WithContext(ctx)
+	e := &exporter{client: c, group: group, budget: semaphore.NewWeighted(readAhead), parts: make(chan *part, readAhead/partLeast)}
+	group.Go(func() error {
+		defer close(e.parts)
+		return e.list(ctx, o)
+	})
+	group.Go(func() error {
+		buffered := bufio.NewWriterSize(out, 256<<10)
+		err := e.print(ctx, buffered)
+		if flushErr := buffered.Flush(); err == nil {
+			err = flushErr
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+func readable(t client.Table) bool {
+	return t.State != client.StateRestoring && t.State != client.StateFailed
+}
+
+// list starts reading each selected table.
+func (e *exporter) list(ctx context.Context, o Options) error {
+	if _, err := backup.CompileGlobs(o.Tables); err != nil {
+		return err
+	}
+	for _, glob := range o.Tables {
+		if err := e.checkMatches(ctx, glob); err != nil {
+			return err
+		}
+	}
+	for table, err := range e.client.Tables(ctx, o.Tables...) {
+		if err == nil && readable(table) {
+			err = e.start(ctx, table)
+		} else if err == nil && o.Skipped != nil {
+			o.Skipped(table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkMatches fails, before anything is printed, if glob selects nothing.
+func (e *exporter) checkMatches(ctx context.Context, glob string) error {
+	problem := fmt.Errorf("%w: %q matches none; `longshore tables` lists them", client.ErrNoSuchTable, glob)
+	for table, err := range e.client.Tables(ctx, glob) {
+		if err != nil || readable(table) {
+			return err
+		}
+		problem = fmt.Errorf("%w: %q matches no table that is ready; `longshore jobs` shows the progress", client.ErrBeingRestored, glob)
+	}
+	return problem
+}
+
+// start queues a table's parts, and sets a reader to work on each.
+func (e *exporter) start(ctx context.Context, table client.Table) (err error) {
+	ranges := []client.Range{{}}
+	if table.Bytes >= oneShard {
+		if ranges, err = e.client.Ranges(ctx, table.Name); err != nil {
+			return fmt.Errorf("export of table %q: %w", table.Name, err)
+		}
+	}
+	// Lines take about twice the bytes of their pairs.
+	weight := min(max(int64(table.Bytes)/int64(len(ranges))*2, partLeast), partMost)
+	if table.Keys == 0 {
+		weight = partUnknown
+	}
+	for i, keys := range ranges {
+		if err := e.budget.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		keys.TableID = table.ID
+		p := &part{
+			table: table.Name, keys: keys, last: i == len(ranges)-1,
+			weight: weight, lines: make(chan []byte, 32), room: semaphore.NewWeighted(weight),
+		}
+		e.parts <- p // never blocks: the budget admits no more parts than the channel holds
+		e.group.Go(func() error {
+			if err := e.read(ctx, p); err != nil {
+				return fmt.Errorf("export of table %q: %w", table.Name, err)
+			}
+			close(p.lines)
+			return nil
+		})
+	}
+	return nil
+}
+
+func (e *exporter) read(ctx context.Context, p *part) error {
+	for page, err := range e.client.ScanPages(ctx, p.table, p.keys) {
+		if err != nil {
+			return err
+		}
+		if len(page) == 0 {
+			continue
+		}
+		size := 0
+		for _, pair := range page {
+			size += len(p.table) + len(pair.Key) + len(pair.Value)*4/3 + lineFrame
+		}
+		lines := make([]byte, 0, size)
+		for _, pair := range page {
+			if lines, err = pairs.Append(lines, pairs.Record{Table: p.table, Key: pair.Key, Value: pair.Value}); err != nil {
+				return err
+			}
+		}
+		if err := p.room.Acquire(ctx, p.cost(lines)); err != nil {
+			return err
+		}
+		select {
+		case p.lines <- lines:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (p *part) cost(lines []byte) int64 { return min(int64(cap(lines)), p.weight) }
+
+// print writes the parts in order, and declares each table that has no pairs.
+func (e *exporter) print(ctx context.Context, out io.Writer) error {
+	empty := true
+	for p := range e.parts {
+		wrote, err := p.copyTo(ctx, out)
+		if err != nil {
+			return err
+		}
+		e.budget.Release(p.weight)
+		if empty = empty && !wrote; empty && p.last {
+			line, err := pairs.Append(nil, pairs.Record{Table: p.table})
+			if err != nil {
+				return err
+			}
+			if _, err := out.Write(line); err != nil {
+				return err
+			}
+		}
+		empty = empty || p.last
+	}
+	return nil
+}
+
+func (p *part) copyTo(ctx context.Context, out io.Writer) (wrote bool, _ error) {
+	for {
+		select {
+		case lines, more := <-p.lines:
+			if !more {
+				return wrote, nil
+			}
+			if _, err := out.Write(lines); err != nil {
+				return wrote, err
+			}
+			wrote = true
+			p.room.Release(p.cost(lines))
+		case <-ctx.Done():
+			return wrote, ctx.Err()
+		}
+	}
+}
