@@ -73,8 +73,3 @@ func jsonValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any
 	}
 	return value.Interface()
 }
-
-// printMessage writes a protocol message to stdout as one line of JSON.
-func (env *environment) printMessage(message proto.Message) error {
-	return env.printJSON(objectOf(message))
-}

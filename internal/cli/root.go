@@ -60,6 +60,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		newRecoverCommand(env),
 		newInitCommand(env),
 		newCertCommand(env),
+		newServeCommand(env),
 	})
 	root.AddCommand(newLabCommand(env), newVersionCommand(env))
 	return root

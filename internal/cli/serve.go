@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -19,7 +20,7 @@ import (
 // runner runs a node or a coordinator until its context ends.
 type runner func(context.Context, process.Config) error
 
-func newServeCommand(env *environment, node, coordinator runner) *cobra.Command {
+func newServeCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node or coordinator",
@@ -27,8 +28,7 @@ func newServeCommand(env *environment, node, coordinator runner) *cobra.Command 
   longshore serve node --cluster /etc/longshore --data /var/lib/longshore --advertise n1.example:7400 --zone a`,
 	}
 	command.AddCommand(
-		newServeRoleCommand(env, "node", "Run a node, which holds shards and serves clients", node),
-		newServeRoleCommand(env, "coordinator", "Run a coordinator, which holds the catalog and runs jobs", coordinator),
+		newServeRoleCommand(env, "node", "Run a node, which holds shards and serves clients", node.Run),
 	)
 	return command
 }
