@@ -21,10 +21,13 @@ func newVersionCommand(env *environment) *cobra.Command {
 	}
 }
 
-// buildVersion returns the version that the Go toolchain took from the tag or commit.
+// release is set by the linker in release archives.
+var release string
+
+// buildVersion returns the release, or what the Go toolchain took from the tag or commit.
 func buildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
 		return info.Main.Version
 	}
-	return "(devel)"
+	return release
 }
