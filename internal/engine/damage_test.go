@@ -186,7 +186,7 @@ func TestPassingErrorsSetNothingAside(t *testing.T) {
 				return nil
 			}
 			// Open waits for a flush that keeps failing, so the trouble has to end.
-			if n := writes.Add(1); n >= failFrom && n < failFrom+4 {
+			if n := writes.Add(1); n >= failFrom && n < failFrom+2 {
 				return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
 			}
 			return nil

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +30,9 @@ const (
 	dirMode = 0o700
 )
 
+// CheckpointDir is a folder that OpenDisk makes for its caller's files. It is set aside with the rest.
+const CheckpointDir = "checkpoints"
+
 // The engine's own keys in the log database begin with 'e'.
 const (
 	identityKey   = "e/identity"
@@ -46,7 +48,6 @@ type Disk struct {
 	db   *pebble.DB
 	id   uint64
 
-	opened       atomic.Bool
 	fullWarnings rate.Sometimes
 	broken       chan struct{}
 	markBroken   sync.Once
@@ -58,7 +59,7 @@ type Disk struct {
 // corrupt or has lost files, it is set aside and the disk starts empty, under a new DiskID.
 func OpenDisk(cfg Config) (*Disk, error) {
 	d := newDisk(cfg)
-	if err := d.open(func(bool) error { return nil }); err != nil {
+	if err := d.open(func(bool) error { return d.makeDir(d.path(CheckpointDir)) }); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -111,7 +112,6 @@ func (d *Disk) open(openRest func(fresh bool) error) (err error) {
 	if err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", d.dir, err), d.lock.Close())
 	}
-	d.opened.Store(true)
 	return nil
 }
 
@@ -184,13 +184,13 @@ func (d *Disk) setAside(cause error) error {
 	if err := d.makeDir(aside); err != nil {
 		return err
 	}
-	for _, name := range []string{logDir, dataDir, packDir} {
+	for _, name := range []string{logDir, dataDir, packDir, CheckpointDir} {
 		err := d.fs.Rename(d.path(name), d.fs.PathJoin(aside, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if err := errors.Join(syncDir(d.fs, aside), syncDir(d.fs, d.dir)); err != nil {
+	if err := errors.Join(SyncDir(d.fs, aside), SyncDir(d.fs, d.dir)); err != nil {
 		return err
 	}
 	if err := d.fs.Remove(d.path(damagedFile)); err != nil {
@@ -198,7 +198,7 @@ func (d *Disk) setAside(cause error) error {
 	}
 	d.log.Error("the disk is damaged, so it starts empty; delete the old contents once the cluster is healthy",
 		"cause", cause.Error(), "moved_to", aside)
-	return syncDir(d.fs, d.dir)
+	return SyncDir(d.fs, d.dir)
 }
 
 func (d *Disk) markDamaged() error {
@@ -206,7 +206,7 @@ func (d *Disk) markDamaged() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Close(), syncDir(d.fs, d.dir))
+	return errors.Join(marker.Close(), SyncDir(d.fs, d.dir))
 }
 
 // logDamaged handles corruption that is found in the open log database.
@@ -239,10 +239,11 @@ func (d *Disk) makeDir(dir string) error {
 	if err := d.fs.MkdirAll(dir, dirMode); err != nil {
 		return err
 	}
-	return syncDir(d.fs, parent)
+	return SyncDir(d.fs, parent)
 }
 
-func syncDir(fsys vfs.FS, path string) error {
+// SyncDir makes the entries of the directory at path durable.
+func SyncDir(fsys vfs.FS, path string) error {
 	dir, err := fsys.OpenDir(path)
 	if err != nil {
 		return err

@@ -161,6 +161,15 @@ func (e *Engine) SyncData() error {
 	return e.data.LogData(nil, pebble.Sync)
 }
 
+// Compact merges all writes so far into the bottom level, and returns when that is done.
+func (e *Engine) Compact(ctx context.Context) error {
+	if err := e.enter(); err != nil {
+		return err
+	}
+	defer e.leave()
+	return e.data.Compact(ctx, everything.Start, everything.End, true)
+}
+
 // FreeDisk returns the bytes that packs and snapshots may still take. It leaves out a reserve for
 // logs and compactions. A file system with no size, such as one in memory, has plenty.
 func (e *Engine) FreeDisk() (int64, error) {

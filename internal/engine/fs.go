@@ -71,9 +71,9 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 }
 
 // waitForRoom pauses and reports true if err is a full disk and the write is worth repeating.
-// While the disk is being opened or closed, the caller gets the error instead.
+// While the disk is being closed, the caller gets the error instead.
 func (d *Disk) waitForRoom(err error) bool {
-	if !errors.Is(err, syscall.ENOSPC) || !d.opened.Load() {
+	if !errors.Is(err, syscall.ENOSPC) {
 		return false
 	}
 	d.fullWarnings.Do(func() { d.log.Warn("the disk is full; writes wait until there is room", "dir", d.dir) })

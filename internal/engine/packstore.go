@@ -46,7 +46,7 @@ func openPackStore(fsys vfs.FS, dir string) (*packStore, error) {
 		return nil, err
 	}
 	s := &packStore{fs: fsys, dir: dir, files: make(map[uint64]*packFile, len(names))}
-	s.dirSyncs.run = func([]struct{}) error { return syncDir(fsys, dir) }
+	s.dirSyncs.run = func([]struct{}) error { return SyncDir(fsys, dir) }
 	for _, name := range names {
 		if id, err := strconv.ParseUint(strings.TrimSuffix(name, packSuffix), 16, 64); err == nil {
 			s.files[id] = &packFile{id: id, attached: true}

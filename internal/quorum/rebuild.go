@@ -1,0 +1,55 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// rebuildLeap puts a rebuilt roster beyond any that the lost coordinators can have made.
+const rebuildLeap = 1 << 20
+
+// Rebuild makes the stopped coordinator in the folder data the group's only member, for when a
+// majority of the disks is lost. Commands that it never received are lost with them. Once it runs
+// again the other coordinators join it, dropping whatever they hold. It may be repeated.
+func Rebuild(fs vfs.FS, data string, log *slog.Logger) (err error) {
+	if _, err := fs.Stat(fs.PathJoin(data, engine.CheckpointDir)); err != nil {
+		return fmt.Errorf("%s is not a coordinator's data folder: %w", data, err)
+	}
+	disk, err := engine.OpenDisk(engine.Config{FS: fs, Dir: data, Log: log})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	store, err := openStore(disk.LogDB(), fs, data, func() {})
+	if err != nil {
+		return err
+	}
+	old := store.Roster()
+	seat := withDisk(seated(old), disk.DiskID())
+	if seat == nil {
+		return fmt.Errorf("%s holds no copy of the catalog; choose another coordinator", data)
+	}
+	saved, err := store.checkpoint(old.Group, seat.Replica)
+	if err == nil && saved.Index > 0 {
+		_, err = store.checkFile(saved.File)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; choose another coordinator", err)
+	}
+	roster := &quorumpb.Roster{Group: old.Group, Gen: old.Gen + rebuildLeap, Founders: old.Founders, Removed: old.Removed}
+	member, err := replication.ForceSoleMember(disk.LogDB(), old.Group, roster.Gen)
+	if err != nil {
+		return fmt.Errorf("rebuild from %s: %w", data, err)
+	}
+	roster.Members = []*quorumpb.Seat{{
+		Replica: member.ID, Name: seat.Name, Address: seat.Address, Zone: seat.Zone, Disk: seat.Disk,
+	}}
+	return store.learn(roster, nil)
+}

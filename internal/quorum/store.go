@@ -1,0 +1,112 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
+)
+
+// This package's keys in the log database begin with 'q'.
+const (
+	knowledgeKey  = "q/knowledge" // a Greeting with only the roster and the gone replicas
+	checkpointKey = "q/checkpoint"
+)
+
+// store is what a coordinator keeps besides its Raft log. Nothing is visible before it is durable.
+type store struct {
+	db       *pebble.DB
+	fs       vfs.FS
+	dir      string // of checkpoint files
+	onChange func()
+	written  atomic.Int64
+
+	mu     sync.Mutex // held to write
+	closed bool
+	known  atomic.Pointer[quorumpb.Greeting]
+}
+
+func openStore(db *pebble.DB, fs vfs.FS, data string, onChange func()) (*store, error) {
+	s := &store{db: db, fs: fs, dir: fs.PathJoin(data, engine.CheckpointDir), onChange: onChange}
+	s.known.Store(&quorumpb.Greeting{})
+	return s, s.get(knowledgeKey, s.known.Load())
+}
+
+// close makes later writes, from calls that are still being served, fail.
+func (s *store) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+}
+
+// Roster returns the newest committed roster known, or nil.
+func (s *store) Roster() *quorumpb.Roster { return s.known.Load().Roster }
+
+// Gone returns the replicas that are known to be lost for good.
+func (s *store) Gone() []uint64 { return s.known.Load().Gone }
+
+// learn takes in a committed roster and its group's gone replicas, and ignores another group's.
+// Of two rosters with one gen the first is kept, and on every replica that is the first in the log.
+func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.known.Load()
+	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group {
+		return nil
+	}
+	gone = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Gone, gone))))
+	if roster.Gen <= old.Roster.GetGen() {
+		if roster = old.Roster; len(gone) == len(old.Gone) {
+			return nil
+		}
+	}
+	return s.setKnown(&quorumpb.Greeting{Roster: roster, Gone: gone})
+}
+
+// changeGroup forgets all about the present group.
+func (s *store) changeGroup(roster *quorumpb.Roster) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.setKnown(&quorumpb.Greeting{Roster: roster})
+}
+
+// setKnown needs mu.
+func (s *store) setKnown(known *quorumpb.Greeting) error {
+	if s.closed {
+		return engine.ErrClosed
+	}
+	if err := s.put(knowledgeKey, known); err != nil {
+		return err
+	}
+	s.known.Store(known)
+	s.onChange()
+	return nil
+}
+
+// get leaves message alone if key is not there.
+func (s *store) get(key string, message proto.Message) error {
+	value, closer, err := s.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", key, err)
+	}
+	return errors.Join(proto.Unmarshal(value, message), closer.Close())
+}
+
+func (s *store) put(key string, message proto.Message) error {
+	value, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return s.db.Set([]byte(key), value, pebble.Sync)
+}
