@@ -136,11 +136,11 @@ func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.
 	return splitter.Finish(), nil
 }
 
-// Files returns n file entries from a position in the backup: a table's
+// Files returns n file entries and their sum, from a position in the backup: a table's
 // FirstFile and Files, or a piece's. They must belong to selected tables.
-func (m *Manifest) Files(firstFile, n int64) ([]*pb.File, error) {
+func (m *Manifest) Files(firstFile, n int64) ([]*pb.File, *pb.Totals, error) {
 	if m.spool == nil {
-		return nil, errors.New("the manifest was loaded without a spool")
+		return nil, nil, errors.New("the manifest was loaded without a spool")
 	}
 	return m.spool.read(firstFile, n)
 }

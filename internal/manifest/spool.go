@@ -27,8 +27,8 @@ var ErrSpool = errors.New("cannot use the local copy of the manifest")
 // spool keeps file entries in a local file, so that they cost no memory. It is
 // never synced, because a restarted coordinator reads the manifest again.
 //
-// An entry is its size, its SHA-256, and its name and keys, each written as the
-// number of bytes shared with the one before it in the block, and the rest.
+// An entry is its size, its totals, its SHA-256, and its name and keys, each written as
+// the number of bytes shared with the one before it in the block, and the rest.
 type spool struct {
 	fs     vfs.FS
 	path   string
@@ -70,6 +70,9 @@ func (s *spool) add(f *backup.File) error {
 	}
 	name := []byte(f.Name)
 	entry := binary.AppendUvarint(s.entry[:0], uint64(f.Size))
+	for _, total := range []uint64{f.Keys, f.Bytes, f.Checksum} {
+		entry = binary.AppendUvarint(entry, total)
+	}
 	entry = append(entry, f.SHA256[:]...)
 	entry = appendAfter(entry, s.name, name)
 	entry = appendAfter(entry, s.lastKey, f.FirstKey)
@@ -106,26 +109,35 @@ func (s *spool) finish() error {
 	return nil
 }
 
-func (s *spool) read(position, n int64) ([]*pb.File, error) {
+func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 	var files []*pb.File
+	sum := &pb.Totals{}
 	i := sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].position > position }) - 1
 	for ; n > 0; i++ {
 		if i < 0 || position < s.blocks[i].position || position >= s.blocks[i].position+int64(s.blocks[i].files) {
-			return nil, fmt.Errorf("file %d of the backup belongs to no selected table", position)
+			return nil, nil, fmt.Errorf("file %d of the backup belongs to no selected table", position)
 		}
 		entries, err := s.readBlock(i)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		entries = entries[position-s.blocks[i].position:]
 		take := min(n, int64(len(entries)))
-		files = append(files, entries[:take]...)
+		for _, e := range entries[:take] {
+			files = append(files, e.file)
+			sum.Add(&pb.Totals{Keys: e.Keys, Bytes: e.Bytes, Checksum: e.Checksum})
+		}
 		position, n = position+take, n-take
 	}
-	return files, nil
+	return files, sum, nil
 }
 
-func (s *spool) readBlock(i int) ([]*pb.File, error) {
+type spooled struct {
+	file *pb.File
+	backup.Totals
+}
+
+func (s *spool) readBlock(i int) ([]spooled, error) {
 	b := s.blocks[i]
 	d := make(decoder, s.blocks[i+1].offset-b.offset)
 	if n, err := s.file.ReadAt(d, b.offset); n < len(d) {
@@ -134,16 +146,17 @@ func (s *spool) readBlock(i int) ([]*pb.File, error) {
 	if crc32.ChecksumIEEE(d) != b.checksum {
 		return nil, fmt.Errorf("%w: %s is damaged at byte %d", ErrSpool, s.path, b.offset)
 	}
-	files := make([]*pb.File, b.files)
+	files := make([]spooled, b.files)
 	var name, lastKey []byte
 	for i := range files {
 		f := &pb.File{Size: int64(d.number())}
+		totals := backup.Totals{Keys: d.number(), Bytes: d.number(), Checksum: d.number()}
 		f.Sha256 = d.take(32)
 		name = d.after(name)
 		f.Name = string(name)
 		f.FirstKey = d.after(lastKey)
 		f.LastKey = d.after(f.FirstKey)
-		files[i], lastKey = f, f.LastKey
+		files[i], lastKey = spooled{f, totals}, f.LastKey
 	}
 	return files, nil
 }
