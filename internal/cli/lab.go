@@ -11,6 +11,6 @@ func newLabCommand(env *environment) *cobra.Command {
   longshore lab bench even --scale 0.1`,
 	}
 	lab.AddCommand(newLabGenCommand(env))
-	lab.AddCommand(newLabStoreCommand(env))
+	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabRelayCommand(env))
 	return lab
 }

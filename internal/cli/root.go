@@ -29,6 +29,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		}
 	}
 	group("On one machine", []*cobra.Command{
+		newDemoCommand(env),
 		newUpCommand(env),
 		newDownCommand(env),
 	})

@@ -190,18 +190,19 @@ func TestFaultsFollowTheSeed(t *testing.T) {
 func TestPack(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "pack")
 	w := must(emulator.CreatePack(path))
+	bucket := w.Bucket("b")
 	want := map[string]string{"a": "first", "b/c": "", "d": "last"}
 	for key, text := range want {
-		check(w.PutNew(t.Context(), key, strings.NewReader("replaced")))
-		check(w.Put(t.Context(), key, strings.NewReader(text)))
+		check(bucket.PutNew(t.Context(), key, strings.NewReader("replaced")))
+		check(bucket.Put(t.Context(), key, strings.NewReader(text)))
 	}
-	if err := w.PutNew(t.Context(), "a", strings.NewReader("x")); !errors.Is(err, fs.ErrExist) {
+	if err := bucket.PutNew(t.Context(), "a", strings.NewReader("x")); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("PutNew over an object: %v", err)
 	}
 	check(w.Close())
 	pack := must(emulator.OpenPack(path))
 	for key, text := range want {
-		object := must(pack.Open("any", key))
+		object := must(pack.Open("b", key))
 		if got := must(io.ReadAll(io.NewSectionReader(object, 0, object.Size))); string(got) != text {
 			t.Errorf("%s holds %q", key, got)
 		}

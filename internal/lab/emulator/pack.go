@@ -10,6 +10,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/backup"
 )
 
 // indexSuffix names the file beside a pack that says where its objects are.
@@ -17,8 +19,8 @@ const indexSuffix = ".index"
 
 type extent struct{ Offset, Size int64 }
 
-// PackWriter puts objects into one file, so that a million of them need two inodes and no syncs.
-// It is a backup.Sink, safe for concurrent use.
+// PackWriter puts objects into one file, so that a million of them need two inodes.
+// It is safe for concurrent use.
 type PackWriter struct {
 	file *os.File
 
@@ -36,14 +38,30 @@ func CreatePack(path string) (*PackWriter, error) {
 	return &PackWriter{file: f, index: map[string]extent{}}, nil
 }
 
-// Put adds or replaces an object.
-func (w *PackWriter) Put(_ context.Context, key string, body io.ReadSeeker) error {
-	return w.put(key, body, false)
+// Bucket returns one of the pack's buckets, as a place to write a backup.
+func (w *PackWriter) Bucket(name string) backup.Store { return packBucket{w, name + "/"} }
+
+type packBucket struct {
+	w      *PackWriter
+	prefix string
 }
 
-// PutNew adds an object, or fails with fs.ErrExist.
-func (w *PackWriter) PutNew(_ context.Context, key string, body io.ReadSeeker) error {
-	return w.put(key, body, true)
+func (b packBucket) Put(_ context.Context, key string, body io.ReadSeeker) error {
+	return b.w.put(b.prefix+key, body, false)
+}
+
+func (b packBucket) PutNew(_ context.Context, key string, body io.ReadSeeker) error {
+	return b.w.put(b.prefix+key, body, true)
+}
+
+func (b packBucket) Get(_ context.Context, key string) (io.ReadCloser, error) {
+	b.w.mu.Lock()
+	defer b.w.mu.Unlock()
+	at, ok := b.w.index[b.prefix+key]
+	if !ok {
+		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+	}
+	return io.NopCloser(io.NewSectionReader(b.w.file, at.Offset, at.Size)), nil
 }
 
 func (w *PackWriter) put(key string, body io.ReadSeeker, onlyNew bool) error {
@@ -70,16 +88,16 @@ func (w *PackWriter) claim(key string, size int64, onlyNew bool) (offset int64, 
 	return w.end - size, nil
 }
 
-// Close finishes the pack.
+// Close finishes the pack. It syncs, so that no write-back competes with a benchmark for the disk.
 func (w *PackWriter) Close() error {
 	index, err := os.Create(w.file.Name() + indexSuffix)
 	if err == nil {
 		err = errors.Join(gob.NewEncoder(index).Encode(w.index), index.Close())
 	}
-	return errors.Join(err, w.file.Close())
+	return errors.Join(err, w.file.Sync(), w.file.Close())
 }
 
-// Pack serves a finished pack, read-only, under any bucket name.
+// Pack serves a finished pack, read-only.
 type Pack struct {
 	file     *os.File
 	index    map[string]extent
@@ -105,8 +123,8 @@ func OpenPack(path string) (*Pack, error) {
 }
 
 // Open implements Objects.
-func (p *Pack) Open(_, key string) (Object, error) {
-	at, ok := p.index[key]
+func (p *Pack) Open(bucket, key string) (Object, error) {
+	at, ok := p.index[bucket+"/"+key]
 	if !ok {
 		return Object{}, errNoKey
 	}

@@ -57,8 +57,9 @@ func SeaweedFS(t testing.TB) string {
 	args := []string{"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=256", "-volume.max=64", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0",
 		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"}
-	ports := freePorts(8)
-	for i, service := range []string{"s3", "master", "volume", "filer"} {
+	services := []string{"s3", "master", "volume", "filer"}
+	ports := freePorts(2 * len(services))
+	for i, service := range services {
 		args = append(args, fmt.Sprintf("-%s.port=%d", service, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*i+1]))
 	}
 	var log strings.Builder
@@ -72,6 +73,9 @@ func SeaweedFS(t testing.TB) string {
 	stop := func() {
 		kill()
 		_ = cmd.Wait() // reports the kill
+		for i, service := range services {
+			_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, ports[2*i+1])) // it ignores TMPDIR
+		}
 	}
 	t.Cleanup(stop)
 

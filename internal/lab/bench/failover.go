@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+const (
+	settleTime = 5 * time.Second
+	locators   = 64
+)
+
+// idleAndFailOver measures what an idle node costs, and how long a dead node's shards stop serving.
+func (r *run) idleAndFailOver() error {
+	r.options.Logf("Leaving the cluster idle.")
+	sleep(r.ctx, settleTime)
+	before := r.readUsage()
+	sleep(r.ctx, referenceTime)
+	r.set(idleNodeCores, between(before, r.readUsage(), r.Cluster.Nodes()).cpu/referenceTime.Seconds()/float64(r.Nodes))
+
+	victim := r.victims[0]
+	tables, err := r.tablesLedBy(victim)
+	if err != nil {
+		return err
+	}
+	if err := r.kill(victim); err != nil {
+		return err
+	}
+	start := time.Now()
+	clients := workload{client: r.Client, dataset: r.backup.Dataset}
+	var reads errgroup.Group
+	for _, t := range tables {
+		reads.Go(func() error {
+			wrong, err := clients.operate(r.ctx, t, 0, false)
+			return cmp.Or(wrong, err)
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		r.note(fmt.Errorf("after killing %s: %w", victim, err))
+	} else if len(tables) > 0 {
+		r.set(failoverSeconds, time.Since(start).Seconds())
+		r.set("failover_tables", float64(len(tables)))
+	}
+	return nil
+}
+
+// tablesLedBy returns the tables whose first shard a node leads.
+func (r *run) tablesLedBy(name string) (tables []int, err error) {
+	var address string
+	for _, node := range r.Cluster.Nodes() {
+		if node.Name == name {
+			address = node.Advertise
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, timeoutBase)
+	defer cancel()
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(locators)
+	for t := range r.backup.Dataset.Tables {
+		group.Go(func() error {
+			reply, err := r.Directory.Locate(ctx, &api.LocateRequest{Table: r.backup.Dataset.TableName(t), Limit: 1})
+			mu.Lock()
+			defer mu.Unlock()
+			for _, route := range reply.GetRoutes() {
+				if slices.Index(route.Addresses, address) == 0 {
+					tables = append(tables, t)
+				}
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return tables, err
+}

@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/local"
+)
+
+const leastProfileSeconds = 5
+
+// profile starts a CPU profile, over the first half of the floor, and then a heap profile, of the
+// leading coordinator and of a node that no fault will hit. wait returns once they are saved.
+func (r *run) profile(nodes *api.ListNodesResponse) (wait func() error) {
+	var group errgroup.Group
+	if r.options.Profiles == "" {
+		return group.Wait
+	}
+	cpu := fmt.Sprintf("profile?seconds=%.0f", max(r.scenario.healthyFloor(r.Bytes)/2, leastProfileSeconds))
+	for _, p := range r.Cluster.Processes() {
+		if p.Name != leader(nodes).GetName() && p.Name != r.victims[len(r.victims)-1] {
+			continue
+		}
+		base := filepath.Join(r.options.Profiles, strings.ReplaceAll(r.Scenario, "/", "-")+"."+p.Role)
+		group.Go(func() error {
+			return errors.Join(r.saveProfile(p, cpu, base+".cpu.pprof"), r.saveProfile(p, "heap", base+".heap.pprof"))
+		})
+	}
+	return group.Wait
+}
+
+func (r *run) saveProfile(p local.Process, kind, path string) error {
+	data, err := r.debug(r.ctx, http.MethodGet, p, "pprof/"+kind)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o666)
+}
+
+// debug calls one of a process's /debug/ handlers, past its link's cap.
+func (r *run) debug(ctx context.Context, method string, p local.Process, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+p.Listen+"/debug/"+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := r.Pool.HTTP().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answers /debug/%s with %s", p.Name, path, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,214 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+)
+
+const (
+	pollInterval   = 100 * time.Millisecond
+	sampleInterval = 500 * time.Millisecond
+)
+
+// counters are the totals whose growth during the restore is reported.
+type counters struct {
+	store    emulator.Stats
+	received int64 // by the nodes, through their links
+}
+
+func (r *run) count() counters {
+	c := counters{store: r.Meter.Stats()}
+	if r.scenario.NodeRate > 0 {
+		for _, node := range r.Cluster.Nodes() {
+			c.received += r.Host(node.Name).In.Passed()
+		}
+	}
+	return c
+}
+
+// timeRestore runs the job under the scenario's caps and events. It notes a job that does not succeed.
+func (r *run) timeRestore(request *api.RestoreRequest) error {
+	s := r.scenario
+	timeout := cmp.Or(r.options.Timeout, timeoutFloors*s.Floor(r.Bytes)+timeoutBase)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	r.SetNodeRate(s.NodeRate)
+	events := s.Events
+	for ; len(events) > 0 && events[0].At == 0; events = events[1:] {
+		if err := r.strike(ctx, events[0].Kind); err != nil {
+			return err
+		}
+	}
+	nodes, err := r.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil {
+		return err
+	}
+	usageBefore, before := r.readUsage(), r.count()
+
+	r.options.Logf("Restoring.")
+	start := time.Now()
+	beside, besideCtx := errgroup.WithContext(ctx)
+	beside.Go(func() error { return r.strikeOnTime(besideCtx, start, events) })
+	profiles := r.profile(nodes)
+	var polls []Sample
+	job, err := r.restore(besideCtx, request, func(job *api.Job) {
+		now := r.count()
+		polls = append(polls, Sample{time.Since(start).Seconds(), job.TablesDone, job.BytesDone, now.store.Bytes - before.store.Bytes, now.received - before.received})
+		r.options.Progress(job)
+	})
+	r.Seconds = time.Since(start).Seconds()
+	after, timedOut := r.count(), ctx.Err() != nil
+	r.recordUsage(usageBefore, r.readUsage())
+	cancel()
+	if err := errors.Join(beside.Wait(), profiles()); err != nil {
+		return err
+	}
+	r.recordPolls(polls)
+	r.recordTraffic(before, after, job)
+	if err != nil && timedOut {
+		err = fmt.Errorf("the restore did not finish in %v: %s", timeout.Round(time.Second), describe(job))
+	}
+	if r.note(err); err != nil {
+		return nil
+	}
+	r.set(nodeGBPerSecond, replicas*float64(r.Bytes)/gb/float64(r.Nodes)/r.Seconds)
+	if r.FloorSeconds != nil {
+		r.set(floorRatio, r.Seconds / *r.FloorSeconds)
+	}
+	return r.recordCatalog(nodes)
+}
+
+// restore submits a job and follows it to its end, through any outage. It returns the last that it heard.
+func (r *run) restore(ctx context.Context, request *api.RestoreRequest, each func(*api.Job)) (*api.Job, error) {
+	reply, err := r.Admin.Restore(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("submit the restore: %w", err)
+	}
+	job := reply.Job
+	for each(job); job.State == "running" || job.State == "paused"; each(job) {
+		latest, err := r.Admin.GetJob(ctx, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(pollInterval.Milliseconds())})
+		if err == nil {
+			job = latest
+		} else if status.Code(err) != codes.Unavailable || !sleep(ctx, pollInterval) {
+			return job, fmt.Errorf("follow the restore: %w", err)
+		}
+	}
+	if job.State != "succeeded" {
+		return job, errors.New("the restore did not succeed: " + describe(job))
+	}
+	return job, nil
+}
+
+func describe(job *api.Job) string {
+	return fmt.Sprintf("it is %s in the phase %q, with %d of %d shards done (%s)",
+		job.GetState(), job.GetPhase(), job.GetShardsDone(), job.GetShards(), cmp.Or(job.GetReason(), job.GetBottleneck(), "no reason given"))
+}
+
+func (r *run) strikeOnTime(ctx context.Context, start time.Time, events []Event) error {
+	for _, event := range events {
+		if !sleep(ctx, time.Until(start.Add(seconds(event.At*r.scenario.healthyFloor(r.Bytes))))) {
+			return nil
+		}
+		if err := r.strike(ctx, event.Kind); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// strike makes one event happen.
+func (r *run) strike(ctx context.Context, kind EventKind) error {
+	if kind == KillLeader {
+		name, err := r.LeadingCoordinator(ctx)
+		if err != nil {
+			return err
+		}
+		return r.kill(name)
+	}
+	name := r.victims[len(r.trouble.Exempt)]
+	r.trouble.Exempt = append(r.trouble.Exempt, name)
+	if kind == DestroyNode {
+		r.Network.Isolate(r.Host(name))
+		return r.kill(name)
+	}
+	r.options.Logf("Slowing %s.", name)
+	r.Host(name).SetRate(r.scenario.NodeRate / slowdown)
+	return nil
+}
+
+func (r *run) kill(name string) error {
+	r.options.Logf("Killing %s.", name)
+	r.readProcess(name) // its last chance to be counted
+	return r.Cluster.Kill(name)
+}
+
+func (r *run) recordPolls(polls []Sample) {
+	var slowest float64
+	for i, poll := range polls {
+		if i > 0 {
+			slowest = max(slowest, poll.Seconds-polls[i-1].Seconds-pollInterval.Seconds())
+		}
+		if i == 0 || i == len(polls)-1 || poll.Seconds-r.Timeline[len(r.Timeline)-1].Seconds >= sampleInterval.Seconds() {
+			r.Timeline = append(r.Timeline, poll)
+		}
+	}
+	r.set("slowest_status_seconds", slowest)
+	reached := func(percent int64) int {
+		return slices.IndexFunc(polls, func(s Sample) bool { return 100*s.TablesDone >= percent*r.Tables })
+	}
+	if i := reached(50); i >= 0 {
+		r.set("half_tables_seconds", polls[i].Seconds)
+		r.set(halfTablesShare, polls[i].Seconds/r.Seconds)
+	}
+	if i := reached(99); i >= 0 {
+		r.set("most_tables_seconds", polls[i].Seconds)
+	}
+}
+
+func (r *run) recordTraffic(before, after counters, job *api.Job) {
+	throttled := after.store.Throttled - before.store.Throttled
+	r.set("store_copies", float64(after.store.Bytes-before.store.Bytes)/float64(r.Bytes))
+	r.set("store_requests_per_file", float64(after.store.Requests-before.store.Requests-throttled)/float64(r.Files))
+	r.set("store_throttled", float64(throttled))
+	if received := float64(after.received - before.received); received > 0 {
+		r.set("received_bytes", received)
+		r.set("received_copies", received/float64(r.Bytes))
+	}
+	r.set("moved_replicas", float64(job.GetMoved()))
+	r.set("retries", float64(job.GetTraffic().GetRetries()))
+	r.set("hedged", float64(job.GetTraffic().GetHedged()))
+	for _, phase := range job.GetPhases() {
+		r.set("phase_"+phase.Name+"_seconds", phase.Seconds)
+	}
+}
+
+// recordCatalog records how much the catalog wrote, if one coordinator led throughout and so counted it all.
+func (r *run) recordCatalog(before *api.ListNodesResponse) error {
+	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
+	after, err := r.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err == nil && leader(before).GetName() == leader(after).GetName() {
+		written := float64(after.CatalogBytes - before.CatalogBytes)
+		r.set("catalog_bytes", written)
+		r.set("catalog_bytes_per_table", written/float64(r.Tables))
+	}
+	return err
+}
+
+func leader(nodes *api.ListNodesResponse) *api.Node {
+	if i := slices.IndexFunc(nodes.Nodes, (*api.Node).GetLeader); i >= 0 {
+		return nodes.Nodes[i]
+	}
+	return nil
+}

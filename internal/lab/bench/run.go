@@ -1,0 +1,191 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/lab/rig"
+)
+
+const (
+	ramDir = "/dev/shm"
+
+	// By default a restore is given up after timeoutFloors times its floor, plus timeoutBase.
+	timeoutFloors = 15
+	timeoutBase   = 10 * time.Minute
+	callTimeout   = time.Minute
+)
+
+// Options says how to run a scenario.
+type Options struct {
+	Seed     uint64
+	Scale    float64 // above 0, and 1 at most
+	Policies []string
+	Tokens   int           // overrides Scenario.Tokens
+	Timeout  time.Duration // for the restore; zero chooses one
+	Dir      string        // where to keep data; empty is the temporary folder
+	Keep     bool          // leave the data and logs behind
+	Profiles string        // a folder for CPU and heap profiles of the restore; empty is none
+
+	Logf     func(format string, args ...any)
+	Progress func(*api.Job) // hears of the job at every poll
+}
+
+// Check refuses options that have no meaning.
+func (o Options) Check() error {
+	if valid := o.Scale > 0 && o.Scale <= 1; !valid {
+		return errors.New("the scale must be above 0, and 1 at most")
+	}
+	if o.Tokens < 0 || o.Timeout < 0 {
+		return errors.New("the tokens and the timeout cannot be negative")
+	}
+	for _, name := range o.Policies {
+		if policies[name] == nil {
+			return fmt.Errorf("unknown policy %q: use %s", name, strings.Join(Policies(), ", "))
+		}
+	}
+	return nil
+}
+
+// run is one scenario in progress.
+type run struct {
+	*rig.Rig
+	Result
+
+	ctx      context.Context
+	scenario Scenario
+	options  Options
+	backup   rig.Backup
+	victims  []string // the nodes, in the order in which faults choose them
+	trouble  rig.Trouble
+	usage    usage
+
+	stopWatchingDisk func()
+}
+
+// Run runs a scenario. A restore that fails or breaks a promise gives a Result that is not Verified;
+// an error means that the benchmark itself could not be run.
+func Run(ctx context.Context, s Scenario, o Options) (_ Result, err error) {
+	if err := o.Check(); err != nil {
+		return Result{}, err
+	}
+	s = s.Scaled(o.Scale)
+	s.Data.Seed, s.Store.Seed = o.Seed, o.Seed
+	request := restoreRequest(s, o)
+	r := &run{ctx: ctx, scenario: s, options: o, usage: usage{costs: map[string]cost{}}, trouble: rig.Trouble{Any: s.faulty()}, Result: Result{
+		Scenario: s.Name, Policy: policyName(o, request), Seed: o.Seed, Scale: o.Scale, Nodes: s.Nodes, Figures: map[string]float64{},
+	}}
+	if s.PlanOnly {
+		err = r.plan()
+	} else if err = r.start(); err == nil {
+		err = errors.Join(r.measure(request), r.Close())
+	}
+	r.judge(s.Goals)
+	return r.Result, cmp.Or(ctx.Err(), err)
+}
+
+func (r *run) start() (err error) {
+	s, o := r.scenario, r.options
+	config := rig.Config{
+		Parent: o.Dir, Keep: o.Keep, Logf: o.Logf,
+		Nodes: s.Nodes, Links: s.NodeRate > 0, Store: s.Store, Backups: []gen.Config{s.Data},
+	}
+	if s.InRAM {
+		config.Parent = ramDir
+	}
+	if s.Clients > 0 {
+		config.Backups = append(config.Backups, liveTables(s))
+	}
+	if s.Cores > 0 {
+		if _, err := exec.LookPath(taskset); err != nil {
+			return fmt.Errorf("%s pins its nodes to cores, and needs %s from util-linux: %w", s.Name, taskset, err)
+		}
+		config.Launch = r.pinNode
+	}
+	if r.Rig, err = rig.Start(r.ctx, config); err != nil {
+		return err
+	}
+	if o.Keep {
+		o.Logf("The data and logs stay in %s.", r.Dir)
+	}
+	r.backup = r.Backups[0]
+	r.Tables, r.Files, r.Bytes = r.backup.Tables, r.backup.Files, r.backup.StoredBytes
+	if floor := s.Floor(r.Bytes).Seconds(); floor > 0 {
+		r.FloorSeconds = &floor
+	}
+	for _, i := range rand.New(rand.NewPCG(o.Seed, 1)).Perm(s.Nodes) {
+		r.victims = append(r.victims, r.Cluster.Nodes()[i].Name)
+	}
+	return nil
+}
+
+// measure does the timed restore, what the scenario adds to it, and the checks.
+func (r *run) measure(request *api.RestoreRequest) error {
+	s := r.scenario
+	request.Url = r.backup.URL
+	if s.WatchDisk {
+		r.stopWatchingDisk = r.watchDisk()
+		defer r.stopWatchingDisk()
+	}
+	restore := r.timeRestore
+	if s.Clients > 0 {
+		restore = r.timeRestoreBesideClients
+	}
+	if err := restore(request); err != nil || len(r.Problems) > 0 {
+		return err
+	}
+	if err := r.checkShape(); err != nil {
+		return err
+	}
+	if s.after != nil {
+		if err := s.after(r); err != nil {
+			return err
+		}
+	}
+	r.SetNodeRate(0)
+	r.options.Logf("Reading every key back.")
+	r.note(r.ReadBack(r.ctx, r.backup, ""))
+	return nil
+}
+
+// checkShape checks P4 and P5, and records the balance.
+func (r *run) checkShape() error {
+	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
+	shape, err := r.Shape(ctx)
+	if err != nil {
+		return err
+	}
+	if !r.scenario.TinyShards {
+		var tables int64
+		for _, b := range r.Backups {
+			tables += b.Tables
+		}
+		r.note(shape.CheckCompact(tables))
+	}
+	r.note(shape.CheckBalanced(r.trouble))
+	held, led, bytes := shape.Loads()
+	r.set("shards", float64(len(shape.Shards)))
+	r.set(smallShards, float64(shape.Small()))
+	r.set(replicaSkew, held.Skew())
+	r.set(leaderSkew, led.Skew())
+	r.set(byteSkew, bytes.Skew())
+	return nil
+}
+
+// sleep waits for d, and reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+const (
+	mb = 1_000_000
+	gb = 1000 * mb
+	tb = 1000 * gb
+)
+
+// Find returns the scenarios that a name selects: one run, or all the runs of a row.
+func Find(name string) (found []Scenario) {
+	for _, s := range Scenarios() {
+		if s.Name == name || strings.HasPrefix(s.Name, name+"/") {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// capped is the usual set-up: a store with a slow tail, whose connections each carry a quarter of a link.
+func capped(nodes int, link int64, data gen.Config) Scenario {
+	return Scenario{Nodes: nodes, NodeRate: link, Data: data, Store: emulator.Config{
+		Latency: 30 * time.Millisecond, LatencyP99: 200 * time.Millisecond, ConnBandwidth: link / 4,
+	}}
+}
+
+func atMost(figure string, limit float64) Goal { return Goal{Figure: figure, Limit: limit} }
+
+// Scenarios returns every benchmark. Goals that compare two runs are left to whoever makes both.
+func Scenarios() (all []Scenario) {
+	add := func(name, about string, s Scenario, goals ...Goal) {
+		s.Name, s.About, s.Goals = name, about, goals
+		all = append(all, s)
+	}
+	even := capped(30, 5*mb, gen.Config{Bytes: 2 * gb, Tables: 2000, Files: 12_000})
+	add("even", "the nodes' links are the limit", even, atMost(floorRatio, 1.10), atMost(halfTablesShare, 0.1))
+
+	s := capped(30, 20*mb, even.Data)
+	s.Store.Bandwidth = 50 * mb
+	add("store-bound", "the store's bandwidth is the limit", s, atMost(floorRatio, 1.15))
+
+	requestBound := capped(30, 20*mb, gen.Config{Bytes: 1 * gb, Tables: 64_000, Files: 200_000})
+	requestBound.Store.Requests = 5500
+	add("request-bound", "the store's request rate is the limit", requestBound, atMost(floorRatio, 1.20))
+
+	s = even
+	s.Events = []Event{{SlowNode, 0}, {SlowNode, 0.8}}
+	add("slow-node", "one link is slow from the start, and another near the end", s, atMost(floorRatio, 1.20))
+
+	s = even
+	s.Events = []Event{{DestroyNode, 0.4}, {KillLeader, 0.6}}
+	add("dead-node", "a node is destroyed, then the leading coordinator killed", s, atMost(floorRatio, 1.30))
+
+	s = even
+	s.Store.Faults = emulator.Faults{Errors: 0.02, Cuts: 0.01, Stalls: 0.002, StallFor: time.Minute}
+	add("flaky-store", "the store fails requests, and cuts and stalls bodies", s, atMost(floorRatio, 1.20))
+
+	s = even
+	s.Clients = clientRate
+	add("busy", "clients use other tables meanwhile", s, atMost(floorRatio, 1.25), atMost(clientP99OverAllowed, 1), atMost(clientErrors, 0))
+
+	s = Scenario{Nodes: 3, Cores: 8, Data: gen.FixedFiles(12, 12*gb, 32*mb, 0), after: (*run).raceRclone}
+	uncapped := []Goal{atMost(cpuPerGB, 3.3), atMost(rcloneRatio, 1)}
+	add("uncapped/disk", "no caps, large files", s, uncapped...)
+	s.InRAM = true
+	add("uncapped/ram", "the same with no disk", s, append(uncapped, Goal{nodeGBPerSecond, 2.4, true})...)
+
+	s = requestBound
+	s.WatchDisk, s.after = true, (*run).useRestoredTables
+	after := []Goal{atMost(clientErrors, 0), atMost(clientStalls, 0), atMost(clientP99OverCompacted, 2), atMost(peakDiskRatio, 1.3)}
+	add("after/tiny-files", "clients use the tables as soon as they are restored", s, after...)
+	s.Data = gen.FixedFiles(8, 1*gb, 32*mb, 0)
+	add("after/large-files", "the same with 32 MB files", s, after...)
+
+	s = capped(150, 2*mb, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 1_100_000})
+	s.Store.Requests = 10_000
+	add("tallowmere", "64,000 tables and 1.1 million files on 150 nodes", s,
+		atMost(floorRatio, 1.25), atMost(nodePeakMB, 256), atMost(coordinatorPeakMB, 1000))
+
+	manyTables := map[int][]Goal{64_000: {atMost(wallSeconds, 20)}, 1_000_000: {atMost(wallSeconds, 300), atMost(coordinatorPeakMB, 2000), atMost(nodePeakMB, 2000)}}
+	for _, tables := range []int{2000, 10_000, 64_000, 1_000_000} {
+		add(fmt.Sprint("many-tables/", tables), units.Count(tables)+" tables of one tiny file", capped(12, 0, gen.TinyTables(tables, 0)), manyTables[tables]...)
+	}
+
+	s = capped(150, 0, gen.TinyTables(140_000, 0))
+	s.TinyShards, s.after = true, (*run).idleAndFailOver
+	add("many-shards", "140,000 shards; then the cost of idling, and of losing a node", s,
+		atMost(wallSeconds, 90), atMost(idleNodeCores, 0.01), atMost(failoverSeconds, 5))
+
+	add("thousand", "1,000 nodes", capped(1000, mb/5, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 100_000}),
+		atMost(floorRatio, 1.35), atMost(coordinatorCores, 2))
+
+	exact := []Goal{atMost(smallShards, 0), atMost(replicaSkew, 1.02), atMost(leaderSkew, 1.02), atMost(byteSkew, 1.02)}
+	add("plan/36tb", "only plan 36 TB on 150 nodes",
+		Scenario{PlanOnly: true, Nodes: 150, Data: gen.Config{Bytes: 36 * tb, Tables: 64_000, Files: 1_100_000}},
+		append([]Goal{atMost(wallSeconds, 3), atMost(plannerPeakMB, 512)}, exact...)...)
+	add("plan/300tb", "only plan 300 TB on 1,000 nodes",
+		Scenario{PlanOnly: true, Nodes: 1000, Data: gen.Config{Bytes: 300 * tb, Tables: 1_000_000, Files: 10_000_000}},
+		append([]Goal{atMost(wallSeconds, 30), atMost(plannerPeakMB, 2000)}, exact...)...)
+	return all
+}

@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/local"
+)
+
+const taskset = "taskset"
+
+// pin makes a command run on the cores of the node with that index. On a small machine, nodes share cores.
+func (r *run) pin(index int, command *exec.Cmd) {
+	var cores []string
+	for i := range min(r.scenario.Cores, runtime.NumCPU()) {
+		cores = append(cores, strconv.Itoa((index*r.scenario.Cores+i)%runtime.NumCPU()))
+	}
+	command.Args = slices.Concat([]string{taskset, "--cpu-list", strings.Join(cores, ","), command.Path}, command.Args[1:])
+	command.Path, command.Err = exec.LookPath(taskset)
+	command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", len(cores)))
+}
+
+func (r *run) pinNode(p local.Process, command *exec.Cmd) {
+	if number, err := strconv.Atoi(strings.TrimPrefix(p.Name, local.Node+"-")); err == nil {
+		r.pin(number-1, command)
+	}
+}
+
+// raceRclone times one `rclone copy` of the data files for each node, on that node's cores, and a sync.
+func (r *run) raceRclone() error {
+	rclone, err := exec.LookPath("rclone")
+	if err != nil {
+		r.options.Logf("rclone is not on PATH, so there is no comparison with it.")
+		return nil
+	}
+	source, err := url.Parse(r.backup.URL)
+	if err != nil {
+		return err
+	}
+	remote := fmt.Sprintf(":s3,provider=Other,env_auth,endpoint=%q:%s", source.Query().Get("endpoint"), source.Host)
+	var names strings.Builder
+	for n := range r.Files {
+		fmt.Fprintln(&names, r.backup.Dataset.FileName(n))
+	}
+	dir := filepath.Join(r.Dir, "rclone")
+
+	r.options.Logf("Copying the same files with rclone.")
+	start := time.Now()
+	var copies errgroup.Group
+	for i := range r.Nodes {
+		command := exec.CommandContext(r.ctx, rclone, "copy", remote, filepath.Join(dir, strconv.Itoa(i)), "--config", os.DevNull,
+			"--files-from-raw", "-", "--no-traverse", "--transfers", strconv.Itoa(2*r.scenario.Cores))
+		command.Env, command.Stdin = emulator.Environ(), strings.NewReader(names.String())
+		r.pin(i, command)
+		copies.Go(func() error { return runQuietly(command) })
+	}
+	if err = copies.Wait(); err == nil {
+		err = runQuietly(exec.CommandContext(r.ctx, "sync", "--file-system", dir))
+	}
+	took := time.Since(start).Seconds()
+	r.set("rclone_seconds", took)
+	r.set(rcloneRatio, r.Seconds/took)
+	return errors.Join(err, os.RemoveAll(dir))
+}
+
+func runQuietly(command *exec.Cmd) error {
+	if out, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w: %s", command, err, out)
+	}
+	return nil
+}

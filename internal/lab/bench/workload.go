@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+)
+
+const (
+	clientRate = 2000 // operations a second
+	writeShare = 0.2
+	zipfPower  = 1.01
+	stallTime  = time.Second // an operation this slow counts as a stall
+
+	// scatterPrime is above any count of pairs, so multiplying by it permutes them.
+	scatterPrime = 1<<61 - 1
+)
+
+// workload reads and writes the pairs of a restored dataset, a few of them far more than the rest.
+// A write stores the value that is already there, so every read can be checked and the data still
+// equals the backup afterwards.
+type workload struct {
+	client  *client.Client
+	dataset *gen.Dataset
+	prefix  string
+	rate    int
+}
+
+// latencies is what a workload saw.
+type latencies struct {
+	all    []time.Duration // ascending
+	errors int
+	wrong  error // the first wrong answer
+}
+
+func (l latencies) p99() time.Duration {
+	if len(l.all) == 0 {
+		return 0
+	}
+	return l.all[len(l.all)*99/100]
+}
+
+func (l latencies) stalls() int {
+	first, _ := slices.BinarySearch(l.all, stallTime)
+	return len(l.all) - first
+}
+
+// run starts operations on a fixed schedule, whether or not earlier ones have ended, until stop ends.
+// Each is timed from when it was due.
+func (w workload) run(ctx, stop context.Context) (seen latencies) {
+	d := w.dataset
+	ends := make([]uint64, d.Tables) // of each table, counting all the dataset's pairs
+	var pairs uint64
+	for t := range ends {
+		pairs += uint64(d.Keys(t))
+		ends[t] = pairs
+	}
+	random := rand.New(rand.NewPCG(d.Seed, 2))
+	zipf := rand.NewZipf(random, zipfPower, 1, pairs-1)
+
+	var mu sync.Mutex
+	var operations sync.WaitGroup
+	for due := time.Now(); sleep(stop, time.Until(due)); due = due.Add(time.Second / time.Duration(w.rate)) {
+		high, low := bits.Mul64(zipf.Uint64()+1, scatterPrime)
+		n := bits.Rem64(high, low, pairs)
+		t := sort.Search(d.Tables, func(t int) bool { return ends[t] > n })
+		write := random.Float64() < writeShare
+		operations.Go(func() {
+			wrong, err := w.operate(ctx, t, d.Keys(t)-int64(ends[t]-n), write)
+			took := time.Since(due)
+			mu.Lock()
+			defer mu.Unlock()
+			seen.all = append(seen.all, took)
+			if err != nil {
+				seen.errors++
+			}
+			if seen.wrong == nil {
+				seen.wrong = wrong
+			}
+		})
+	}
+	operations.Wait()
+	slices.Sort(seen.all)
+	return seen
+}
+
+// runFor is run for a fixed time.
+func (w workload) runFor(ctx context.Context, d time.Duration) latencies {
+	stop, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	return w.run(ctx, stop)
+}
+
+// operate reads or writes pair i of table t. It tells a wrong answer from a failure to get one.
+func (w workload) operate(ctx context.Context, t int, i int64, write bool) (wrong, err error) {
+	table := w.prefix + w.dataset.TableName(t)
+	key, value := w.dataset.Pair(t, i)
+	got := value
+	if write {
+		err = w.client.Put(ctx, table, key, value)
+	} else {
+		got, err = w.client.Get(ctx, table, key)
+	}
+	switch {
+	case errors.Is(err, client.ErrNoSuchKey), errors.Is(err, client.ErrNoSuchTable), errors.Is(err, client.ErrBeingRestored):
+		return fmt.Errorf("key %q of the ready table %s: %w", key, table, err), err
+	case err == nil && !bytes.Equal(got, value):
+		return fmt.Errorf("key %q of %s has the wrong value", key, table), nil
+	}
+	return nil, err
+}

@@ -1,0 +1,89 @@
+package rig
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+)
+
+const (
+	pairsPerScan = 50_000 // so that a huge table is read by many scans at once
+	scansPerCore = 4
+)
+
+// ReadBack reads, through the client, every table of a backup that was restored with the prefix. It
+// fails unless each is ready and holds exactly the pairs that the backup's seed gives.
+func (r *Rig) ReadBack(ctx context.Context, b Backup, prefix string) error {
+	d := b.Dataset
+	var listed int
+	for table, err := range r.Client.Tables(ctx, prefix+"table-*") {
+		if err != nil {
+			return fmt.Errorf("list the tables: %w", err)
+		}
+		if _, known := d.TableIndex(strings.TrimPrefix(table.Name, prefix)); !known || table.State != client.StateReady {
+			return fmt.Errorf("table %s is %s; want only the backup's tables, all ready", table.Name, table.State)
+		}
+		listed++
+	}
+	if listed != d.Tables {
+		return fmt.Errorf("%d tables are listed, and the backup has %d", listed, d.Tables)
+	}
+
+	scans, scanCtx := errgroup.WithContext(ctx)
+	scans.SetLimit(scansPerCore * runtime.GOMAXPROCS(0))
+	for t := 0; t < d.Tables && scanCtx.Err() == nil; t++ {
+		for start := int64(0); start == 0 || start < d.Keys(t); start += pairsPerScan {
+			scans.Go(func() error {
+				name, end := prefix+d.TableName(t), min(start+pairsPerScan, d.Keys(t))
+				if err := compare(r.Client.Scan(scanCtx, name, span(d, t, start, end)), d, t, start, end); err != nil {
+					return fmt.Errorf("read back %s: %w", name, err)
+				}
+				return nil
+			})
+		}
+	}
+	return cmp.Or(scans.Wait(), ctx.Err())
+}
+
+// span returns the keys from pair start up to pair end. A table's spans leave no key out, so a stray
+// key is found wherever it is.
+func span(d *gen.Dataset, t int, start, end int64) (keys client.Range) {
+	if start > 0 {
+		keys.Start, _ = d.Pair(t, start)
+	}
+	if end < d.Keys(t) {
+		keys.End, _ = d.Pair(t, end)
+	}
+	return keys
+}
+
+// compare checks that a scan yields exactly the pairs of table t that are numbered from start to end-1.
+func compare(scan iter.Seq2[client.Pair, error], d *gen.Dataset, t int, start, end int64) error {
+	next, stop := iter.Pull2(d.PairRange(t, start, end))
+	defer stop()
+	for got, err := range scan {
+		switch key, value, more := next(); {
+		case err != nil:
+			return err
+		case !more || bytes.Compare(got.Key, key) < 0:
+			return fmt.Errorf("key %q is not in the backup, or came twice", got.Key)
+		case !bytes.Equal(got.Key, key):
+			return fmt.Errorf("key %q is missing", key)
+		case !bytes.Equal(got.Value, value):
+			return fmt.Errorf("key %q has the wrong value", key)
+		}
+	}
+	if key, _, more := next(); more {
+		return fmt.Errorf("key %q is missing", key)
+	}
+	return nil
+}

@@ -1,0 +1,232 @@
+// Package rig sets up an experiment on one machine: generated backups, the store emulator, link caps
+// and a cluster of real processes. It also checks what a restore left behind, as a client would see it.
+package rig
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/lab/links"
+	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+const (
+	upTimeout = 5 * time.Minute
+
+	// What a rig keeps in its folder.
+	clusterDir  = "cluster"
+	packFile    = "backups.pack"
+	networkFile = "network"
+	meterFile   = "meter"
+	storeFile   = "store.json"
+)
+
+// Config describes a rig.
+type Config struct {
+	// Parent is the folder in which the rig makes its own. The default is the temporary folder.
+	Parent string
+	// Keep leaves the rig's folder behind, with the data and logs of every process.
+	Keep bool
+
+	Nodes, Zones int
+	Backups      []gen.Config
+	Store        emulator.Config
+	// Links sends all traffic through Rig.Network, uncapped at first. It needs Linux.
+	Links bool
+	// Launch is as in local.Options.
+	Launch func(local.Process, *exec.Cmd)
+	// Logf, if set, hears of each step of the set-up.
+	Logf func(format string, args ...any)
+}
+
+// Backup is a generated backup in the rig's store.
+type Backup struct {
+	Dataset *gen.Dataset
+	URL     string
+	backup.Summary
+}
+
+// Rig is a running experiment.
+type Rig struct {
+	Dir       string
+	Backups   []Backup // as in Config.Backups
+	Cluster   *local.Cluster
+	Pool      *rpc.Pool // with the operator's credentials
+	Admin     api.AdminClient
+	Directory api.DirectoryClient
+	Client    *client.Client
+
+	// Network is nil in a small rig without Links.
+	Network *links.Network
+	// Store is nil in a rig so large that relay processes serve the store. Meter counts for either.
+	Store *emulator.Server
+	Meter *emulator.Meter
+
+	config Config
+	hosts  map[string]links.Host
+	relays []int // pids
+	undo   []func() error
+}
+
+// Start generates the backups, and starts the store and the cluster. The processes are copies of this
+// executable, which must have longshore's commands. The caller closes the rig.
+func Start(ctx context.Context, c Config) (*Rig, error) {
+	if c.Logf == nil {
+		c.Logf = func(string, ...any) {}
+	}
+	dir, err := os.MkdirTemp(c.Parent, "longshore-lab-")
+	if err != nil {
+		return nil, err
+	}
+	r := &Rig{Dir: dir, config: c, hosts: map[string]links.Host{}}
+	if !c.Keep {
+		r.onClose(func() error { return os.RemoveAll(dir) })
+	}
+	for _, step := range []func(context.Context) error{r.generate, r.startStore, r.startCluster, r.connect} {
+		if err := step(ctx); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
+	return r, nil
+}
+
+func (r *Rig) onClose(undo func() error) { r.undo = append(r.undo, undo) }
+
+// Close kills every process and removes the rig's folder.
+func (r *Rig) Close() (err error) {
+	for _, undo := range slices.Backward(r.undo) {
+		err = errors.Join(err, undo())
+	}
+	r.undo = nil
+	return err
+}
+
+func bucketName(i int) string { return fmt.Sprint("lab", i) }
+
+func (r *Rig) generate(ctx context.Context) error {
+	pack, err := emulator.CreatePack(filepath.Join(r.Dir, packFile))
+	if err != nil {
+		return err
+	}
+	for i, config := range r.config.Backups {
+		dataset, err := gen.New(config)
+		if err != nil {
+			return errors.Join(err, pack.Close())
+		}
+		r.config.Logf("Generating a backup of %s tables in %s files.", units.Count(config.Tables), units.Count(config.Files))
+		b, err := dataset.Write(ctx, pack.Bucket(bucketName(i)), gen.Whole, nil)
+		if err != nil {
+			return errors.Join(fmt.Errorf("generate the backup: %w", err), pack.Close())
+		}
+		r.Backups = append(r.Backups, Backup{Dataset: dataset, Summary: b.Summary})
+	}
+	return pack.Close()
+}
+
+func (r *Rig) startCluster(ctx context.Context) (err error) {
+	r.config.Logf("Starting %d coordinators and %d nodes.", coordinators, r.config.Nodes)
+	r.Cluster, err = local.Open(filepath.Join(r.Dir, clusterDir), local.Options{
+		Nodes: r.config.Nodes, Zones: cmp.Or(r.config.Zones, 1), Attached: true, Place: r.place, Launch: r.launch,
+	})
+	if err != nil {
+		return err
+	}
+	r.onClose(r.killAll)
+	ctx, cancel := context.WithTimeout(ctx, upTimeout)
+	defer cancel()
+	return r.Cluster.Up(ctx)
+}
+
+func (r *Rig) place(p *local.Process) error {
+	if r.Network == nil {
+		return nil
+	}
+	host := r.Network.Host(storeHost + 1 + len(r.hosts))
+	r.hosts[p.Name] = host
+	p.Listen, p.Advertise = host.Listen, host.Listen
+	if r.config.Links {
+		p.Advertise = host.Advertise
+	}
+	return nil
+}
+
+func (r *Rig) launch(p local.Process, command *exec.Cmd) {
+	command.Env = append(command.Env, emulator.Environ()...)
+	if r.Network != nil {
+		command.Args = append(command.Args, "--outbound-ip", r.hosts[p.Name].IP.String())
+	}
+	if r.config.Launch != nil {
+		r.config.Launch(p, command)
+	}
+}
+
+func (r *Rig) killAll() error {
+	var group errgroup.Group
+	for _, p := range r.Cluster.Processes() {
+		group.Go(func() error { return r.Cluster.Kill(p.Name) })
+	}
+	return group.Wait()
+}
+
+func (r *Rig) connect(context.Context) error {
+	folder, err := trust.Load(r.Cluster.Dir())
+	if err != nil {
+		return err
+	}
+	r.Pool = rpc.NewPool(folder, nil)
+	r.onClose(func() error { r.Pool.Close(); return nil })
+	leader := rpc.NewLeader(r.Pool, folder.Coordinators)
+	r.Admin, r.Directory = api.NewAdminClient(leader), api.NewDirectoryClient(leader)
+	if r.Client, err = client.Open(r.Cluster.Dir()); err != nil {
+		return err
+	}
+	r.onClose(r.Client.Close)
+	return nil
+}
+
+// Host returns a process's place in the Network.
+func (r *Rig) Host(name string) links.Host { return r.hosts[name] }
+
+// StoreHost returns the store's place in the Network.
+func (r *Rig) StoreHost() links.Host { return r.Network.Host(storeHost) }
+
+// Relays returns the pids of the processes that carry the links and the store, if this one does not.
+func (r *Rig) Relays() []int { return r.relays }
+
+// SetNodeRate caps every node's link, each way, in bytes a second. Zero lifts the caps.
+func (r *Rig) SetNodeRate(rate int64) {
+	if r.config.Links {
+		for _, node := range r.Cluster.Nodes() {
+			r.Host(node.Name).SetRate(rate)
+		}
+	}
+}
+
+// LeadingCoordinator returns the name of the coordinator that leads.
+func (r *Rig) LeadingCoordinator(ctx context.Context) (string, error) {
+	reply, err := r.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil {
+		return "", err
+	}
+	if i := slices.IndexFunc(reply.Nodes, (*api.Node).GetLeader); i >= 0 {
+		return reply.Nodes[i].Name, nil
+	}
+	return "", errors.New("no coordinator is listed as the leader")
+}

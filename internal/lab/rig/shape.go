@@ -1,0 +1,169 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/local"
+)
+
+// These figures are those of promises P4 and P5. The checks share no code with the planner.
+const (
+	replicas       = 3
+	smallShard     = 1 << 20
+	tablesPerSmall = 50
+	maxSkew        = 1.25
+	tightSkew      = 1.05
+	tightFrom      = 32 // replicas per node
+)
+
+// Shape is where a cluster's shards are.
+type Shape struct {
+	Shards []*api.Shard
+	Live   []string // nodes
+}
+
+// Shape asks the cluster for its shards, with their real leaders, and its live nodes.
+func (r *Rig) Shape(ctx context.Context) (Shape, error) {
+	var shape Shape
+	stream, err := r.Admin.ListShards(ctx, &api.ListShardsRequest{})
+	if err == nil {
+		err = receive(stream, func(page *api.ListShardsResponse) error {
+			shape.Shards = append(shape.Shards, page.Shards...)
+			return nil
+		})
+	}
+	if err != nil {
+		return shape, fmt.Errorf("list the shards: %w", err)
+	}
+	nodes, err := r.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil {
+		return shape, fmt.Errorf("list the nodes: %w", err)
+	}
+	for _, node := range nodes.Nodes {
+		// What the cluster believes is not enough: a node is live if its process is.
+		if pid, _ := r.Cluster.Pid(node.Name); node.Role == local.Node && node.State != "gone" && pid != 0 {
+			shape.Live = append(shape.Live, node.Name)
+		}
+	}
+	return shape, nil
+}
+
+func receive[Page any](stream grpc.ServerStreamingClient[Page], each func(*Page) error) error {
+	for {
+		page, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = each(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Small counts the shards with under 1 MiB of stored bytes or of key and value bytes.
+func (s Shape) Small() (small int64) {
+	for _, shard := range s.Shards {
+		if min(shard.StoredBytes, shard.LogicalBytes) < smallShard {
+			small++
+		}
+	}
+	return small
+}
+
+// CheckCompact checks P4 for a cluster of so many tables.
+func (s Shape) CheckCompact(tables int64) error {
+	if allowed := tables / tablesPerSmall; s.Small() > allowed && len(s.Shards) > 1 {
+		return fmt.Errorf("P4: %d shards are small, and %d tables allow %d", s.Small(), tables, allowed)
+	}
+	return nil
+}
+
+// Loads is how much of something each live node holds.
+type Loads map[string]int64
+
+func (l Loads) mean() (mean float64) {
+	for _, n := range l {
+		mean += float64(n)
+	}
+	return mean / float64(len(l))
+}
+
+// Skew returns the largest load over the mean.
+func (l Loads) Skew() float64 {
+	var most int64
+	for _, n := range l {
+		most = max(most, n)
+	}
+	if most == 0 {
+		return 1
+	}
+	return float64(most) / l.mean()
+}
+
+// Loads returns each live node's replicas, leaders and stored bytes.
+func (s Shape) Loads() (held, led, bytes Loads) {
+	held = Loads{}
+	for _, name := range s.Live {
+		held[name] = 0
+	}
+	led, bytes = maps.Clone(held), maps.Clone(held)
+	for _, shard := range s.Shards {
+		for _, name := range shard.Replicas {
+			if _, live := held[name]; !live {
+				continue
+			}
+			held[name]++
+			bytes[name] += shard.StoredBytes
+			if name == shard.Leader {
+				led[name]++
+			}
+		}
+	}
+	return held, led, bytes
+}
+
+// Trouble says what went wrong during a job, which decides how much P5 promises.
+type Trouble struct {
+	Any    bool     // there was a fault of some kind
+	Exempt []string // nodes that were slow, absent or added
+}
+
+// CheckBalanced checks that every shard serves from three live nodes, and P5's bounds on the counts of
+// replicas and leaders.
+func (s Shape) CheckBalanced(trouble Trouble) error {
+	held, led, _ := s.Loads()
+	for _, shard := range s.Shards {
+		live := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(shard.Replicas))), func(name string) bool { return held[name] == 0 })
+		if shard.State != "serving" || len(live) != replicas || len(shard.Replicas) != replicas || !slices.Contains(live, shard.Leader) {
+			return fmt.Errorf("shard %d is %s on %v with the leader %q, and must serve from three live nodes", shard.Id, shard.State, shard.Replicas, shard.Leader)
+		}
+	}
+	skew := maxSkew
+	if !trouble.Any && held.mean() >= tightFrom {
+		skew = tightSkew
+	}
+	return errors.Join(held.check("replicas", skew, trouble.Exempt), led.check("leaders", skew, trouble.Exempt))
+}
+
+func (l Loads) check(what string, skew float64, exempt []string) error {
+	mean := l.mean()
+	least, most := math.Floor(mean/2), max(skew*mean, math.Ceil(mean))
+	for _, name := range slices.Sorted(maps.Keys(l)) {
+		if n := float64(l[name]); n > most || n < least && !slices.Contains(exempt, name) {
+			return fmt.Errorf("P5: %s holds %d %s, and a mean of %.1f allows %.0f to %.0f", name, l[name], what, mean, least, math.Floor(most))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package rig
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/links"
+)
+
+const (
+	coordinators = 3
+	storeHost    = 0 // the processes' hosts follow it
+
+	// A node's connections take up to some 500 of a process's 20,000 descriptors. Beyond soloNodes,
+	// relay processes share them. Nodes of the largest rigs have slow links and far fewer connections.
+	soloNodes     = 36
+	nodesPerRelay = 25
+	maxRelays     = 16
+)
+
+// relayConfig is what a relay needs besides the files in the rig's folder.
+type relayConfig struct {
+	Store emulator.Config
+	Links bool
+}
+
+func (r *Rig) startStore(context.Context) (err error) {
+	c := r.config
+	if r.Meter, err = links.Share[emulator.Meter](filepath.Join(r.Dir, meterFile)); err != nil {
+		return err
+	}
+	var listener net.Listener
+	if c.Links || c.Nodes > soloNodes {
+		if r.Network, err = links.New(filepath.Join(r.Dir, networkFile), 1+coordinators+c.Nodes); err != nil {
+			return err
+		}
+		r.onClose(r.Network.Close)
+	}
+	switch {
+	case c.Nodes > soloNodes:
+		r.setEndpoint(r.StoreHost().Advertise)
+		return r.startRelays(min(maxRelays, (c.Nodes+nodesPerRelay-1)/nodesPerRelay))
+	case c.Links:
+		listener, err = serveNetwork(r.Network, true)
+	default:
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	if err != nil {
+		return err
+	}
+	r.setEndpoint(listener.Addr().String())
+	c.Store.Meter = r.Meter
+	var stop func() error
+	if r.Store, stop, err = serveStore(r.Dir, c.Store, listener); err == nil {
+		r.onClose(stop)
+	}
+	return err
+}
+
+func (r *Rig) setEndpoint(address string) {
+	for i := range r.Backups {
+		r.Backups[i].URL = "s3://" + bucketName(i) + "?endpoint=http://" + address
+	}
+}
+
+// serveNetwork starts the processes' proxies, if wanted, and returns the store's listener.
+func serveNetwork(network *links.Network, proxies bool) (net.Listener, error) {
+	if proxies {
+		if err := network.Serve(network.Hosts()[storeHost+1:]...); err != nil {
+			return nil, err
+		}
+	}
+	return network.Listen(network.Host(storeHost))
+}
+
+// serveStore serves the backups in a rig's folder until stop is called.
+func serveStore(dir string, c emulator.Config, l net.Listener) (_ *emulator.Server, stop func() error, _ error) {
+	pack, err := emulator.OpenPack(filepath.Join(dir, packFile))
+	if err != nil {
+		return nil, nil, errors.Join(err, l.Close())
+	}
+	server := emulator.New(pack, c)
+	go func() {
+		if err := server.Serve(l); err != nil {
+			slog.Error("the store emulator has stopped", "err", err)
+		}
+	}()
+	return server, func() error { return errors.Join(server.Close(), pack.Close()) }, nil
+}
+
+func (r *Rig) startRelays(count int) error {
+	config, err := json.Marshal(relayConfig{r.config.Store, r.config.Links})
+	executable, executableErr := os.Executable()
+	if err := errors.Join(err, executableErr, os.WriteFile(filepath.Join(r.Dir, storeFile), config, 0o600)); err != nil {
+		return err
+	}
+	var started errgroup.Group
+	for i := range count {
+		relay := exec.Command(executable, "lab", "relay", r.Dir, strconv.Itoa(i))
+		relay.Env, relay.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stderr
+		stdin, inErr := relay.StdinPipe()
+		stdout, outErr := relay.StdoutPipe()
+		if err := errors.Join(inErr, outErr, relay.Start()); err != nil {
+			return fmt.Errorf("start a relay: %w", err)
+		}
+		r.relays = append(r.relays, relay.Process.Pid)
+		r.onClose(func() error { return errors.Join(stdin.Close(), relay.Wait()) })
+		started.Go(func() error {
+			if _, err := bufio.NewReader(stdout).ReadString('\n'); err != nil {
+				return fmt.Errorf("a relay did not start: %w", err)
+			}
+			return nil
+		})
+	}
+	return started.Wait()
+}
+
+// Relay carries a share of the links and store connections of the rig in dir, as its relay number
+// index. It writes a line once it is ready, and returns when its input ends, as it does if the rig dies.
+func Relay(dir string, index uint64, in io.Reader, out io.Writer) error {
+	var c relayConfig
+	data, err := os.ReadFile(filepath.Join(dir, storeFile))
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, &c); err != nil {
+		return err
+	}
+	c.Store.Seed += index << 32
+	if c.Store.Meter, err = links.Share[emulator.Meter](filepath.Join(dir, meterFile)); err != nil {
+		return err
+	}
+	network, err := links.Join(filepath.Join(dir, networkFile))
+	if err != nil {
+		return err
+	}
+	listener, err := serveNetwork(network, c.Links)
+	if err != nil {
+		return err
+	}
+	_, stop, err := serveStore(dir, c.Store, listener)
+	if err != nil {
+		return err
+	}
+	if _, err = fmt.Fprintln(out, "ready"); err == nil {
+		_, err = io.Copy(io.Discard, in)
+	}
+	return errors.Join(err, stop())
+}
