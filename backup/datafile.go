@@ -25,7 +25,7 @@ func WriterOptions() sstable.WriterOptions {
 		KeySchema:          &keySchema,
 		Compression:        sstable.SnappyCompression,
 		FilterPolicy:       bloom.FilterPolicy(10),
-		BlockSize:          32 << 10,
+		BlockSize:          16 << 10,
 		IndexBlockSize:     256 << 10,
 		DisableValueBlocks: true,
 	}
