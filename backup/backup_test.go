@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
@@ -117,9 +118,9 @@ func TestSelectionReadsOnlyItsPages(t *testing.T) {
 		selection        backup.Selection
 		tables, requests int
 	}{
-		{backup.Selection{Include: []string{"db2/t2002"}}, 1, 3},
-		{backup.Selection{Include: []string{"db2/t200?", "db2/t2002"}}, 10, 3},
-		{backup.Selection{Include: []string{"db0/t000*"}, Exclude: []string{"db4/t4999", "db0/t000[1-3]"}}, 7, 4},
+		{backup.Selection{Include: []string{"db2/t2002"}}, 1, 4},
+		{backup.Selection{Include: []string{"db2/t200?", "db2/t2002"}}, 10, 4},
+		{backup.Selection{Include: []string{"db0/t000*"}, Exclude: []string{"db4/t4999", "db0/t000[1-3]"}}, 7, 5},
 		{backup.Selection{Include: []string{"*999"}}, 5, 30},
 	} {
 		before := store.Gets()
@@ -259,5 +260,30 @@ func TestStoreTroubleIsNeitherSuccessNorDamage(t *testing.T) {
 		if !errors.Is(err, errStore) || errors.Is(err, backup.ErrInvalid) {
 			t.Errorf("with %s unreadable: %v", store.broken, err)
 		}
+	}
+}
+
+// A noisyStore alters the first two reads of every object, each in its own way.
+type noisyStore struct {
+	backuptest.Memory
+	mu    sync.Mutex
+	reads map[string]int
+}
+
+func (s *noisyStore) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	data := must(io.ReadAll(must(s.Memory.Get(ctx, name))))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reads[name]++; s.reads[name] <= 2 {
+		data[len(data)/2] ^= byte(s.reads[name])
+	}
+	return io.NopCloser(bytes.NewReader(data)), nil
+}
+
+func TestBitsFlippedInTransitAreNotDamage(t *testing.T) {
+	store, want := &noisyStore{reads: map[string]int{}}, map[string]map[string]string{"t": {"k": "v"}}
+	backuptest.Write(t, &store.Memory, want, 1)
+	if got := backuptest.Read(t, store); !reflect.DeepEqual(got, want) {
+		t.Errorf("read %v", got)
 	}
 }

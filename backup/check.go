@@ -3,11 +3,9 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -65,18 +63,11 @@ func (b *Backup) Check(ctx context.Context, tables []Table, report func(table in
 // receives the pairs, which last only for the call.
 func ReadFile(ctx context.Context, src Source, f File, each func(key, value []byte)) error {
 	damaged := func(cause error) error { return fmt.Errorf("%w %s: %w", ErrDamaged, f.Name, cause) }
-	data, err := readObject(ctx, src, f.Name, min(f.Size, checkBudget), f.Size)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return damaged(errors.New("it is missing"))
-	case err != nil:
-		return fmt.Errorf("read data file: %w", err)
-	case int64(len(data)) < f.Size:
-		return damaged(fmt.Errorf("it has only %d of its %d bytes", len(data), f.Size))
-	case int64(len(data)) > f.Size:
-		return damaged(fmt.Errorf("it is longer than its %d bytes", f.Size))
-	case sha256.Sum256(data) != f.SHA256:
-		return damaged(errors.New("its SHA-256 is not the manifest's"))
+	data, err := readVerified(ctx, src, f.Name, f.Size, f.SHA256)
+	if _, wrong := errors.AsType[mismatch](err); wrong {
+		return damaged(err)
+	} else if err != nil {
+		return fmt.Errorf("read data file %s: %w", f.Name, err)
 	}
 	found, err := scanFile(ctx, data, each)
 	switch {

@@ -63,7 +63,7 @@ func TestBadManifestsAreRefused(t *testing.T) {
 		{"root", `t.zst`, `../t.zst`, "inside the backup"},
 		{"root", `f.zst`, `t.zst`, "listed twice"},
 		{"root", `f.zst`, `g.zst`, "missing"},
-		{"root", `$files`, `$tables`, "SHA-256"},
+		{"root", `$files`, `$tables`, "longer than"},
 		{"root", `$files`, `"size":99999999999`, "outside 1 to"},
 		{"root", `"entries":3}`, `"entries":99999999999}`, "outside 1 to"},
 		{"root", `"last_table":"c"`, `"last_table":"d"`, "first and last table"},

@@ -3,12 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -16,9 +12,14 @@ import (
 	"github.com/longshore-db/longshore/internal/parallel"
 )
 
-// readAhead is how many pages are in flight or waiting to be consumed. It hides
-// the store's latency and bounds a reader's memory.
-const readAhead = 64
+// A reader's memory is bounded by two windows ahead of the page being consumed.
+// The wide one holds compressed pages, and keeps one slow response from stalling
+// the rest. The narrow one holds entries, which are several times larger.
+const (
+	fetchAhead      = 256
+	fetchAheadBytes = 64 << 20
+	parseAhead      = 16
+)
 
 var pageDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
@@ -31,47 +32,45 @@ var pageBuffers = sync.Pool{New: func() any { return new([maxPageSize]byte) }}
 // readPages fetches and parses pages in parallel, and passes their entries to
 // use in order, on the caller's goroutine.
 func readPages[E any](ctx context.Context, src Source, pages []*page, parse func([]byte, *E) error, use func(page int, entries []E) error) error {
-	// Many pages wait for the network, but only a few hold a decompressed buffer.
-	parsers := make(chan struct{}, min(runtime.GOMAXPROCS(0), 16))
-	return parallel.Ordered(ctx, len(pages), readAhead, func(ctx context.Context, i int) ([]E, error) {
+	window := int64(fetchAhead)
+	mayParse := make([]chan struct{}, len(pages))
+	for i, p := range pages {
+		window = min(window, fetchAheadBytes/p.Size)
+		if mayParse[i] = make(chan struct{}); i < parseAhead {
+			close(mayParse[i])
+		}
+	}
+	return parallel.Ordered(ctx, len(pages), int(window), func(ctx context.Context, i int) ([]E, error) {
 		stored, err := fetchPage(ctx, src, pages[i])
 		if err != nil {
 			return nil, err
 		}
-		parsers <- struct{}{}
-		defer func() { <-parsers }()
+		select {
+		case <-mayParse[i]:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 		entries, err := parsePage(stored, pages[i].Entries, parse)
 		if err != nil {
 			return nil, invalid("page %s: %w", pages[i].Name, err)
 		}
 		return entries, nil
-	}, use)
+	}, func(i int, entries []E) error {
+		if i+parseAhead < len(pages) {
+			close(mayParse[i+parseAhead])
+		}
+		return use(i, entries)
+	})
 }
 
 func fetchPage(ctx context.Context, src Source, p *page) ([]byte, error) {
-	stored, err := readObject(ctx, src, p.Name, p.Size, p.Size)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, invalid("page %s is missing; copy the whole backup again", p.Name)
-	case err != nil:
+	stored, err := readVerified(ctx, src, p.Name, p.Size, p.SHA256)
+	if _, wrong := errors.AsType[mismatch](err); wrong {
+		return nil, invalid("page %s: %w; copy it again from a sound copy of the backup", p.Name, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("read manifest page %s: %w", p.Name, err)
-	case int64(len(stored)) != p.Size || sha256.Sum256(stored) != p.SHA256:
-		return nil, invalid("page %s does not have the size and SHA-256 that %s gives; copy it again", p.Name, RootName)
 	}
 	return stored, nil
-}
-
-// readObject returns at most limit+1 bytes, so that the caller can tell an
-// object that is too long.
-func readObject(ctx context.Context, src Source, name string, expected, limit int64) ([]byte, error) {
-	body, err := src.Get(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	buffer := bytes.NewBuffer(make([]byte, 0, expected+bytes.MinRead))
-	_, err = buffer.ReadFrom(io.LimitReader(body, limit+1))
-	return buffer.Bytes(), err
 }
 
 // parsePage decodes exactly count lines. parse must not keep its line.

@@ -27,10 +27,10 @@ type Summary struct {
 	Totals
 }
 
-// Open reads and checks a backup's root, with one request. Its error matches
+// Open reads and checks a backup's root, in one round trip. Its error matches
 // fs.ErrNotExist if there is no finished backup, and [ErrInvalid] for a bad root.
 func Open(ctx context.Context, src Source) (*Backup, error) {
-	data, err := readObject(ctx, src, RootName, 64<<10, maxRootSize)
+	data, err := readRoot(ctx, src)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("found no backup; check the URL and that the backup finished: %w", err)

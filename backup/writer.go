@@ -170,7 +170,7 @@ func (w *Writer) Commit(ctx context.Context) (*Backup, error) {
 	if errors.Is(err, fs.ErrExist) {
 		// A retried request may have met its own first try. ErrExists lets the
 		// caller delete its files, so it takes proof that the root is another's.
-		stored, err := readObject(ctx, w.store, RootName, int64(len(data)), int64(len(data)))
+		stored, err := readRoot(ctx, w.store)
 		if err != nil {
 			return nil, fmt.Errorf("read the %s that is already stored: %w", RootName, err)
 		}

@@ -70,7 +70,7 @@ func (p *parser) readObject(line []byte) error {
 	if token, err := p.decoder.ReadToken(); err != nil {
 		return err
 	} else if token.Kind() != '{' {
-		return errors.New(`the line is not a JSON object; write one {"table": ..., "key": ..., "value": ...} on each line`)
+		return errors.New(`the line is not a JSON object; write one {"table": ..., "key": ..., "value": ...} on each line (jq -c '.[]' converts an array)`)
 	}
 	for p.decoder.PeekKind() != '}' {
 		if err := p.readField(); err != nil {
@@ -81,7 +81,7 @@ func (p *parser) readObject(line []byte) error {
 		return err
 	}
 	if rest := bytes.Trim(line[p.decoder.InputOffset():], whitespace); len(rest) > 0 {
-		return fmt.Errorf("%.20q follows the record; write one record on each line, with nothing after it", rest)
+		return fmt.Errorf("%.20q follows the record; write one record on each line, and end lines with LF or CRLF", rest)
 	}
 	return nil
 }

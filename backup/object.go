@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// readAttempts tells bytes that are stored wrong from bytes that were altered
+	// on their way.
+	readAttempts = 4
+	// maxPreallocation is how far a size in the manifest is trusted before the bytes come.
+	maxPreallocation = 256 << 20
+)
+
+// A mismatch says how an object differs from its entry in the manifest.
+type mismatch struct{ error }
+
+// readVerified returns an object that has the given size and digest. If the store
+// has no such thing, the error is a [mismatch].
+func readVerified(ctx context.Context, src Source, name string, size int64, digest [32]byte) ([]byte, error) {
+	for range readAttempts {
+		data, err := readObject(ctx, src, name, size, size)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil, mismatch{errors.New("it is missing")}
+		case err != nil:
+			return nil, err
+		case int64(len(data)) < size:
+			return nil, mismatch{fmt.Errorf("it has only %d of its %d bytes", len(data), size)}
+		case int64(len(data)) > size:
+			return nil, mismatch{fmt.Errorf("it is longer than its %d bytes", size)}
+		case sha256.Sum256(data) == digest:
+			return data, nil
+		}
+	}
+	return nil, mismatch{errors.New("its SHA-256 is not the manifest's")}
+}
+
+// readRoot returns the root's bytes. No digest covers them, so it reads two copies
+// at once, and more until two agree.
+func readRoot(ctx context.Context, src Source) ([]byte, error) {
+	var seen [][]byte
+	for range readAttempts {
+		var (
+			copies [2][]byte
+			reads  errgroup.Group
+		)
+		for i := range copies {
+			reads.Go(func() (err error) {
+				copies[i], err = readObject(ctx, src, RootName, 64<<10, maxRootSize)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return nil, err
+		}
+		for _, data := range copies {
+			if slices.ContainsFunc(seen, func(other []byte) bool { return bytes.Equal(data, other) }) {
+				return data, nil
+			}
+			seen = append(seen, data)
+		}
+	}
+	return nil, errors.New("the store gives other bytes every time; check the store and the network to it")
+}
+
+// readObject returns at most limit+1 bytes, so that the caller can tell an
+// object that is too long.
+func readObject(ctx context.Context, src Source, name string, expected, limit int64) ([]byte, error) {
+	body, err := src.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	buffer := bytes.NewBuffer(make([]byte, 0, min(expected, maxPreallocation)+bytes.MinRead))
+	_, err = buffer.ReadFrom(io.LimitReader(body, limit+1))
+	return buffer.Bytes(), err
+}
