@@ -1,14 +1,31 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/longshore-db/longshore/internal/replication/wire"
 	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+const (
+	defaultBeat = 500 * time.Millisecond
+
+	cacheBytes    = 64 << 20  // log entries kept in memory
+	proposalBytes = 256 << 20 // proposals that wait for their outcome
+	inboundBytes  = 128 << 20 // received messages that wait for their replica
+	snapshotSlots = 4         // snapshots sent at once, and received at once
 )
 
 // Config is what a Host needs from its owner.
@@ -22,11 +39,11 @@ type Config struct {
 	// Resolve returns a node's address, or "" if it is not known yet. It is asked
 	// again whenever a connection fails.
 	Resolve func(node string) string
-	// SyncData makes durable all that machines have applied or installed. It may
-	// be nil if they are all Checkpointers.
+	// SyncData makes durable all that machines have applied or installed. It is
+	// called concurrently, and may be nil if they are all Checkpointers.
 	SyncData func() error
-	// OnChange, if set, is called when a replica's Status has changed. It must not
-	// block.
+	// OnChange, if set, is called when a replica's Status has changed, perhaps before
+	// the call that starts the replica has returned. It must not block.
 	OnChange func(*Group)
 	Log      *slog.Logger
 	// Beat is the time between beats, of which every other delay is a multiple.
@@ -34,60 +51,235 @@ type Config struct {
 	Beat time.Duration
 }
 
-var errUnbuilt = errors.New("replication is not built yet")
+// A Host runs the replicas of one process. It is safe for concurrent use.
+type Host struct {
+	config      Config
+	incarnation uint64
+	stored      []Stored
 
-// A Host runs the replicas of one process.
-type Host struct{}
+	cache, proposals, inbound budget
+	sendSlots, receiveSlots   chan struct{}
+	checkpoints               checkpoints
+
+	beats     atomic.Int64
+	diskWaits diskWaits
+	stalled   atomic.Bool // some replica has waited too long for the disk
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu     sync.RWMutex // also orders additions to running against cancel
+	groups map[uint64][]*Group
+	peers  map[string]*peer
+}
 
 // Open reads the stored replicas and registers with the server.
-func Open(Config) (*Host, error) { return nil, errUnbuilt }
+func Open(config Config) (*Host, error) {
+	config.Beat = cmp.Or(config.Beat, defaultBeat)
+	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.SyncData == nil {
+		config.SyncData = func() error { return nil }
+	}
+	h := &Host{
+		config: config, incarnation: newRun(),
+		cache: budget{limit: cacheBytes}, proposals: budget{limit: proposalBytes}, inbound: budget{limit: inboundBytes},
+		sendSlots: make(chan struct{}, snapshotSlots), receiveSlots: make(chan struct{}, snapshotSlots),
+		checkpoints: checkpoints{wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)},
+		groups:      map[uint64][]*Group{}, peers: map[string]*peer{},
+	}
+	logs, err := loadLogs(config.DB, &h.cache)
+	if err != nil {
+		return nil, fmt.Errorf("read the Raft logs: %w", err)
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.diskWaits.began = map[int64]int{}
+	for _, l := range logs {
+		h.groups[l.group] = append(h.groups[l.group], newGroup(h, l))
+		h.stored = append(h.stored, Stored{
+			Group: l.group, Replica: l.replica, State: l.record.State,
+			Empty: l.empty(), Broken: l.record.Broken != "", Installing: l.record.Installing,
+		})
+	}
+	wire.RegisterRaftServer(config.Server, linkServer{host: h})
+	config.Server.Handle("POST "+snapshotPath, trust.Node, snapshotServer{h})
+	h.running.Go(h.beatLoop)
+	h.running.Go(h.checkpointLoop)
+	return h, nil
+}
+
+// newRun returns a random number that is neither asLearner nor asFounder.
+func newRun() uint64 { return rand.Uint64() | 2 }
 
 // Incarnation is a random number that names this run of the host.
-func (h *Host) Incarnation() uint64 { return 0 }
+func (h *Host) Incarnation() uint64 { return h.incarnation }
 
 // Stored lists the replicas that Open found.
-func (h *Host) Stored() []Stored { return nil }
+func (h *Host) Stored() []Stored { return h.stored }
 
-// Reopen starts a stored replica.
-func (h *Host) Reopen(group, replica uint64, m Machine) (*Group, error) { return nil, errUnbuilt }
+// Reopen starts a stored replica. It fails with ErrAbsorbed if a replica reopened
+// earlier has since absorbed this one or, by a split, displaced it.
+func (h *Host) Reopen(group, replica uint64, m Machine) (*Group, error) {
+	if h.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	g := h.find(name{group, replica})
+	if g == nil || g.spawned {
+		return nil, fmt.Errorf("replica %d of group %d: %w", replica, group, ErrAbsorbed)
+	}
+	if !g.start(launch{machine: m, stored: true}) {
+		return nil, ErrExists
+	}
+	return g, nil
+}
 
 // Found starts a first member of a group.
-func (h *Host) Found(Founding) (*Group, error) { return nil, errUnbuilt }
+func (h *Host) Found(f Founding) (*Group, error) {
+	if err := checkMembers(f.Members); err != nil {
+		return nil, fmt.Errorf("found group %d: %w", f.Group, err)
+	}
+	if !slices.Contains(f.Members, Member{f.Replica, h.config.Name}) {
+		return nil, fmt.Errorf("found group %d: replica %d on %s is not among its members", f.Group, f.Replica, h.config.Name)
+	}
+	l := newLog(h.config.DB, &h.cache, name{f.Group, f.Replica})
+	l.found(&wire.Roster{
+		Seats: seatsFor(f.Members, asFounder), Gen: f.Gen, Wanted: seatsFor(f.Members, asLearner), Settled: f.Gen,
+	}, f.State)
+	return h.create(l, launch{machine: f.Machine, fresh: f.Fresh, campaign: f.Campaign})
+}
 
 // Join starts an empty replica.
-func (h *Host) Join(group, replica uint64, m Machine) (*Group, error) { return nil, errUnbuilt }
+func (h *Host) Join(group, replica uint64, m Machine) (*Group, error) {
+	if replica == 0 {
+		return nil, fmt.Errorf("join group %d: a replica's id must be above 0", group)
+	}
+	return h.create(newLog(h.config.DB, &h.cache, name{group, replica}), launch{machine: m})
+}
 
-// Close stops every replica. No machine is called after it returns.
-func (h *Host) Close() {}
+func (h *Host) create(l *raftLog, how launch) (*Group, error) {
+	g := newGroup(h, l)
+	if _, err := h.register(g, nil); err != nil {
+		return nil, err
+	}
+	g.start(how)
+	return g, nil
+}
 
-// ForceSoleMember makes the replica of a group in a stopped host's DB the only
-// member, at a Gen above any the group has had.
-func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) { return Member{}, errUnbuilt }
+// register adds g, in place of old if that is not nil. With ErrExists it returns what is in the way.
+func (h *Host) register(g, old *Group) (*Group, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if other := h.findLocked(g.name); other != nil && other != old {
+		return other, ErrExists
+	}
+	h.groups[g.group] = append(without(h.groups[g.group], old), g)
+	return nil, nil
+}
 
-// A Group is this host's replica of a group.
-type Group struct{}
+func (h *Host) unregister(g *Group) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.groups[g.group] = without(h.groups[g.group], g); len(h.groups[g.group]) == 0 {
+		delete(h.groups, g.group)
+	}
+}
 
-// ID returns the group's id.
-func (g *Group) ID() uint64 { return 0 }
+// without copies, so that the slices in Host.groups may be read outside the lock.
+func without(groups []*Group, g *Group) []*Group {
+	return slices.DeleteFunc(slices.Clone(groups), func(other *Group) bool { return other == g })
+}
 
-// Replica returns this replica's id.
-func (g *Group) Replica() uint64 { return 0 }
+func (h *Host) replicasOf(group uint64) []*Group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.groups[group]
+}
 
-// Propose replicates a command and returns the machine's result.
-func (g *Group) Propose(ctx context.Context, command []byte) (any, error) { return nil, errUnbuilt }
+func (h *Host) find(n name) *Group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.findLocked(n)
+}
 
-// Read returns once the machine may be read linearizably.
-func (g *Group) Read(ctx context.Context) error { return errUnbuilt }
+func (h *Host) findLocked(n name) *Group {
+	for _, g := range h.groups[n.group] {
+		if g.name == n {
+			return g
+		}
+	}
+	return nil
+}
 
-// Status returns the replica's view, without blocking.
-func (g *Group) Status() Status { return Status{} }
+// enter adds to running, unless the host is closed.
+func (h *Host) enter() bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if h.ctx.Err() != nil {
+		return false
+	}
+	h.running.Add(1)
+	return true
+}
 
-// Want gives the replica the owner's order, without blocking.
-func (g *Group) Want(Want) {}
+// deliver hands a received envelope to its replica. Questions are answered by
+// group, since a replica's successor on this host may know what it knew.
+func (h *Host) deliver(from *peer, e *wire.Envelope) {
+	if e.Kind == wire.Envelope_ASK {
+		answer := new(wire.Answer)
+		for _, g := range h.replicasOf(e.Group) {
+			answer = mergeAnswers(answer, g.answer())
+		}
+		from.send(&wire.Envelope{Kind: wire.Envelope_ANSWER, Group: e.Group, To: e.From, Run: e.Run, Answer: answer})
+		return
+	}
+	if g := h.find(name{e.Group, e.To}); g == nil || !g.receive(letter{from, e}) {
+		from.turnAway(e)
+	}
+}
 
-// Break marks the replica Broken for good, without blocking.
-func (g *Group) Break(cause error) {}
+// Close stops every replica. Neither a machine nor the DB is used after it returns.
+func (h *Host) Close() {
+	h.mu.Lock()
+	h.cancel()
+	var groups []*Group
+	for _, replicas := range h.groups {
+		groups = append(groups, replicas...)
+	}
+	h.mu.Unlock()
+	for _, g := range groups {
+		g.post(g.replica.stop)
+	}
+	for _, g := range groups {
+		g.stop()
+	}
+	h.running.Wait()
+}
 
-// Destroy stops the replica and durably removes its log and State. The machine is
-// not called after it returns.
-func (g *Group) Destroy() error { return errUnbuilt }
+// sleep waits for a number of beats, and reports whether ctx is still alive.
+func (h *Host) sleep(ctx context.Context, beats float64) bool {
+	timer := time.NewTimer(h.span(beats))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (h *Host) span(beats float64) time.Duration {
+	return time.Duration(beats * float64(h.config.Beat))
+}
+
+// signal wakes whoever waits on a channel with room for one, now or later.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+var errStopped = errors.New("the replica has stopped")

@@ -126,6 +126,8 @@ var (
 	// ErrExists marks an attempt to start a replica twice, or to found or join one
 	// that is stored.
 	ErrExists = errors.New("the replica already exists on this host")
+	// ErrAbsorbed marks an attempt to reopen a replica that is no longer stored.
+	ErrAbsorbed = errors.New("the replica is no longer stored on this host")
 	// ErrClosed marks a call on a closed Host.
 	ErrClosed = errors.New("the replication host is closed")
 )

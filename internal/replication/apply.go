@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+func (r *replica) apply(entry *raftpb.Entry) {
+	newTerm := entry.GetTerm() > r.log.at(r.log.applied).term
+	var result any
+	switch {
+	case isConfig(entry):
+		r.applyMove(entry)
+	case len(entry.Data) > 0:
+		result = r.applyCommand(entry)
+	}
+	r.log.applied = entry.GetIndex()
+	r.answerProposal(entry, result)
+	if newTerm {
+		r.refuseProposalsBefore(entry.GetTerm())
+	}
+}
+
+// applyMove stores the roster at once, so it never goes back after a restart.
+func (r *replica) applyMove(entry *raftpb.Entry) {
+	if entry.GetIndex() <= r.log.record.RosterIndex {
+		return
+	}
+	change, roster := decodeMove(entry)
+	r.node.ApplyConfChange(change)
+	r.log.record.Roster, r.log.record.RosterIndex = roster, entry.GetIndex()
+	r.write(pebble.Sync, r.log.putRecord)
+	r.rosterChanged()
+	if r.standing == unvouched && r.seat(r.id).GetPromoted() == r.run {
+		r.standing = trusted
+	}
+	if r.leadership != nil {
+		r.leadership.moving = false
+		r.leadership.nudge = alarm{}
+	}
+}
+
+func (r *replica) applyCommand(entry *raftpb.Entry) (result any) {
+	var effect *Effect
+	var err error
+	r.host.watchDisk(func() { result, effect, err = r.machine.Apply(entry.GetIndex(), entry.Data) })
+	if err != nil {
+		must(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
+	}
+	if effect != nil {
+		r.applyEffect(position{entry.GetTerm(), entry.GetIndex()}, effect)
+	}
+	r.host.checkpoints.note(r, len(entry.Data))
+	return result
+}
+
+func (r *replica) applyEffect(at position, effect *Effect) {
+	if _, ok := r.machine.(Checkpointer); ok {
+		must(errors.New("a Checkpointer returned an Effect"))
+	}
+	if effect.Absorb == r.log.group && effect.Absorb != 0 || effect.Spawn != nil && effect.Spawn.Group == r.log.group {
+		must(errors.New("a group cannot absorb or spawn itself"))
+	}
+	r.syncData()
+
+	var doomed []*Group
+	var child *Group
+	stored := false
+	defer func() {
+		for _, g := range doomed {
+			g.release(stored)
+		}
+		if child != nil && !stored {
+			r.host.unregister(child)
+		}
+	}()
+	if effect.Absorb != 0 {
+		for _, g := range r.host.replicasOf(effect.Absorb) {
+			if g.claim() {
+				doomed = append(doomed, g)
+			}
+		}
+	}
+	if effect.Spawn != nil {
+		var joiner *Group
+		if child, joiner = r.prepareChild(effect.Spawn); joiner != nil {
+			doomed = append(doomed, joiner)
+		}
+	}
+
+	r.log.record.State, r.log.record.Applied = effect.State, at.index
+	r.write(pebble.Sync, func(b *pebble.Batch) {
+		for _, g := range doomed {
+			g.replica.log.erase(b)
+		}
+		if child != nil {
+			child.replica.log.putRecord(b)
+		}
+		r.log.putRecord(b)
+	})
+	stored = true
+	for _, g := range doomed {
+		g.release(true)
+	}
+	doomed = nil
+	if child != nil {
+		// An entry newer than all that recovery heard of was made during this run, so no
+		// earlier run can have started the child.
+		fresh := r.heard.before(at)
+		child.start(launch{machine: effect.Spawn.Machine, stored: true, fresh: fresh, campaign: r.leadership != nil})
+	}
+	if effect.Done != nil {
+		effect.Done(child)
+	}
+}
+
+// prepareChild registers a split's new replica. If that displaces an empty joiner, it
+// also returns the joiner, claimed. Such a joiner can have promised only a vote, which
+// the child keeps.
+func (r *replica) prepareChild(spawn *Spawn) (child, joiner *Group) {
+	l := newLog(r.log.db, r.log.cache, name{spawn.Group, r.id})
+	l.found(&wire.Roster{Seats: r.roster().Seats}, spawn.State)
+	for {
+		child = newGroup(r.host, l)
+		child.spawned = true
+		other, err := r.host.register(child, joiner)
+		switch {
+		case err == nil:
+			return child, joiner
+		case other == nil:
+			if joiner != nil {
+				joiner.release(false)
+			}
+			must(err)
+		case !other.claim():
+		case !other.replica.log.empty():
+			other.release(false)
+			must(fmt.Errorf("split off group %d: %w", spawn.Group, ErrExists))
+		default:
+			joiner = other
+			if hard := joiner.replica.log.hard; hard.term > l.hard.term {
+				l.hard.term, l.hard.vote = hard.term, hard.vote
+			}
+		}
+	}
+}
+
+func (r *replica) syncData() {
+	if err := r.host.config.SyncData(); err != nil {
+		must(fmt.Errorf("sync the machine's data: %w", err))
+	}
+}

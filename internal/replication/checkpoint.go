@@ -1,0 +1,121 @@
+package replication
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A checkpoint follows the first applied command by this many beats, or this many bytes.
+	checkpointBeats = 10
+	checkpointBytes = 64 << 20
+
+	// keptLog is how much log is kept for a member that is away, and keptLogCatchingUp
+	// for one that is catching up. Beyond that the member needs a snapshot.
+	keptLog           = 16 << 20
+	keptLogCatchingUp = 256 << 20
+)
+
+// checkpoints gathers the replicas whose applied index is not recorded, so that one
+// SyncData serves them all.
+type checkpoints struct {
+	wake, hurry chan struct{}
+	bytes       atomic.Int64
+
+	mu      sync.Mutex
+	waiting []*Group
+}
+
+// note is called by a replica that has applied a command.
+func (c *checkpoints) note(r *replica, size int) {
+	if c.bytes.Add(int64(size)+itemOverhead) > checkpointBytes {
+		signal(c.hurry)
+	}
+	if !r.unrecorded {
+		r.unrecorded = true
+		c.add(r.g)
+	}
+}
+
+func (c *checkpoints) add(groups ...*Group) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.waiting = append(c.waiting, groups...)
+	signal(c.wake)
+}
+
+func (c *checkpoints) take() []*Group {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	groups := c.waiting
+	c.waiting = nil
+	c.bytes.Store(0)
+	return groups
+}
+
+func (h *Host) checkpointLoop() {
+	for {
+		select {
+		case <-h.checkpoints.wake:
+		case <-h.ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(h.span(checkpointBeats)):
+		case <-h.checkpoints.hurry:
+		case <-h.ctx.Done():
+			return
+		}
+		h.checkpoint(h.checkpoints.take())
+	}
+}
+
+func (h *Host) checkpoint(groups []*Group) {
+	if len(groups) == 0 {
+		return
+	}
+	applied := make([]uint64, len(groups))
+	for i, g := range groups {
+		applied[i] = g.Status().Applied
+	}
+	if err := h.config.SyncData(); err != nil {
+		h.config.Log.Error("cannot sync applied data, so Raft logs will grow", "error", err)
+		h.checkpoints.add(groups...)
+		return
+	}
+	for i, g := range groups {
+		g.post(func() { g.replica.recordDurable(applied[i]) })
+	}
+}
+
+// recordDurable notes that the data is durable up to index, and trims the log. Losing
+// this write only means applying more again.
+func (r *replica) recordDurable(index uint64) {
+	if !r.active() {
+		return
+	}
+	if r.unrecorded = index < r.log.applied; r.unrecorded {
+		r.host.checkpoints.add(r.g)
+	}
+	if m, ok := r.machine.(Checkpointer); ok {
+		index = min(r.log.applied, m.Durable())
+	}
+	record := r.log.record
+	durable := max(record.Applied, index)
+	limit := int64(keptLog)
+	if r.neededByLiveMembers() < durable {
+		limit = keptLogCatchingUp
+	}
+	base := min(durable, max(r.matchedByAll, r.log.overflow(limit)))
+	if durable == record.Applied && base == record.BaseIndex {
+		return
+	}
+	record.Applied = durable
+	r.write(pebble.NoSync, func(b *pebble.Batch) {
+		r.log.truncate(b, base)
+		r.log.putRecord(b)
+	})
+}

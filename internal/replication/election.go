@@ -1,0 +1,152 @@
+package replication
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// Delays, in beats.
+const (
+	firstCampaign = 0.1 // after losing a leader, for the first in line
+	campaignGap   = 0.6 // between one in line and the next
+	founderWait   = 6   // for a planned leader that has not started yet
+	maxDoublings  = 4   // retries settle at 16 beats and some jitter
+)
+
+// An alarm repeats at growing intervals. The zero alarm is off.
+type alarm struct {
+	due   time.Time
+	rings int
+}
+
+// rings reports whether an alarm is due. One that is off is set to ring after first().
+func (r *replica) rings(a *alarm, first func() time.Duration) bool {
+	now := time.Now()
+	if a.due.IsZero() {
+		a.due = now.Add(first())
+	}
+	if now.Before(a.due) {
+		return false
+	}
+	a.rings++
+	a.due = now.Add(r.backoff(a.rings))
+	return true
+}
+
+// backoff is the pause after the nth try.
+func (r *replica) backoff(n int) time.Duration {
+	return r.host.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + rand.Float64()/2))
+}
+
+// setTimer arranges a round for the next alarm. With none set, the replica sleeps.
+func (r *replica) setTimer() {
+	dues := [4]time.Time{r.askAlarm.due, r.electAlarm.due}
+	if l := r.leadership; l != nil {
+		dues[2], dues[3] = l.nudge.due, l.handOver.due
+	}
+	var next time.Time
+	for _, due := range dues {
+		if !due.IsZero() && (next.IsZero() || due.Before(next)) {
+			next = due
+		}
+	}
+	if next.IsZero() || time.Now().Before(r.timerDue) && !next.Before(r.timerDue) {
+		return
+	}
+	r.timerDue = next
+	if r.timer == nil {
+		r.timer = time.AfterFunc(time.Until(next), r.g.wake)
+	} else {
+		r.timer.Reset(time.Until(next))
+	}
+}
+
+// follow sleeps under a live leader, and otherwise looks for one or stands itself.
+func (r *replica) follow() {
+	if r.leader != raft.None && !r.live(r.leader) {
+		r.forgetLeader()
+	}
+	voter := isVoter(r.seat(r.id))
+	switch {
+	case r.leader != raft.None:
+		r.electAlarm, r.eager = alarm{}, false
+	case !r.live(r.id), voter && !hasQuorum(r.roster(), raft.None, r.seatLive):
+		r.electAlarm = alarm{} // a change in liveness will wake it
+	case !r.rings(&r.electAlarm, r.campaignDelay):
+	case voter && r.standing == trusted:
+		must(r.node.Campaign())
+		r.observe()
+	default:
+		r.helloAll()
+	}
+}
+
+func (r *replica) forgetLeader() {
+	must(r.node.ForgetLeader())
+	r.observe()
+}
+
+// campaignDelay spaces the live voters out, so that they seldom split a vote. The
+// preferred leader goes first, and the order of the rest differs between groups.
+func (r *replica) campaignDelay() time.Duration {
+	if r.eager {
+		return 0
+	}
+	line := slices.DeleteFunc(slices.Clone(r.voters), func(m Member) bool { return !r.live(m.ID) })
+	slices.SortFunc(line, byID)
+	if n := uint64(len(line)); n > 0 {
+		turn := (r.log.group * 0x9e3779b97f4a7c15 >> 32) % n
+		line = slices.Concat(line[turn:], line[:turn])
+	}
+	if i := slices.Index(line, r.member(r.preferred())); i > 0 {
+		line[0], line[i] = line[i], line[0]
+	}
+	place := max(0, slices.Index(line, r.member(r.id)))
+	return r.host.span(firstCampaign + campaignGap*float64(place))
+}
+
+// awaitFirstLeader starts a new group's election, or tells the planned leader that
+// one more voter is there.
+func (r *replica) awaitFirstLeader() {
+	if !r.eager && len(r.voters) > 1 {
+		r.electAlarm.due = time.Now().Add(r.host.span(founderWait) + r.campaignDelay())
+		r.helloAll()
+	}
+}
+
+// retrySoon forgets failed campaigns, now that something has changed.
+func (r *replica) retrySoon() {
+	if r.electAlarm.rings > 0 && r.role != raft.StateCandidate {
+		r.electAlarm = alarm{}
+	}
+}
+
+func (r *replica) receiveHello(l letter) {
+	switch {
+	case r.leadership != nil && r.seat(l.From) != nil:
+		r.leadership.heartbeat = true
+	case l.Term != 0:
+		r.send(l.From, &wire.Envelope{Kind: wire.Envelope_RESIGN, Term: l.Term})
+	case r.leader == raft.None && r.standing == trusted:
+		r.retrySoon()
+	}
+}
+
+// upholdLeader reports whether a pre-vote should be ignored because the leader is
+// live. It also checks that belief, since the candidate may know better.
+func (r *replica) upholdLeader() bool {
+	switch {
+	case r.leadership != nil:
+		r.leadership.heartbeat = true
+	case r.leader != raft.None && r.live(r.leader):
+		r.hello(r.leader, r.term)
+	default:
+		return false
+	}
+	return true
+}

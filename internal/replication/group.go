@@ -1,0 +1,310 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// maxLetters bounds a replica's mailbox.
+const maxLetters = 4096
+
+// A Group is this host's replica of a group. It is safe for concurrent use.
+//
+// Work is posted to its mailbox. A goroutine, which exists only while there is
+// work, hands all that has gathered to the replica in one round.
+type Group struct {
+	name
+	host    *Host
+	replica *replica // only the mailbox's goroutine uses it, until stop returns
+
+	spawned   bool           // made by a split in this run
+	transfers sync.WaitGroup // snapshots on their way in or out
+
+	removal sync.Mutex // held from claim until the keys are deleted
+	removed bool
+
+	mu       sync.Mutex
+	started  bool
+	draining bool
+	mail     mail
+	read     *read // the batch that new reads join
+	status   Status
+	witness  witness
+}
+
+type mail struct {
+	any       bool
+	tasks     []func()
+	letters   []letter
+	overflow  bool // letters were dropped
+	proposals []*proposal
+}
+
+type letter struct {
+	from *peer
+	*wire.Envelope
+}
+
+func (l letter) size() int64 { return int64(len(l.Raft)) + itemOverhead }
+
+// witness is what a replica tells those that recover. It is published before any
+// message that depends on it is sent.
+type witness struct {
+	term   uint64
+	end    position
+	roster *wire.Roster
+}
+
+func newGroup(h *Host, l *raftLog) *Group {
+	g := &Group{name: l.name, host: h}
+	g.replica = newReplica(g, l)
+	g.witness = g.replica.witness()
+	return g
+}
+
+// start reports whether the replica had not been started before.
+func (g *Group) start(how launch) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.started {
+		return false
+	}
+	g.started = true
+	g.status = g.replica.firstStatus(how)
+	g.mail.tasks = append(g.mail.tasks, func() { g.replica.start(how) })
+	g.wakeLocked()
+	return true
+}
+
+// ID returns the group's id.
+func (g *Group) ID() uint64 { return g.group }
+
+// Replica returns this replica's id.
+func (g *Group) Replica() uint64 { return g.name.replica }
+
+// Status returns the replica's view, without blocking.
+func (g *Group) Status() Status {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	status := g.status
+	if status.Leader.ID == g.Replica() && g.host.stalled.Load() {
+		status.Leader, status.Leading = Member{}, false
+	}
+	return status
+}
+
+// Propose replicates a command and returns the machine's result. The command must
+// not be changed afterwards.
+func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	if len(command) == 0 || len(command) > MaxCommand {
+		return nil, ErrBadCommand
+	}
+	if err := g.checkLeader(); err != nil {
+		return nil, err
+	}
+	p := &proposal{command: command, size: int64(len(command)) + itemOverhead, done: make(chan struct{})}
+	if !g.host.proposals.take(p.size) {
+		return nil, ErrBusy
+	}
+	g.mu.Lock()
+	g.mail.proposals = append(g.mail.proposals, p)
+	g.wakeLocked()
+	g.mu.Unlock()
+	select {
+	case <-p.done:
+		return p.result, p.err
+	case <-ctx.Done():
+		return nil, unknown(ctx.Err())
+	}
+}
+
+func unknown(cause error) error { return fmt.Errorf("%w: %w", ErrUnknown, cause) }
+
+// Read returns once the machine may be read linearizably.
+func (g *Group) Read(ctx context.Context) error {
+	if err := g.checkLeader(); err != nil {
+		return err
+	}
+	g.mu.Lock()
+	if g.read == nil {
+		g.read = &read{done: make(chan struct{})}
+		g.wakeLocked()
+	}
+	batch := g.read
+	g.mu.Unlock()
+	select {
+	case <-batch.done:
+		return batch.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// takeRead closes the batch of reads to newcomers and returns it, or nil.
+func (g *Group) takeRead() *read {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	batch := g.read
+	g.read = nil
+	return batch
+}
+
+func (g *Group) checkLeader() error {
+	if leader := g.Status().Leader; leader.ID != g.Replica() {
+		return &NotLeaderError{Leader: leader}
+	}
+	return nil
+}
+
+// Want gives the replica the owner's order, without blocking.
+func (g *Group) Want(want Want) {
+	if err := checkMembers(want.Members); err != nil {
+		g.host.config.Log.Error("ignoring a bad membership order", "group", g.group, "gen", want.Gen, "error", err)
+		return
+	}
+	want.Members, want.Leaving, want.Gone = slices.Clone(want.Members), slices.Clone(want.Leaving), slices.Clone(want.Gone)
+	g.post(func() { g.replica.order(&want) })
+}
+
+// Break marks the replica Broken for good, without blocking.
+func (g *Group) Break(cause error) {
+	if cause == nil {
+		cause = errors.New("its owner gave no reason")
+	}
+	g.post(func() { g.replica.breakForGood(cause) })
+}
+
+// Destroy stops the replica and durably removes its log and State. The machine is
+// not called after it returns. It does nothing to a replica that is already gone.
+func (g *Group) Destroy() error {
+	if !g.host.enter() {
+		return ErrClosed
+	}
+	defer g.host.running.Done()
+	if !g.claim() {
+		return nil
+	}
+	err := catch(func() { write(g.host.config.DB, pebble.Sync, g.replica.log.erase) })
+	g.release(err == nil)
+	if err != nil {
+		return fmt.Errorf("destroy replica %d of group %d: %w", g.Replica(), g.group, err)
+	}
+	return nil
+}
+
+// claim stops the replica and takes the right to delete its keys, unless they are gone.
+func (g *Group) claim() bool {
+	g.stop()
+	g.removal.Lock()
+	if g.removed {
+		g.removal.Unlock()
+		return false
+	}
+	return true
+}
+
+// release ends a claim.
+func (g *Group) release(removed bool) {
+	if g.removed = removed; removed {
+		g.host.unregister(g)
+	}
+	g.removal.Unlock()
+}
+
+// stop returns once the replica will not use its machine or its log again.
+func (g *Group) stop() {
+	g.call(g.replica.stop)
+	g.transfers.Wait()
+}
+
+func (g *Group) answer() *wire.Answer {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	w := g.witness
+	return &wire.Answer{Term: w.term, LogTerm: w.end.term, LogIndex: w.end.index, Roster: w.roster}
+}
+
+// receive reports whether the replica has been started. Without room it drops the
+// letter: a leader sends entries again by itself, and other losses cause a resync.
+func (g *Group) receive(l letter) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.started {
+		return false
+	}
+	if len(g.mail.letters) < maxLetters && g.host.inbound.take(l.size()) {
+		g.mail.letters = append(g.mail.letters, l)
+	} else {
+		g.mail.overflow = true
+	}
+	g.wakeLocked()
+	return true
+}
+
+// post runs a task in the replica's next round. Tasks run even after it has stopped.
+func (g *Group) post(task func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.mail.tasks = append(g.mail.tasks, task)
+	g.wakeLocked()
+}
+
+// call posts a task and waits for it.
+func (g *Group) call(task func()) {
+	done := make(chan struct{})
+	g.post(func() {
+		defer close(done)
+		task()
+	})
+	<-done
+}
+
+// wake makes the replica look at its situation again.
+func (g *Group) wake() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.wakeLocked()
+}
+
+func (g *Group) wakeLocked() {
+	g.mail.any = true
+	if !g.draining {
+		g.draining = true
+		go g.drain()
+	}
+}
+
+func (g *Group) drain() {
+	for {
+		g.mu.Lock()
+		work := g.mail
+		g.mail, g.draining = mail{}, work.any
+		g.mu.Unlock()
+		if !work.any {
+			return
+		}
+		g.replica.round(work)
+	}
+}
+
+// publish replaces what other goroutines see, and tells the owner of any news.
+func (g *Group) publish(status Status, w witness) {
+	g.mu.Lock()
+	old := g.status
+	g.status, g.witness = status, w
+	g.mu.Unlock()
+	same := old.Phase == status.Phase && old.Leader == status.Leader && old.Leading == status.Leading &&
+		old.Term == status.Term && old.Gen == status.Gen && old.Settled == status.Settled &&
+		slices.Equal(old.WaitingFor, status.WaitingFor) &&
+		slices.Equal(old.Voters, status.Voters) && slices.Equal(old.Learners, status.Learners)
+	if !same && g.host.config.OnChange != nil && g.host.ctx.Err() == nil {
+		g.host.config.OnChange(g)
+	}
+}

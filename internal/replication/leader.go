@@ -1,0 +1,193 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+const (
+	// closeBehind is how many committed entries a member may lack and be caught up.
+	closeBehind = 256
+
+	// Delays, in beats.
+	firstNudge     = 1
+	handOverPause  = 0.2 // before handing over, so that stale orders cannot bounce it fast
+	handOverLimit  = 4   // writes are refused for this long at most
+	handOverRepeat = 20  // after a handover has failed
+)
+
+// leadership is a leader's state for one term.
+type leadership struct {
+	followers map[uint64]*follower
+	// heartbeat asks for one round of heartbeats, and nudge repeats them while needed.
+	heartbeat bool
+	nudge     alarm
+	// moving is whether a membership change is proposed and not applied.
+	moving bool
+	// successor is the member being handed over to. handOver is when to give up on it
+	// or, if there is none, when to start.
+	successor      uint64
+	handOver       alarm
+	failedHandOver bool
+}
+
+type follower struct {
+	tracker.Progress
+	// run is the run that last answered, or 0 if it may have gone since.
+	run uint64
+	// cancelSnapshot is set while a snapshot is on its way.
+	cancelSnapshot context.CancelFunc
+}
+
+func (l *leadership) of(id uint64) *follower {
+	if l.followers[id] == nil {
+		l.followers[id] = new(follower)
+	}
+	return l.followers[id]
+}
+
+func (r *replica) beginLeadership() {
+	r.leadership = &leadership{followers: map[uint64]*follower{}}
+	r.electAlarm, r.eager = alarm{}, false
+}
+
+// endLeadership tells the followers, which would otherwise sleep on.
+func (r *replica) endLeadership() {
+	for _, f := range r.leadership.followers {
+		if f.cancelSnapshot != nil {
+			f.cancelSnapshot()
+		}
+	}
+	r.leadership = nil
+	r.failReads()
+	for _, s := range r.roster().GetSeats() {
+		if s.Id != r.id {
+			r.send(s.Id, &wire.Envelope{Kind: wire.Envelope_RESIGN, Term: r.term})
+		}
+	}
+}
+
+func (r *replica) lead() {
+	if !r.live(r.id) || !hasQuorum(r.roster(), raft.None, r.seatLive) {
+		r.stepDown()
+		return
+	}
+	l := r.leadership
+	r.refreshProgress()
+	for id, f := range l.followers {
+		if f.cancelSnapshot != nil && (r.seat(id) == nil || !r.live(id)) {
+			f.cancelSnapshot()
+		}
+	}
+	if r.leading() {
+		r.reconfigure()
+		r.handOver()
+	}
+	if !r.needsNudge() {
+		l.nudge = alarm{}
+	} else if r.rings(&l.nudge, func() time.Duration { return r.host.span(firstNudge) }) {
+		l.heartbeat = true
+	}
+	if l.heartbeat {
+		l.heartbeat = false
+		r.node.Tick()
+	}
+}
+
+// stepDown replaces the Raft node, which has no call for this, once it is flushed.
+func (r *replica) stepDown() {
+	if !r.node.HasReady() {
+		r.startNode()
+		r.failRequests(errors.New("the leader lost touch with its group"))
+	}
+}
+
+// needsNudge reports whether the leader waits for an answer from a live host.
+func (r *replica) needsNudge() bool {
+	if len(r.requests.reads) > 0 {
+		return true
+	}
+	roster := r.roster()
+	for _, s := range roster.Seats {
+		if s.Id == r.id || !r.live(s.Id) {
+			continue
+		}
+		f := r.leadership.of(s.Id)
+		needed := roster.Settled != roster.Gen || s.Id == r.preferred()
+		if f.Match < r.log.last().index || needed && !r.health(s.Id).caughtUp {
+			return true
+		}
+	}
+	return false
+}
+
+// lostTouch stops streaming entries to a member until it answers again.
+func (r *replica) lostTouch(id uint64) {
+	if r.seat(id) != nil {
+		r.leadership.of(id).run = 0
+		r.node.ReportUnreachable(id)
+	}
+}
+
+func (r *replica) health(id uint64) health {
+	if id == r.id {
+		return health{up: true, caughtUp: true, run: r.run}
+	}
+	f := r.leadership.of(id)
+	up := r.live(id) && f.run != 0
+	near := f.State == tracker.StateReplicate && f.Match > 0 && f.Match+closeBehind >= r.log.hard.commit
+	return health{up: up, caughtUp: up && near, run: f.run}
+}
+
+// neededByLiveMembers returns the index after which entries are still to be sent.
+func (r *replica) neededByLiveMembers() uint64 {
+	index := r.log.last().index
+	if r.leadership != nil {
+		for id, f := range r.leadership.followers {
+			if id != r.id && r.seat(id) != nil && r.health(id).up {
+				index = min(index, f.Match)
+			}
+		}
+	}
+	return index
+}
+
+func (r *replica) reconfigure() {
+	if l := r.leadership; !l.moving && l.successor == raft.None {
+		if m, ok := nextMove(r.roster(), r.want, r.id, r.health); ok {
+			// A full log drops the proposal; it is made again as entries commit.
+			l.moving = r.node.ProposeConfChange(m.confChange()) == nil
+		}
+	}
+}
+
+func (r *replica) handOver() {
+	l := r.leadership
+	if l.successor != raft.None {
+		if !r.health(l.successor).up || !time.Now().Before(l.handOver.due) {
+			r.node.TransferLeader(r.id) // which calls the transfer off
+			l.successor, l.failedHandOver, l.handOver = raft.None, true, alarm{}
+			r.handOver()
+		}
+		return
+	}
+	next := successor(r.roster(), r.preferred(), r.id, r.health)
+	if next == raft.None || l.moving {
+		l.handOver = alarm{}
+		return
+	}
+	pause := handOverPause
+	if l.failedHandOver {
+		pause = handOverRepeat
+	}
+	if r.rings(&l.handOver, func() time.Duration { return r.host.span(pause) }) {
+		l.successor, l.handOver.due = next, time.Now().Add(r.host.span(handOverLimit))
+		r.node.TransferLeader(next)
+	}
+}

@@ -1,0 +1,199 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+const (
+	// frameBytes takes 80 ms at 0.2 MB/s.
+	frameBytes = 16 << 10
+	// maxEnvelope leaves room for the largest command.
+	maxEnvelope = MaxCommand + 2<<20
+	// firstRedial is the pause after a link's first failure, in beats. It doubles up to one.
+	firstRedial = 1.0 / 16
+)
+
+// sendLoop keeps a link to the peer for as long as there is something to send.
+func (p *peer) sendLoop() {
+	pause := firstRedial
+	for first := true; ; first = false {
+		select {
+		case <-p.wake:
+		case <-p.ctx.Done():
+			return
+		}
+		began := p.host.beats.Load()
+		if err := p.runLink(first); p.ctx.Err() == nil {
+			p.host.config.Log.Debug("link failed", "peer", p.node, "error", err)
+		}
+		if p.host.beats.Load() > began+deadAfter {
+			pause = firstRedial
+		}
+		p.host.sleep(p.ctx, pause)
+		pause = min(2*pause, 1)
+		signal(p.wake)
+	}
+}
+
+func (p *peer) runLink(first bool) error {
+	h := p.host
+	addr := h.config.Resolve(p.node)
+	if addr == "" {
+		return errors.New("its address is not known")
+	}
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	p.mu.Lock()
+	p.cancelLink = cancel
+	p.mu.Unlock()
+	stream, err := wire.NewRaftClient(h.config.Pool.Conn(addr)).Link(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	opening := p.frame(nil)
+	opening.From, opening.To, opening.Incarnation = h.config.Name, p.node, h.incarnation
+	if err := stream.Send(opening); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	p.judgeLocked(!first, false)
+	p.mu.Unlock()
+	for {
+		if err := p.sendQueue(stream); err != nil {
+			return err
+		}
+		select {
+		case <-p.wake:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}
+
+// sendQueue sends all that is queued, packed into frames, or else a beat if one is due.
+func (p *peer) sendQueue(stream wire.Raft_LinkClient) error {
+	p.mu.Lock()
+	queue, beatDue := p.queue, p.beatDue
+	p.queue, p.beatDue = nil, false
+	p.mu.Unlock()
+	total := 0
+	for _, data := range queue {
+		total += len(data)
+	}
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.queued -= total
+	}()
+	for left := total; left > 0 || beatDue; beatDue = false {
+		data := make([]byte, min(left, frameBytes))
+		for filled := 0; filled < len(data); {
+			n := copy(data[filled:], queue[0])
+			if filled, queue[0] = filled+n, queue[0][n:]; len(queue[0]) == 0 {
+				queue[0], queue = nil, queue[1:]
+			}
+		}
+		left -= len(data)
+		if err := stream.Send(p.frame(data)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *peer) frame(data []byte) *wire.Frame {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	frame := &wire.Frame{WantsBeats: len(p.watchers) > 0, Deaf: p.silent > deadAfter, Stalled: p.host.stalled.Load(), Data: data}
+	if p.lost && p.connectedLocked() && p.queued < bulkQueue {
+		frame.Lost, p.lost = true, false
+		p.judgeLocked(true, false)
+	}
+	return frame
+}
+
+type linkServer struct {
+	wire.UnimplementedRaftServer
+	host *Host
+}
+
+// Link implements wire.RaftServer.
+func (s linkServer) Link(stream grpc.ClientStreamingServer[wire.Frame, wire.LinkEnd]) error {
+	h := s.host
+	frame, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if frame.To != h.config.Name || frame.From == "" || frame.From == h.config.Name {
+		return status.Errorf(codes.FailedPrecondition, "this is %s, which takes no link from %q to %q", h.config.Name, frame.From, frame.To)
+	}
+	in := incoming{peer: h.peer(frame.From, nil)}
+	for err == nil {
+		if err = in.take(frame); err != nil {
+			return status.Error(codes.Aborted, err.Error())
+		}
+		frame, err = stream.Recv()
+	}
+	if errors.Is(err, io.EOF) {
+		return stream.SendAndClose(new(wire.LinkEnd))
+	}
+	return err
+}
+
+// incoming is the receiving end of a link.
+type incoming struct {
+	peer    *peer
+	number  int
+	partial []byte // the start of an envelope
+}
+
+func (in *incoming) take(frame *wire.Frame) error {
+	p := in.peer
+	p.receiving.Lock()
+	defer p.receiving.Unlock()
+	opening, restarted := in.number == 0, false
+	if opening {
+		p.link++
+		restarted = p.incarnation != 0 && p.incarnation != frame.Incarnation
+		in.number, p.incarnation = p.link, frame.Incarnation
+	}
+	if in.number != p.link || p.ctx.Err() != nil {
+		return errors.New("the link is no longer in use")
+	}
+	p.heard(frame, opening, restarted)
+
+	data := frame.Data
+	if len(in.partial) > 0 {
+		data = append(in.partial, data...)
+	}
+	for len(data) > 0 {
+		size, n := protowire.ConsumeVarint(data)
+		if size > maxEnvelope || n < 0 && len(data) > protowire.SizeVarint(maxEnvelope) {
+			return fmt.Errorf("an envelope is longer than %d bytes", maxEnvelope)
+		}
+		if n < 0 || uint64(len(data)-n) < size {
+			break
+		}
+		e := new(wire.Envelope)
+		if err := proto.Unmarshal(data[n:n+int(size)], e); err != nil {
+			return err
+		}
+		p.host.deliver(p, e)
+		data = data[n+int(size):]
+	}
+	if in.partial = data; len(data) == 0 {
+		in.partial = nil
+	}
+	return nil
+}

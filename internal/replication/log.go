@@ -1,0 +1,205 @@
+package replication
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// A budget is a number of bytes shared by all of a host's replicas.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func (b *budget) take(n int64) bool {
+	if b.used.Add(n) > b.limit {
+		b.used.Add(-n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) give(n int64) { b.used.Add(-n) }
+
+// itemOverhead is charged to a budget for each item, beside its data.
+const itemOverhead = 128
+
+// raftLog is what one replica stores, and its raft.Storage. Its methods raise faults.
+//
+// Invariant: record.BaseIndex <= record.Applied <= applied <= hard.commit <= last().index.
+type raftLog struct {
+	name
+	db    *pebble.DB
+	cache *budget
+
+	record *wire.Record
+	hard   hardState // may be newer than the stored one in its commit index
+	// applied is how far the machine has got, durably or not.
+	applied uint64
+	slots   []slot // slots[i] describes entry record.BaseIndex+1+i
+	bytes   int64  // the sum of the slots' sizes
+	evicted uint64 // no entry up to this index is cached
+}
+
+type slot struct {
+	term   uint64
+	size   int32
+	config bool
+	cached *raftpb.Entry
+}
+
+// origin is where every group's log starts. It is past 0 so that joiners need a snapshot.
+var origin = position{term: 1, index: 1}
+
+func newLog(db *pebble.DB, cache *budget, n name) *raftLog {
+	return &raftLog{name: n, db: db, cache: cache, record: new(wire.Record)}
+}
+
+// found makes an empty log that of a first member.
+func (l *raftLog) found(roster *wire.Roster, state []byte) {
+	l.record = recordAt(origin, roster, state)
+	l.hard = hardState{term: origin.term, commit: origin.index}
+}
+
+func recordAt(p position, roster *wire.Roster, state []byte) *wire.Record {
+	return &wire.Record{Roster: roster, RosterIndex: p.index, State: state, Applied: p.index, BaseIndex: p.index, BaseTerm: p.term}
+}
+
+func (l *raftLog) empty() bool { return l.record.Applied == 0 }
+
+func (l *raftLog) slot(index uint64) *slot { return &l.slots[index-l.record.BaseIndex-1] }
+
+// at returns the position of an entry from the base to the last.
+func (l *raftLog) at(index uint64) position {
+	if index == l.record.BaseIndex {
+		return position{l.record.BaseTerm, index}
+	}
+	return position{l.slot(index).term, index}
+}
+
+func (l *raftLog) last() position { return l.at(l.record.BaseIndex + uint64(len(l.slots))) }
+
+func (l *raftLog) entry(index uint64) *raftpb.Entry {
+	if cached := l.slot(index).cached; cached != nil {
+		return cached
+	}
+	return l.readEntry(index)
+}
+
+// append adds entries, replacing any at or after the first one's index.
+func (l *raftLog) append(b *pebble.Batch, entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	kept := entries[0].GetIndex() - 1
+	l.drop(b, kept+1, l.last().index)
+	l.slots = l.slots[:kept-l.record.BaseIndex]
+	l.evicted = min(l.evicted, kept)
+	for _, e := range entries {
+		l.putEntry(b, e)
+		s := slot{term: e.GetTerm(), size: int32(entryHeader + len(e.Data)), config: isConfig(e)}
+		if l.cache.take(int64(s.size) + itemOverhead) {
+			s.cached = e
+		}
+		l.slots = append(l.slots, s)
+		l.bytes += int64(s.size)
+	}
+}
+
+// truncate removes the entries up to index. The caller stores the record.
+func (l *raftLog) truncate(b *pebble.Batch, index uint64) {
+	base := l.at(index)
+	l.drop(b, l.record.BaseIndex+1, index)
+	l.slots = slices.Clone(l.slots[index-l.record.BaseIndex:])
+	l.record.BaseTerm, l.record.BaseIndex = base.term, base.index
+}
+
+func (l *raftLog) drop(b *pebble.Batch, first, last uint64) {
+	for i := first; i <= last; i++ {
+		must(b.Delete(l.entryKey(i), nil))
+		l.bytes -= int64(l.slot(i).size)
+		l.uncache(l.slot(i))
+	}
+}
+
+// evict takes the entries up to index out of the cache.
+func (l *raftLog) evict(index uint64) {
+	for i := max(l.evicted, l.record.BaseIndex) + 1; i <= index; i++ {
+		l.uncache(l.slot(i))
+	}
+	l.evicted = max(l.evicted, index)
+}
+
+func (l *raftLog) uncache(s *slot) {
+	if s.cached != nil {
+		l.cache.give(int64(s.size) + itemOverhead)
+		s.cached = nil
+	}
+}
+
+// overflow returns the index up to which entries must go for the rest to fit in limit bytes.
+func (l *raftLog) overflow(limit int64) uint64 {
+	index := l.record.BaseIndex
+	for size := l.bytes + itemOverhead*int64(len(l.slots)); size > limit; {
+		index++
+		size -= int64(l.slot(index).size) + itemOverhead
+	}
+	return index
+}
+
+// InitialState implements raft.Storage.
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(l.hard.term), Vote: new(l.hard.vote), Commit: new(l.hard.commit)}, confState(l.record.Roster), nil
+}
+
+// Entries implements raft.Storage.
+func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.record.BaseIndex {
+		return nil, raft.ErrCompacted
+	}
+	if hi > l.last().index+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	var size uint64
+	for i := lo; i < hi; i++ {
+		if size += uint64(l.slot(i).size) + itemOverhead; size > maxSize && i > lo {
+			break
+		}
+		entries = append(entries, l.entry(i))
+	}
+	return entries, nil
+}
+
+// Term implements raft.Storage.
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	if index < l.record.BaseIndex {
+		return 0, raft.ErrCompacted
+	}
+	if index > l.last().index {
+		return 0, raft.ErrUnavailable
+	}
+	return l.at(index).term, nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *raftLog) LastIndex() (uint64, error) { return l.last().index, nil }
+
+// FirstIndex implements raft.Storage.
+func (l *raftLog) FirstIndex() (uint64, error) { return l.record.BaseIndex + 1, nil }
+
+// Snapshot implements raft.Storage. It describes the machine as it is now, and has no data.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	if l.applied < l.record.RosterIndex {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(l.applied), Term: new(l.at(l.applied).term), ConfState: confState(l.record.Roster),
+	}}, nil
+}

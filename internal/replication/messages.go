@@ -1,0 +1,228 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// known lists the other replicas that may be in the group.
+func (r *replica) known() []Member {
+	members := everyone(r.roster())
+	if r.want != nil && r.want.Gen >= r.roster().GetGen() {
+		for _, m := range slices.Concat(r.want.Members, r.want.Leaving) {
+			if !hasMember(members, m.ID) {
+				members = append(members, m)
+			}
+		}
+	}
+	return slices.DeleteFunc(members, func(m Member) bool { return m.ID == r.id })
+}
+
+// watchPeers follows the liveness of just the hosts that matter to the replica now.
+func (r *replica) watchPeers() {
+	var nodes []string
+	if r.active() {
+		r.nodes[r.id] = r.host.config.Name
+		nodes = append(slices.Clone(r.verdict.witnesses), r.host.config.Name)
+		for _, m := range r.known() {
+			r.nodes[m.ID] = m.Node
+			nodes = append(nodes, m.Node)
+		}
+		if r.leader != raft.None {
+			nodes = append(nodes, r.nodes[r.leader])
+		}
+	}
+	for _, node := range nodes {
+		if r.peers[node] == nil {
+			r.peers[node] = r.host.peer(node, r.g)
+		}
+	}
+	for node, p := range r.peers {
+		if !slices.Contains(nodes, node) {
+			p.unwatch(r.g)
+			delete(r.peers, node)
+		}
+	}
+}
+
+// live reports whether a replica's host is live.
+func (r *replica) live(id uint64) bool {
+	p := r.peers[r.nodes[id]]
+	return p != nil && p.live.Load()
+}
+
+func (r *replica) seatLive(s *wire.Seat) bool { return r.live(s.Id) }
+
+// send reports whether the envelope was queued.
+func (r *replica) send(to uint64, e *wire.Envelope) bool {
+	node, ok := r.nodes[to]
+	if !ok {
+		return false
+	}
+	p := r.peers[node]
+	if p == nil {
+		p = r.host.peer(node, nil)
+	}
+	e.Group, e.From, e.To = r.log.group, r.id, to
+	return p.send(e)
+}
+
+// sendAll sends Raft messages, and returns the members whose entries it could not send.
+func (r *replica) sendAll(messages []*raftpb.Message) (unreachable []uint64) {
+	if r.leadership != nil && len(messages) > 0 {
+		r.refreshProgress()
+	}
+	for _, m := range messages {
+		if m.GetType() == raftpb.MsgSnap {
+			r.beginSnapshot(m.GetTo())
+		} else if !r.send(m.GetTo(), r.wrap(m)) && len(m.Entries) > 0 {
+			unreachable = append(unreachable, m.GetTo())
+		}
+	}
+	return unreachable
+}
+
+func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
+	e := &wire.Envelope{Raft: encode(m), Run: r.run, Promoted: r.seat(m.GetTo()).GetPromoted()}
+	if r.leadership != nil && m.GetTerm() == r.term {
+		e.Term, e.Match, e.MatchedByAll = r.term, r.leadership.of(m.GetTo()).Match, r.matchedByAll
+		e.MatchTerm, _ = r.log.Term(e.Match)
+	}
+	return e
+}
+
+func (r *replica) hello(to, term uint64) {
+	r.send(to, &wire.Envelope{Kind: wire.Envelope_HELLO, Term: term})
+}
+
+func (r *replica) helloAll() {
+	for _, m := range r.known() {
+		r.hello(m.ID, 0)
+	}
+}
+
+func (r *replica) receive(l letter) {
+	if l.Kind == wire.Envelope_ANSWER {
+		r.receiveAnswer(l)
+		return
+	}
+	if r.node == nil {
+		l.from.turnAway(l.Envelope)
+		return
+	}
+	r.nodes[l.From] = l.from.node
+	switch l.Kind {
+	case wire.Envelope_HELLO:
+		r.receiveHello(l)
+	case wire.Envelope_ABSENT, wire.Envelope_RESIGN:
+		if l.From == r.leader && l.Term >= r.term {
+			r.forgetLeader()
+		}
+		if r.leadership != nil && l.Kind == wire.Envelope_ABSENT {
+			r.lostTouch(l.From)
+		}
+	case wire.Envelope_RAFT:
+		m := new(raftpb.Message)
+		if proto.Unmarshal(l.Raft, m) == nil && m.GetType() != raftpb.MsgSnap && r.admit(l.Envelope, m) {
+			r.step(m)
+		}
+	}
+}
+
+func (r *replica) step(m *raftpb.Message) {
+	// The only errors are for answers from former members, which need no action.
+	_ = r.node.Step(m)
+	r.observe()
+}
+
+// admit reports whether a message may reach the Raft node, and may make it harmless.
+func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
+	if r.standing == unvouched && !r.admitUnvouched(e, m) {
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote:
+		return !r.upholdLeader() && r.mayVoteFor(m)
+	case raftpb.MsgVote:
+		return r.mayVoteFor(m)
+	case raftpb.MsgTimeoutNow:
+		return r.standing == trusted
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		return m.GetTerm() < r.term || r.admitFromLeader(e, m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.leadership != nil && m.GetTerm() == r.term && r.seat(e.From) != nil {
+			r.leadership.of(e.From).run = e.Run
+		}
+		return true
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		return true
+	default:
+		return false
+	}
+}
+
+// admitFromLeader checks that the log holds all that the leader knows it acknowledged.
+// Given a log that does not, the library would panic, stick, or commit a stale tail.
+func (r *replica) admitFromLeader(e *wire.Envelope, m *raftpb.Message) bool {
+	// Acknowledged entries were synced first, so r.log has them even within a round.
+	last := r.log.last()
+	if e.Match > last.index || e.MatchTerm != 0 && e.Match > r.log.hard.commit && r.log.at(e.Match).term != e.MatchTerm {
+		r.breakForGood(fmt.Errorf("its disk is old: it acknowledged entries up to %d, which it no longer has", e.Match))
+		return false
+	}
+	if m.GetType() == raftpb.MsgHeartbeat {
+		// A heartbeat does not name the entry it commits. Only a log that ends in the
+		// leader's own term is surely a prefix of the leader's.
+		if last.term != m.GetTerm() {
+			m.Commit = nil
+		} else {
+			m.Commit = new(min(m.GetCommit(), last.index))
+		}
+	}
+	r.matchedByAll = e.MatchedByAll
+	return true
+}
+
+// resync makes up for messages that may have been lost between this host and a live one.
+func (r *replica) resync(node string, restarted bool) {
+	if !r.active() {
+		return
+	}
+	if r.recovery != nil && slices.Contains(r.verdict.witnesses, node) {
+		r.ask(node)
+	}
+	switch {
+	case r.node == nil:
+	case r.leadership != nil:
+		for _, s := range r.roster().Seats {
+			if s.Node == node && s.Id != r.id {
+				r.lostTouch(s.Id)
+			}
+		}
+		r.leadership.nudge = alarm{}
+		r.leadership.heartbeat = r.leadership.heartbeat || r.needsNudge()
+	case r.leader == raft.None:
+		r.retrySoon()
+	case r.nodes[r.leader] != node:
+	case restarted:
+		r.forgetLeader()
+	default:
+		r.hello(r.leader, r.term)
+	}
+}
+
+// refreshProgress copies the Raft node's view of the members.
+func (r *replica) refreshProgress() {
+	r.matchedByAll = r.log.last().index
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		r.leadership.of(id).Progress = p
+		r.matchedByAll = min(r.matchedByAll, p.Match)
+	})
+}

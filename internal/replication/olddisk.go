@@ -1,0 +1,109 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// beginRecovery silences the replica. Whatever its Raft node had not flushed is lost,
+// as in a crash.
+func (r *replica) beginRecovery() {
+	r.standing, r.node = asking, nil
+	r.recovery = &recovery{self: r.member(r.id), answers: map[string]*wire.Answer{}}
+	r.heard = later(origin, r.log.last())
+	r.electAlarm = alarm{}
+	r.observe()
+	r.failRequests(errors.New("the replica must recover"))
+}
+
+func (r *replica) ask(node string) {
+	if p := r.peers[node]; p != nil {
+		p.send(&wire.Envelope{Kind: wire.Envelope_ASK, Group: r.log.group, From: r.id, Run: r.run})
+	}
+}
+
+func (r *replica) receiveAnswer(l letter) {
+	if r.recovery != nil && l.Run == r.run {
+		r.recovery.answers[l.from.node] = l.Answer
+		r.heard = later(r.heard, positionOf(l.Answer))
+	}
+}
+
+func (r *replica) reviewRecovery() {
+	old := r.verdict
+	r.verdict = r.recovery.judge(r.want, r.roster())
+	if !slices.Equal(old.witnesses, r.verdict.witnesses) {
+		r.watchPeers()
+		for _, node := range r.verdict.missing {
+			r.ask(node)
+		}
+	}
+	if r.verdict.complete && r.standing == asking {
+		// A vote for itself stands for whatever vote it has forgotten. This needs no
+		// sync, since a crash leads to another recovery.
+		if hard := &r.log.hard; r.verdict.term > hard.term || hard.vote == raft.None {
+			hard.term, hard.vote = max(hard.term, r.verdict.term), r.id
+		}
+		r.standing = belowFloor
+		r.startNode()
+		r.helloAll()
+	}
+	switch {
+	case r.verdict.admits(r.log.last()):
+		r.standing, r.recovery, r.verdict, r.askAlarm = trusted, nil, verdict{}, alarm{}
+		r.watchPeers()
+		r.retrySoon()
+	case r.want == nil:
+	case r.rings(&r.askAlarm, func() time.Duration { return r.backoff(2) }):
+		// Fresh answers may show that a silent witness has since been removed.
+		for _, node := range r.verdict.witnesses {
+			r.ask(node)
+		}
+	}
+}
+
+func (r *replica) mayVoteFor(request *raftpb.Message) bool {
+	return r.standing == trusted ||
+		r.standing == belowFloor && r.verdict.admits(position{request.GetLogTerm(), request.GetIndex()})
+}
+
+// admitUnvouched keeps a learner from doing anything that could count towards a
+// quorum, until it knows that no earlier run of it was a voter.
+func (r *replica) admitUnvouched(e *wire.Envelope, m *raftpb.Message) bool {
+	switch {
+	case e.Promoted == r.run:
+		// A sender's roster is committed, so this is the run that was promoted.
+		r.standing = trusted
+	case e.Promoted != asLearner || slices.ContainsFunc(m.Entries, r.promotesEarlierRun):
+		r.beginRecovery()
+		return false
+	case m.GetType() == raftpb.MsgHeartbeat:
+		// The leader may have promoted an earlier run by the time the answer arrives.
+		m.Context = nil
+	}
+	return true
+}
+
+func (r *replica) promotesEarlierRun(entry *raftpb.Entry) bool {
+	if !isConfig(entry) {
+		return false
+	}
+	_, roster := decodeMove(entry)
+	seat := findSeat(roster.Seats, r.id)
+	return isVoter(seat) && seat.Promoted != r.run
+}
+
+func (r *replica) logPromotesEarlierRun() bool {
+	for i := max(r.log.record.RosterIndex, r.log.record.BaseIndex) + 1; i <= r.log.last().index; i++ {
+		if r.log.slot(i).config && r.promotesEarlierRun(r.log.entry(i)) {
+			return true
+		}
+	}
+	return false
+}

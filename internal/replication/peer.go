@@ -1,0 +1,261 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+const (
+	// Silence and disk waits are counted in this host's own beats, so that a host that
+	// was paused or starved does not take everyone else for dead.
+	deadAfter    = 4
+	stalledAfter = 8
+
+	// A peer's queue takes envelopes over bulkSize while it holds less than bulkQueue
+	// bytes, and others while it holds less than fullQueue.
+	bulkSize  = 1 << 10
+	bulkQueue = 24 << 20
+	fullQueue = 48 << 20
+)
+
+// A peer is another host, or this one, as seen from here.
+//
+// It is live while each host hears the other and its disk works. Envelopes arrive in
+// order. If any may have been lost, other than bulk that send refused, the watchers on
+// both hosts are told to resync once the peer is live. That is why an idle group needs
+// no timer.
+type peer struct {
+	host *Host
+	node string
+	live atomic.Bool
+	wake chan struct{}
+
+	ctx    context.Context // ends when the peer is forgotten
+	cancel context.CancelFunc
+
+	// receiving orders deliveries, so that nothing from an old link follows a new one.
+	receiving   sync.Mutex
+	link        int // the number of the newest incoming link
+	incarnation uint64
+
+	mu       sync.Mutex
+	watchers map[*Group]struct{}
+	silent   int // beats since its last frame
+	// What its last frame said.
+	wantsBeats, deaf, stalled bool
+
+	queue      [][]byte
+	queued     int  // bytes in the queue or being sent
+	lost       bool // envelopes were dropped and it has not been told
+	beatDue    bool
+	apart      int                // beats for which it has not been connected
+	cancelLink context.CancelFunc // ends the outgoing link
+}
+
+// peer returns the peer for a node, and adds a watcher if that is not nil. A new peer
+// counts as live until it has had time to speak.
+func (h *Host) peer(node string, watcher *Group) *peer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p := h.peers[node]
+	if p == nil {
+		p = &peer{host: h, node: node, wake: make(chan struct{}, 1), watchers: map[*Group]struct{}{}}
+		p.ctx, p.cancel = context.WithCancel(h.ctx)
+		p.live.Store(true)
+		h.peers[node] = p
+		if !p.local() && h.ctx.Err() == nil {
+			h.running.Go(p.sendLoop)
+		}
+	}
+	if watcher != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if len(p.watchers) == 0 {
+			p.silent, p.beatDue = 0, true
+			p.judgeLocked(false, false)
+			signal(p.wake)
+		}
+		p.watchers[watcher] = struct{}{}
+	}
+	return p
+}
+
+func (p *peer) local() bool { return p.node == p.host.config.Name }
+
+func (p *peer) unwatch(g *Group) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.watchers, g)
+}
+
+func (p *peer) connectedLocked() bool { return p.silent <= deadAfter && !p.deaf }
+
+// judgeLocked updates liveness and tells the watchers what they need to know.
+func (p *peer) judgeLocked(lost, restarted bool) {
+	live := p.connectedLocked() && !p.stalled
+	changed := p.live.Swap(live) != live
+	if changed {
+		p.host.config.Log.Info("peer liveness changed", "peer", p.node, "live", live,
+			"heard", p.silent <= deadAfter, "hears", !p.deaf, "stalled", p.stalled)
+	}
+	if !changed && (!live || !lost) {
+		return
+	}
+	for g := range p.watchers {
+		if live {
+			g.post(func() { g.replica.resync(p.node, restarted) })
+		} else {
+			g.wake()
+		}
+	}
+}
+
+// send queues an envelope without blocking, and reports whether it did.
+func (p *peer) send(e *wire.Envelope) bool {
+	if p.local() {
+		p.host.deliver(p, e)
+		return true
+	}
+	size := proto.Size(e)
+	p.mu.Lock()
+	refused := size > bulkSize && p.queued >= bulkQueue
+	dropped := !p.connectedLocked() || !refused && p.queued >= fullQueue
+	p.lost = p.lost || dropped
+	p.mu.Unlock()
+	if refused || dropped {
+		return false
+	}
+	data := protowire.AppendVarint(make([]byte, 0, protowire.SizeVarint(uint64(size))+size), uint64(size))
+	data, err := proto.MarshalOptions{}.MarshalAppend(data, e)
+	if err != nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue = append(p.queue, data)
+	p.queued += len(data)
+	signal(p.wake)
+	return true
+}
+
+// turnAway answers an envelope for a replica that is missing or silent, if its sender
+// takes that replica for its leader or its follower.
+func (p *peer) turnAway(e *wire.Envelope) {
+	if e.Term != 0 && (e.Kind == wire.Envelope_HELLO || e.Kind == wire.Envelope_RAFT) {
+		p.send(&wire.Envelope{Kind: wire.Envelope_ABSENT, Group: e.Group, From: e.To, To: e.From, Term: e.Term})
+	}
+}
+
+// heard takes in a frame's flags.
+func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.silent > deadAfter || p.deaf && !frame.Deaf || frame.WantsBeats && !p.wantsBeats {
+		p.beatDue = true
+		signal(p.wake)
+	}
+	p.silent, p.wantsBeats, p.deaf, p.stalled = 0, frame.WantsBeats, frame.Deaf, frame.Stalled
+	p.judgeLocked(lost || frame.Lost, restarted)
+}
+
+// beat counts silence and asks for a frame. It reports whether the peer is still of use.
+func (p *peer) beat() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.local() {
+		p.stalled = p.host.stalled.Load()
+		p.judgeLocked(false, false)
+		return true
+	}
+	p.silent++
+	if len(p.watchers) == 0 && p.silent > deadAfter {
+		return false
+	}
+	p.judgeLocked(false, false)
+	if p.connectedLocked() {
+		p.apart = 0
+	} else {
+		p.dropQueueLocked()
+		// The link may be stuck on a dead address, or behind a full window.
+		if p.apart++; p.apart%deadAfter == 0 && p.cancelLink != nil {
+			p.cancelLink()
+		}
+	}
+	if len(p.watchers) > 0 || p.wantsBeats {
+		p.beatDue = true
+		signal(p.wake)
+	}
+	return true
+}
+
+func (p *peer) dropQueueLocked() {
+	for _, data := range p.queue {
+		p.queued -= len(data)
+		p.lost = true
+	}
+	p.queue = nil
+}
+
+// beatLoop is the only timer of an idle host.
+func (h *Host) beatLoop() {
+	ticker := time.NewTicker(h.config.Beat)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			h.beat()
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *Host) beat() {
+	h.stalled.Store(h.diskWaits.longest(h.beats.Add(1)) > stalledAfter)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for node, p := range h.peers {
+		if !p.beat() {
+			p.cancel()
+			delete(h.peers, node)
+		}
+	}
+}
+
+// diskWaits counts the writes and applies in progress, by the beat at which they began.
+type diskWaits struct {
+	mu    sync.Mutex
+	began map[int64]int
+}
+
+// watchDisk runs f, and lets the host notice if it does not return.
+func (h *Host) watchDisk(f func()) {
+	beat := h.beats.Load()
+	h.diskWaits.add(beat, 1)
+	defer h.diskWaits.add(beat, -1)
+	f()
+}
+
+func (d *diskWaits) add(beat int64, n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.began[beat] += n; d.began[beat] == 0 {
+		delete(d.began, beat)
+	}
+}
+
+func (d *diskWaits) longest(now int64) (beats int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for beat := range d.began {
+		beats = max(beats, now-beat)
+	}
+	return beats
+}

@@ -1,0 +1,114 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// A position is the end of a log. Positions are ordered as Raft orders logs in elections.
+type position struct{ term, index uint64 }
+
+func (p position) before(q position) bool {
+	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+func later(p, q position) position {
+	if p.before(q) {
+		return q
+	}
+	return p
+}
+
+func positionOf(a *wire.Answer) position { return position{a.GetLogTerm(), a.GetLogIndex()} }
+
+// recovery is the old-disk rule, without I/O.
+//
+// Every vote or acknowledgement that a replica may have forgotten went to another
+// member, which had stored the term or the entry before asking for it. So once all
+// the others have answered, their highest term covers every forgotten vote, and
+// their best position every forgotten entry.
+type recovery struct {
+	self Member
+	// answers holds each node's latest answer to this run's question. A later one is
+	// as good as the first, and lowers the floor if its holder has lost its disk.
+	answers map[string]*wire.Answer
+}
+
+// A verdict is what the answers so far allow.
+type verdict struct {
+	// witnesses are the nodes that must answer, and missing those that have not.
+	witnesses, missing []string
+	// complete is whether there has been a Want and no answer is missing. Until then
+	// nothing below may be relied on.
+	complete bool
+	term     uint64   // no vote may be cast in this term or before it
+	floor    position // no log that ends before this may get a vote
+	holder   string   // the node that holds the floor
+}
+
+func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
+	if want == nil {
+		return verdict{}
+	}
+	var v verdict
+	for _, m := range c.members(want, own) {
+		if m.ID != c.self.ID && !slices.Contains(want.Gone, m.Node) && !slices.Contains(v.witnesses, m.Node) {
+			v.witnesses = append(v.witnesses, m.Node)
+		}
+	}
+	for _, node := range v.witnesses {
+		answer, ok := c.answers[node]
+		if !ok {
+			v.missing = append(v.missing, node)
+		}
+		v.term = max(v.term, answer.GetTerm())
+		if v.floor.before(positionOf(answer)) {
+			v.floor, v.holder = positionOf(answer), node
+		}
+	}
+	v.complete = len(v.missing) == 0
+	return v
+}
+
+// members returns the list with the highest Gen. Within one Gen a list only loses
+// members, each by a committed removal, so of several it takes what all share.
+func (c *recovery) members(want *Want, own *wire.Roster) []Member {
+	gen, members := want.Gen, slices.Concat(want.Members, want.Leaving)
+	consider := func(roster *wire.Roster) {
+		switch listed := everyone(roster); {
+		case roster == nil || roster.Gen < gen:
+		case roster.Gen > gen:
+			gen, members = roster.Gen, listed
+		default:
+			members = slices.DeleteFunc(members, func(m Member) bool { return !hasMember(listed, m.ID) })
+		}
+	}
+	consider(own)
+	for _, answer := range c.answers {
+		consider(answer.GetRoster())
+	}
+	slices.SortFunc(members, byID)
+	return members
+}
+
+// admits reports whether a log that ends at p may get this replica's vote.
+func (v verdict) admits(p position) bool { return v.complete && !p.before(v.floor) }
+
+// waitingFor names the nodes that hold recovery up.
+func (v verdict) waitingFor() []string {
+	if v.complete && v.holder != "" {
+		return []string{v.holder}
+	}
+	return v.missing
+}
+
+// mergeAnswers combines the answers of a host's replicas of one group.
+func mergeAnswers(a, b *wire.Answer) *wire.Answer {
+	end := later(positionOf(a), positionOf(b))
+	merged := &wire.Answer{Term: max(a.GetTerm(), b.GetTerm()), LogTerm: end.term, LogIndex: end.index, Roster: a.GetRoster()}
+	if a.GetRoster() == nil || a.GetRoster().GetGen() < b.GetRoster().GetGen() {
+		merged.Roster = b.GetRoster()
+	}
+	return merged
+}

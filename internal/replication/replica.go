@@ -1,0 +1,417 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// standing is how far a replica's memory of its own promises can be trusted.
+type standing int
+
+const (
+	// unstarted: stored, and not yet reopened.
+	unstarted standing = iota
+	// unvouched: a learner as far as it knows. It follows but never votes or confirms
+	// a read, and starts asking at the first sign that an earlier run was promoted.
+	unvouched
+	// asking: silent, with no Raft node, until the witnesses have answered.
+	asking
+	// belowFloor: follows, but votes only as the verdict admits, and does not campaign.
+	belowFloor
+	// trusted: plain Raft.
+	trusted
+	// halted: broken or stopped.
+	halted
+)
+
+// launch is how a replica starts.
+type launch struct {
+	machine  Machine
+	stored   bool // its record is on disk
+	fresh    bool // it has certainly never run
+	campaign bool
+}
+
+// replica is the part of a Group that one goroutine at a time works on. Its methods
+// raise faults, which break it.
+type replica struct {
+	g       *Group
+	host    *Host
+	id      uint64
+	run     uint64 // names this start of the replica
+	log     *raftLog
+	machine Machine
+	node    *raft.RawNode // nil unless unvouched, belowFloor or trusted
+
+	ctx    context.Context // ends when it halts
+	cancel context.CancelFunc
+
+	standing standing
+	stopped  bool
+	broken   error
+	want     *Want
+
+	recovery *recovery // set while asking or belowFloor
+	verdict  verdict
+	// heard is the best position that recovery knew of. A later entry was made after
+	// this run began. It stays zero if the replica needs no recovery.
+	heard position
+
+	// The roster, split for Status.
+	voters, learners []Member
+	// nodes locates every replica heard of, and peers holds the hosts being watched.
+	nodes map[uint64]string
+	peers map[string]*peer
+
+	// What the Raft node last said of itself.
+	role         raft.StateType
+	term, leader uint64
+
+	leadership *leadership // set while it leads
+	requests   requests
+	// eager makes it the first to campaign, until it has known a leader.
+	eager bool
+	// matchedByAll is how far every member's log is known to reach.
+	matchedByAll uint64
+	// unrecorded is whether a checkpoint is on its way.
+	unrecorded bool
+	// staging is whether a snapshot is being received, and arrived is that snapshot
+	// while it is offered to the Raft node.
+	staging bool
+	arrived *arrival
+
+	askAlarm, electAlarm alarm
+	timer                *time.Timer
+	timerDue             time.Time
+}
+
+func newReplica(g *Group, l *raftLog) *replica {
+	r := &replica{g: g, host: g.host, id: l.replica, run: newRun(), log: l, nodes: map[uint64]string{}, peers: map[string]*peer{}}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *replica) roster() *wire.Roster { return r.log.record.Roster }
+
+func (r *replica) seat(id uint64) *wire.Seat { return findSeat(r.roster().GetSeats(), id) }
+
+func (r *replica) active() bool { return r.standing != unstarted && r.standing != halted }
+
+func (r *replica) logger() *slog.Logger {
+	return r.host.config.Log.With("group", r.log.group, "replica", r.id)
+}
+
+// firstStatus is the Status until start has run. It is called before any round.
+func (r *replica) firstStatus(how launch) Status {
+	status := Status{Phase: Recovering, Gen: r.roster().GetGen(), Settled: r.roster().GetSettled()}
+	status.Voters, status.Learners = votersAndLearners(r.roster())
+	switch {
+	case r.log.record.Broken != "":
+		status.Phase, status.Err = Broken, errors.New(r.log.record.Broken)
+	case !isVoter(r.seat(r.id)):
+		status.Phase = Joining
+	case how.fresh:
+		status.Phase = Running
+	}
+	return status
+}
+
+func (r *replica) start(how launch) {
+	if r.standing == halted {
+		return
+	}
+	r.standing, r.machine, r.eager = unvouched, how.machine, how.campaign
+	r.rosterChanged()
+	if reason := r.log.record.Broken; reason != "" {
+		must(errors.New(reason))
+	}
+	r.log.applied = r.log.record.Applied
+	if m, ok := r.machine.(Checkpointer); ok && !r.log.empty() {
+		r.resumeFrom(max(m.Durable(), origin.index))
+	}
+	if !how.stored {
+		r.write(pebble.Sync, r.log.putRecord)
+	}
+	switch voter := isVoter(r.seat(r.id)); {
+	case voter && how.fresh:
+		r.standing = trusted
+		r.startNode()
+		r.awaitFirstLeader()
+	case voter || r.logPromotesEarlierRun():
+		r.beginRecovery()
+	default:
+		r.startNode()
+	}
+}
+
+// resumeFrom moves the applied index to a Checkpointer's. No roster is skipped, as
+// each is stored before the next entry is applied.
+func (r *replica) resumeFrom(checkpoint uint64) {
+	if checkpoint < r.log.record.BaseIndex || checkpoint > r.log.last().index {
+		must(fmt.Errorf("its checkpoint, at %d, is outside its log, from %d to %d", checkpoint, r.log.record.BaseIndex, r.log.last().index))
+	}
+	r.log.applied, r.log.record.Applied = checkpoint, checkpoint
+	r.log.hard.commit = max(r.log.hard.commit, checkpoint)
+}
+
+// startNode makes a follower from what is stored. The node is ticked only to make
+// a leader send heartbeats, so it never times out by itself.
+func (r *replica) startNode() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: r.log, Applied: r.log.applied, Logger: raftLogger{},
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
+		PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		MaxInflightMsgs: 64, MaxInflightBytes: 8 << 20,
+	})
+	must(err)
+	r.node, r.term = node, r.log.hard.term
+	r.observe()
+}
+
+// round does all the work that has gathered, with one write for its entries.
+func (r *replica) round(work mail) {
+	for _, task := range work.tasks {
+		r.guard(task)
+	}
+	for _, l := range work.letters {
+		r.guard(func() { r.receive(l) })
+		r.host.inbound.give(l.size())
+	}
+	r.requests.queued = work.proposals
+	r.guard(func() {
+		if work.overflow {
+			for node := range r.peers {
+				r.resync(node, false)
+			}
+		}
+		for again := true; again; {
+			r.review()
+			r.startReads()
+			r.startProposals()
+			again = r.flush()
+		}
+	})
+	if !r.active() {
+		r.failRequests(errStopped)
+		return
+	}
+	r.log.evict(min(r.log.applied, r.neededByLiveMembers()))
+	r.publish()
+	r.setTimer()
+}
+
+func (r *replica) guard(f func()) {
+	if err := catch(f); err != nil {
+		r.breakDown(err)
+	}
+}
+
+// review acts on the replica's situation. It looks only at how things are, never at
+// what changed, so that calling it once too often is harmless.
+func (r *replica) review() {
+	if r.recovery != nil {
+		r.reviewRecovery()
+	}
+	switch {
+	case r.node == nil:
+	case r.leadership != nil:
+		r.lead()
+	default:
+		r.follow()
+	}
+}
+
+// flush stores, sends and applies what the Raft node has ready, and reports whether
+// it had anything. Even a leader sends only after it has synced: the old-disk rule
+// needs whoever received a promise to hold what was promised.
+func (r *replica) flush() bool {
+	if r.node == nil || !r.node.HasReady() {
+		return false
+	}
+	ready := r.node.Ready()
+	r.trackProposals(ready.Entries)
+	hard := r.log.hard
+	if ready.HardState != nil {
+		hard = hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
+	}
+	switch {
+	case !raft.IsEmptySnap(ready.Snapshot):
+		r.install(ready.Snapshot.Metadata, hard)
+	case ready.MustSync:
+		r.write(pebble.Sync, func(b *pebble.Batch) {
+			r.log.append(b, ready.Entries)
+			r.log.hard = hard
+			r.log.putHard(b)
+		})
+	default:
+		r.log.hard = hard
+	}
+	r.publish()
+	unreachable := r.sendAll(ready.Messages)
+	for _, entry := range ready.CommittedEntries {
+		r.apply(entry)
+	}
+	r.node.Advance(ready)
+	for _, id := range unreachable {
+		r.node.ReportUnreachable(id)
+	}
+	r.finishReads(ready.ReadStates)
+	r.observe()
+	return true
+}
+
+// write commits a batch, under the host's watch for a stalled disk.
+func (r *replica) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) {
+	r.host.watchDisk(func() { write(r.log.db, options, fill) })
+}
+
+// observe notices a change of role, term or leader. It follows every call that can make one.
+func (r *replica) observe() {
+	role, term, leader := raft.StateFollower, r.log.hard.term, raft.None
+	if r.node != nil {
+		status := r.node.BasicStatus()
+		role, term, leader = status.RaftState, status.GetTerm(), status.Lead
+	}
+	newTerm, newLeader := term != r.term, leader != r.leader
+	r.role, r.term, r.leader = role, term, leader
+	if r.leadership != nil && (role != raft.StateLeader || newTerm) {
+		r.endLeadership()
+	}
+	if r.leadership == nil && role == raft.StateLeader {
+		r.beginLeadership()
+	}
+	if newLeader && leader != raft.None && r.peers[r.nodes[leader]] == nil {
+		r.watchPeers()
+	}
+	if newTerm && leader == raft.None && r.node != nil {
+		// An election is under way, and needs time for its syncs.
+		r.electAlarm.due = time.Now().Add(r.backoff(max(r.electAlarm.rings, 1) + 1))
+	}
+}
+
+func (r *replica) order(want *Want) {
+	if r.active() && (r.want == nil || want.Gen >= r.want.Gen) {
+		if r.want == nil || want.Gen > r.want.Gen {
+			r.retrySoon()
+		}
+		r.want = want
+		r.watchPeers()
+	}
+}
+
+func (r *replica) rosterChanged() {
+	r.voters, r.learners = votersAndLearners(r.roster())
+	r.watchPeers()
+}
+
+// preferred returns the id of the member that should lead, or 0.
+func (r *replica) preferred() uint64 {
+	if r.want == nil || r.want.Gen < r.roster().GetGen() || !hasMember(r.want.Members, r.want.Leader) {
+		return raft.None
+	}
+	return r.want.Leader
+}
+
+func (r *replica) witness() witness {
+	w := witness{term: r.log.hard.term, end: r.log.last(), roster: r.roster()}
+	if !isVoter(r.seat(r.id)) {
+		// A learner cannot be elected, so its uncommitted tail would be a floor that
+		// nobody might reach. Whoever sent that tail answers for it.
+		w.end = r.log.at(max(min(r.log.hard.commit, w.end.index), r.log.record.BaseIndex))
+	}
+	return w
+}
+
+func (r *replica) publish() {
+	status := Status{
+		Phase: Running, Leader: r.member(r.leader), Leading: r.leading(), Term: r.log.hard.term, Applied: r.log.applied,
+		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.roster().GetSettled(),
+	}
+	switch {
+	case r.stopped:
+		status.Phase = Stopped
+	case r.broken != nil:
+		status.Phase, status.Err = Broken, r.broken
+	case r.recovery != nil:
+		status.Phase, status.WaitingFor = Recovering, r.verdict.waitingFor()
+	case !isVoter(r.seat(r.id)):
+		status.Phase = Joining
+	}
+	r.g.publish(status, r.witness())
+}
+
+func (r *replica) member(id uint64) Member { return Member{ID: id, Node: r.nodes[id]} }
+
+// leading reports whether it leads and has applied everything from earlier terms.
+func (r *replica) leading() bool {
+	return r.leadership != nil && r.log.at(r.log.applied).term == r.term
+}
+
+// breakForGood breaks the replica so that a restart does not mend it.
+func (r *replica) breakForGood(cause error) {
+	if r.stopped || r.log.record.Broken != "" {
+		return
+	}
+	r.log.record.Broken = strings.ToValidUTF8("marked broken: "+cause.Error(), "?")
+	r.write(pebble.Sync, r.log.putRecord)
+	r.breakDown(cause)
+}
+
+func (r *replica) breakDown(cause error) {
+	if r.standing != halted {
+		r.logger().Error("the replica is broken and must be replaced", "error", cause)
+		r.broken = cause
+		r.halt()
+	}
+}
+
+func (r *replica) stop() {
+	if !r.stopped {
+		r.stopped = true
+		r.halt()
+	}
+}
+
+func (r *replica) halt() {
+	r.standing, r.node, r.recovery = halted, nil, nil
+	r.cancel()
+	r.observe()
+	r.watchPeers()
+	r.log.evict(r.log.last().index)
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	r.publish()
+	r.failRequests(errStopped)
+}
+
+// raftLogger turns the library's panics into faults. Its chatter is dropped, since
+// thousands of groups would drown the log.
+type raftLogger struct{}
+
+func (raftLogger) Debug(...any)                   {}
+func (raftLogger) Debugf(string, ...any)          {}
+func (raftLogger) Info(...any)                    {}
+func (raftLogger) Infof(string, ...any)           {}
+func (raftLogger) Warning(...any)                 {}
+func (raftLogger) Warningf(string, ...any)        {}
+func (raftLogger) Error(...any)                   {}
+func (raftLogger) Errorf(string, ...any)          {}
+func (l raftLogger) Fatal(v ...any)               { l.Panic(v...) }
+func (l raftLogger) Fatalf(text string, v ...any) { l.Panicf(text, v...) }
+func (l raftLogger) Panic(v ...any)               { l.Panicf("%s", fmt.Sprint(v...)) }
+func (raftLogger) Panicf(text string, v ...any)   { must(fmt.Errorf("raft: "+text, v...)) }
+
+func isConfig(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }

@@ -1,0 +1,172 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxReadBatches bounds the rounds of confirmation in flight. Later reads share the next.
+const maxReadBatches = 4
+
+type proposal struct {
+	command []byte
+	size    int64 // taken from the host's budget
+	term    uint64
+
+	result any
+	err    error
+	done   chan struct{}
+}
+
+// A read is a batch of reads that share one confirmation of leadership.
+type read struct {
+	number uint64
+	index  uint64 // 0 until confirmed
+	err    error
+	done   chan struct{}
+}
+
+// requests are the calls that wait on a replica.
+type requests struct {
+	queued   []*proposal          // not yet given to the Raft node
+	accepted []*proposal          // the last entries of the next Ready
+	logged   map[uint64]*proposal // by index
+	reads    []*read
+	lastRead uint64
+}
+
+func (r *replica) finish(p *proposal, result any, err error) {
+	p.result, p.err = result, err
+	r.host.proposals.give(p.size)
+	close(p.done)
+}
+
+func (r *replica) notLeader() error {
+	if r.leadership != nil && r.leadership.successor != raft.None {
+		return &NotLeaderError{Leader: r.member(r.leadership.successor)}
+	}
+	return &NotLeaderError{Leader: r.member(r.leader)}
+}
+
+// startProposals must be the last thing to touch the Raft node before flush.
+func (r *replica) startProposals() {
+	for q := &r.requests; len(q.queued) > 0; q.queued = q.queued[1:] {
+		switch p := q.queued[0]; {
+		case r.leadership == nil || r.leadership.successor != raft.None:
+			r.finish(p, nil, r.notLeader())
+		case r.node.Propose(p.command) != nil:
+			r.finish(p, nil, ErrBusy)
+		default:
+			p.command, p.term = nil, r.term
+			q.accepted = append(q.accepted, p)
+		}
+	}
+	r.requests.queued = nil
+}
+
+func (r *replica) trackProposals(entries []*raftpb.Entry) {
+	q := &r.requests
+	if q.logged == nil && len(q.accepted) > 0 {
+		q.logged = map[uint64]*proposal{}
+	}
+	for i, p := range q.accepted {
+		index := entries[len(entries)-len(q.accepted)+i].GetIndex()
+		if old := q.logged[index]; old != nil {
+			// Another member may still hold the old entry, and commit it.
+			r.finish(old, nil, unknown(errors.New("a later leader overwrote it")))
+		}
+		q.logged[index] = p
+	}
+	q.accepted = nil
+}
+
+// answerProposal answers whoever proposed an entry at the index just applied.
+func (r *replica) answerProposal(entry *raftpb.Entry, result any) {
+	p := r.requests.logged[entry.GetIndex()]
+	if p == nil {
+		return
+	}
+	delete(r.requests.logged, entry.GetIndex())
+	if p.term == entry.GetTerm() {
+		r.finish(p, result, nil)
+	} else {
+		r.finish(p, nil, r.notLeader())
+	}
+}
+
+// refuseProposalsBefore is called once an entry of the term is applied. Terms never
+// fall along the log, so no older proposal can follow it.
+func (r *replica) refuseProposalsBefore(term uint64) {
+	for index, p := range r.requests.logged {
+		if p.term < term {
+			delete(r.requests.logged, index)
+			r.finish(p, nil, r.notLeader())
+		}
+	}
+}
+
+// abandonProposals answers those whose fate this replica will not learn.
+func (r *replica) abandonProposals(cause error) {
+	q := &r.requests
+	for _, p := range q.accepted {
+		r.finish(p, nil, unknown(cause))
+	}
+	for _, p := range q.logged {
+		r.finish(p, nil, unknown(cause))
+	}
+	q.accepted, q.logged = nil, nil
+}
+
+// failRequests answers every call, on a replica that does not lead.
+func (r *replica) failRequests(cause error) {
+	r.abandonProposals(cause)
+	r.startProposals()
+	r.failReads()
+}
+
+func (r *replica) startReads() {
+	q := &r.requests
+	if r.leadership == nil {
+		r.failReads()
+		return
+	}
+	// The library lets a sole voter read before it has committed in its own term.
+	if !r.leading() || len(q.reads) >= maxReadBatches {
+		return
+	}
+	if batch := r.g.takeRead(); batch != nil {
+		q.lastRead++
+		batch.number = q.lastRead
+		q.reads = append(q.reads, batch)
+		r.node.ReadIndex(bigEndian.AppendUint64(nil, batch.number))
+	}
+}
+
+func (r *replica) finishReads(confirmed []raft.ReadState) {
+	r.requests.reads = slices.DeleteFunc(r.requests.reads, func(batch *read) bool {
+		for _, state := range confirmed {
+			if bigEndian.Uint64(state.RequestCtx) == batch.number {
+				batch.index = state.Index
+			}
+		}
+		if batch.index == 0 || batch.index > r.log.applied {
+			return false
+		}
+		close(batch.done)
+		return true
+	})
+}
+
+func (r *replica) failReads() {
+	if batch := r.g.takeRead(); batch != nil {
+		r.requests.reads = append(r.requests.reads, batch)
+	}
+	for _, batch := range r.requests.reads {
+		batch.err = r.notLeader()
+		close(batch.done)
+	}
+	r.requests.reads = nil
+}

@@ -1,0 +1,170 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A key is 'r', the group, the replica and a kind. An entry's ends in its index.
+const (
+	keyPrefix = 'r'
+	kindAt    = 1 + 8 + 8
+
+	kindRecord = 'a' // a wire.Record
+	kindHard   = 'b' // term, vote and commit
+	kindEntry  = 'e' // term, type and data
+
+	entryHeader = 8 + 1
+)
+
+var bigEndian = binary.BigEndian
+
+// A name identifies a replica.
+type name struct{ group, replica uint64 }
+
+func (n name) key(kind byte) []byte {
+	key := append(make([]byte, 0, kindAt+1+8), keyPrefix)
+	return append(bigEndian.AppendUint64(bigEndian.AppendUint64(key, n.group), n.replica), kind)
+}
+
+func (n name) entryKey(index uint64) []byte { return bigEndian.AppendUint64(n.key(kindEntry), index) }
+
+type hardState struct{ term, vote, commit uint64 }
+
+// A fault is a panic that breaks one replica and spares the process.
+type fault struct{ error }
+
+func must(err error) {
+	if err != nil {
+		panic(fault{err})
+	}
+}
+
+// catch runs f and returns the fault that it raised, if any.
+func catch(f func()) (err error) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case fault:
+			err = p.error
+		default:
+			panic(p)
+		}
+	}()
+	f()
+	return nil
+}
+
+func encode(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
+	must(err)
+	return data
+}
+
+// loadLogs reads every stored replica. Damage breaks only the replica that has it.
+func loadLogs(db *pebble.DB, cache *budget) ([]*raftLog, error) {
+	iter, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{keyPrefix}, UpperBound: []byte{keyPrefix + 1}})
+	if err != nil {
+		return nil, err
+	}
+	var logs []*raftLog
+	var l *raftLog
+	for iter.First(); iter.Valid(); iter.Next() {
+		key := iter.Key()
+		if len(key) <= kindAt {
+			return nil, errors.Join(fmt.Errorf("key %q is not one of replication's", key), iter.Close())
+		}
+		if n := (name{bigEndian.Uint64(key[1:]), bigEndian.Uint64(key[9:])}); l == nil || l.name != n {
+			l = newLog(db, cache, n)
+			logs = append(logs, l)
+		}
+		if err := l.load(key[kindAt], key[kindAt+1:], iter.Value()); err != nil {
+			l.record.Broken = "its stored log is damaged: " + err.Error()
+		}
+	}
+	for _, l := range logs {
+		if l.hard.commit > l.last().index || l.record.Applied > l.hard.commit {
+			l.record.Broken = "its stored log ends early"
+		}
+	}
+	return logs, iter.Close()
+}
+
+func (l *raftLog) load(kind byte, rest, value []byte) error {
+	switch {
+	case kind == kindRecord:
+		return proto.Unmarshal(value, l.record)
+	case kind == kindHard && len(value) == 24:
+		l.hard = hardState{bigEndian.Uint64(value), bigEndian.Uint64(value[8:]), bigEndian.Uint64(value[16:])}
+	case kind == kindEntry && len(rest) == 8 && len(value) >= entryHeader && bigEndian.Uint64(rest) == l.last().index+1:
+		l.slots = append(l.slots, slot{
+			term: bigEndian.Uint64(value), size: int32(len(value)), config: value[8] != byte(raftpb.EntryNormal),
+		})
+		l.bytes += int64(len(value))
+	default:
+		return fmt.Errorf("unexpected item %c%x", kind, rest)
+	}
+	return nil
+}
+
+// putHard goes with every write, so the stored commit index covers whatever else is stored.
+func (l *raftLog) putHard(b *pebble.Batch) {
+	value := make([]byte, 0, 24)
+	for _, n := range [...]uint64{l.hard.term, l.hard.vote, l.hard.commit} {
+		value = bigEndian.AppendUint64(value, n)
+	}
+	must(b.Set(l.key(kindHard), value, nil))
+}
+
+func (l *raftLog) putRecord(b *pebble.Batch) {
+	must(b.Set(l.key(kindRecord), encode(l.record), nil))
+	l.putHard(b)
+}
+
+func (l *raftLog) putEntry(b *pebble.Batch, e *raftpb.Entry) {
+	key := l.entryKey(e.GetIndex())
+	op := b.SetDeferred(len(key), entryHeader+len(e.Data))
+	copy(op.Key, key)
+	bigEndian.PutUint64(op.Value, e.GetTerm())
+	op.Value[8] = byte(e.GetType())
+	copy(op.Value[entryHeader:], e.Data)
+	must(op.Finish())
+}
+
+func (l *raftLog) readEntry(index uint64) *raftpb.Entry {
+	value, closer, err := l.db.Get(l.entryKey(index))
+	if err != nil {
+		must(fmt.Errorf("read log entry %d: %w", index, err))
+	}
+	defer closer.Close()
+	return &raftpb.Entry{
+		Index: new(index), Term: new(bigEndian.Uint64(value)),
+		Type: raftpb.EntryType(value[8]).Enum(), Data: slices.Clone(value[entryHeader:]),
+	}
+}
+
+// erase deletes every key of the replica, whatever state it is in. Range deletions
+// are avoided throughout, as thousands of them slow every read of the memtable.
+func (l *raftLog) erase(b *pebble.Batch) {
+	iter, err := l.db.NewIter(&pebble.IterOptions{LowerBound: l.key(0), UpperBound: l.key(0xff)})
+	must(err)
+	for iter.First(); iter.Valid(); iter.Next() {
+		err = errors.Join(err, b.Delete(iter.Key(), nil))
+	}
+	must(errors.Join(err, iter.Close()))
+}
+
+// write commits what fill puts in a batch. Pebble shares one sync among all the
+// batches that wait at a time, which is how groups share syncs.
+func write(db *pebble.DB, options *pebble.WriteOptions, fill func(*pebble.Batch)) {
+	b := db.NewBatch()
+	defer b.Close()
+	fill(b)
+	must(b.Commit(options))
+}
