@@ -2,11 +2,9 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/manifest"
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/units"
@@ -50,7 +48,9 @@ the result. A skew is the most that any node gets, divided by the mean.`,
 			if err != nil {
 				return err
 			}
-			return printPlan(env, manifest.Summary(m, nodes, placement))
+			summary := manifest.Summary(m, nodes, placement)
+			summary.DiskFree = disk
+			return env.printPlan(summary)
 		},
 	}
 	flags := command.Flags()
@@ -62,54 +62,4 @@ the result. A skew is the most that any node gets, divided by the mean.`,
 	flags.StringArrayVar(&request.Selection.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.First, "first", nil, "restore tables that match this `glob` before the others (repeatable)")
 	return command
-}
-
-// planRow is a plan under --json.
-type planRow struct {
-	Tables          int64    `json:"tables"`
-	Files           int64    `json:"files"`
-	Bytes           int64    `json:"bytes"`
-	Shards          int64    `json:"shards"`
-	SmallShards     int64    `json:"small_shards"`
-	ShardSize       int64    `json:"shard_size"`
-	Nodes           int32    `json:"nodes"`
-	ReplicaSkew     float64  `json:"replica_skew"`
-	LeaderSkew      float64  `json:"leader_skew"`
-	ByteSkew        float64  `json:"byte_skew"`
-	DoubledUp       int64    `json:"doubled_up"`
-	DiskNeeded      int64    `json:"disk_needed"`
-	DiskFree        *int64   `json:"disk_free,omitempty"`
-	ExpectedSeconds float64  `json:"expected_seconds,omitempty"`
-	Notes           []string `json:"notes,omitempty"`
-}
-
-// printPlan prints the plan of a restore that has not run.
-func printPlan(env *environment, p *api.Plan) error {
-	row := planRow{
-		Tables: p.Tables, Files: p.Files, Bytes: p.Bytes, Shards: p.Shards, SmallShards: p.SmallShards, ShardSize: p.ShardSize,
-		Nodes: p.Nodes, ReplicaSkew: p.Balance.GetReplicaSkew(), LeaderSkew: p.Balance.GetLeaderSkew(), ByteSkew: p.Balance.GetByteSkew(),
-		DoubledUp: p.DoubledUp, DiskNeeded: p.DiskNeeded, ExpectedSeconds: p.ExpectedSeconds, Notes: p.Notes,
-	}
-	var text strings.Builder
-	line := func(label, format string, args ...any) {
-		fmt.Fprintf(&text, "%-9s %s\n", label, fmt.Sprintf(format, args...))
-	}
-	line("Tables", "%s", units.Count(p.Tables))
-	line("Files", "%s, %s", units.Count(p.Files), units.Size(p.Bytes))
-	line("Shards", "%s of up to about %s, %s small", units.Count(p.Shards), units.BinarySize(p.ShardSize), units.Count(p.SmallShards))
-	line("Nodes", "%s, with %.1f replicas each", units.Count(p.Nodes), float64(plan.Copies*p.Shards)/float64(p.Nodes))
-	line("Skew", "replicas %.3f, leaders %.3f, bytes %.3f (most / mean)", row.ReplicaSkew, row.LeaderSkew, row.ByteSkew)
-	if p.DiskFree == plan.Unlimited {
-		line("Disk", "%s on the fullest node", units.Size(p.DiskNeeded))
-	} else {
-		row.DiskFree = &p.DiskFree
-		line("Disk", "%s on the fullest node, which has room for %s", units.Size(p.DiskNeeded), units.Size(p.DiskFree))
-	}
-	if p.ExpectedSeconds > 0 {
-		line("Time", "about %.0f s, from a short probe of the store", p.ExpectedSeconds)
-	}
-	for _, note := range p.Notes {
-		line("Note", "%s", printable(note))
-	}
-	return env.result(row, "%s", strings.TrimSuffix(text.String(), "\n"))
 }

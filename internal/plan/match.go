@@ -23,6 +23,8 @@ const (
 	// fewer, because chance alone evens out thousands of shards per node.
 	triesPerShard = 300
 	mostTries     = 2_000_000
+	// A round ends early once this many tries per shard in a row were in vain.
+	vainPerShard = 10
 	// totalsSlack is how far a node's bytes from all jobs may exceed the mean
 	// before this job gives up its own evenness, and so speed, to correct them.
 	totalsSlack = 0.02
@@ -50,8 +52,11 @@ func match(shards []Shard, teams []team, nodes []Node, random *rand.Rand) {
 	// the other measures where they fell.
 	for _, bytes := range []float64{1, 16, 256} {
 		m.weight, m.leaderShare = load{ofBytes: bytes, ofFiles: 1, ofTables: 0.1, ofFirst: 1}, bytes
-		for try := range min(triesPerShard*len(shards), max(mostTries, len(shards))) {
-			m.trySwap(try%len(shards), random.IntN(len(shards)))
+		tries := min(triesPerShard*len(shards), max(mostTries, len(shards)))
+		for try, lastSwap := 0, 0; try < tries && try-lastSwap < vainPerShard*len(shards); try++ {
+			if m.trySwap(try%len(shards), random.IntN(len(shards))) {
+				lastSwap = try
+			}
 		}
 	}
 }
@@ -130,7 +135,7 @@ func (l *load) add(other *load, times float64) {
 }
 
 // trySwap swaps the teams of two shards if that lowers the cost.
-func (m *matcher) trySwap(i, j int) {
+func (m *matcher) trySwap(i, j int) bool {
 	a, b := m.teams[i], m.teams[j]
 	gain := m.loads[j] // what a's nodes gain, and b's lose
 	gain.add(&m.loads[i], -1)
@@ -140,7 +145,7 @@ func (m *matcher) trySwap(i, j int) {
 		cost += m.leaderShare * 2 * d * (m.ledBytes[a[0]] - m.ledBytes[b[0]] + d)
 	}
 	if cost >= 0 {
-		return
+		return false
 	}
 	for seat := range Copies {
 		m.excess[a[seat]].add(&gain, 1)
@@ -149,6 +154,7 @@ func (m *matcher) trySwap(i, j int) {
 	m.ledBytes[a[0]] += gain[ofBytes]
 	m.ledBytes[b[0]] -= gain[ofBytes]
 	m.teams[i], m.teams[j] = b, a
+	return true
 }
 
 // cost is the change in cost when the nodes of t that are not in other gain

@@ -24,11 +24,16 @@ func (c *cluster) shareOut(cells [][]int32, shards int) []int {
 	}
 	for i, cell := range cells {
 		a := &accounts[i]
+		leads := 0
 		for _, node := range cell {
 			a.held += c.nodes[node].Replicas
+			if c.nodes[node].Replicas < c.limit {
+				leads += max(0, c.leadLimit-c.nodes[node].Leaders)
+			}
 		}
 		a.room = capacity(cell, shards, func(node int32) int { return c.room[node] })
 		a.withinP5 = capacity(cell, shards, func(node int32) int { return max(0, c.limit-c.nodes[node].Replicas) })
+		a.withinP5 = min(a.withinP5, leads)
 		a.width = c.width(cell)
 		update(i)
 	}

@@ -85,7 +85,9 @@ type cluster struct {
 	zone  []int // by node; zones are numbered from 0
 	zones int
 	room  []int // by node: how many shards of mean size its disk takes
-	limit int   // P5's most replicas on a node, once this job is placed
+
+	// P5's most replicas and leaders on a node, once this job is placed.
+	limit, leadLimit int
 }
 
 func newCluster(nodes []Node, shards []Shard) *cluster {
@@ -105,9 +107,9 @@ func newCluster(nodes []Node, shards []Shard) *cluster {
 	for _, s := range shards {
 		stored += s.Stored
 	}
-	replicas := Copies * len(shards)
+	replicas, leaders := Copies*len(shards), len(shards)
 	for i, n := range nodes {
-		replicas += n.Replicas
+		replicas, leaders = replicas+n.Replicas, leaders+n.Leaders
 		c.room[i] = len(shards)
 		if n.Free < stored {
 			c.room[i] = int(float64(max(n.Free, 0)) / float64(max(stored, 1)) * float64(len(shards)))
@@ -117,7 +119,8 @@ func newCluster(nodes []Node, shards []Shard) *cluster {
 	if replicas >= replicasPerNode*len(nodes) {
 		percent = 105
 	}
-	c.limit = max(ceilDiv(replicas, len(nodes)), replicas*percent/(100*len(nodes)))
+	most := func(n int) int { return max(ceilDiv(n, len(nodes)), n*percent/(100*len(nodes))) }
+	c.limit, c.leadLimit = most(replicas), most(leaders)
 	return c
 }
 

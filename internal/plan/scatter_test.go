@@ -109,7 +109,7 @@ func TestFreshClusterGetsExactCounts(t *testing.T) {
 	})
 }
 
-// With uneven zones, a small job can find every fitting node at its limit, and
+// A later job can, rarely, find every node of a fitting zone at its limit, and
 // only moving an older shard helps.
 func TestTotalsKeepP5OverManyJobs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -138,7 +138,7 @@ func TestDoublesUpOnlyAsMuchAsNeeded(t *testing.T) {
 		{zones: []int{4, 3, 3}, shards: 60},                             // 20 a node in the small zones is within 1.25 of 18
 		{zones: []int{4, 3, 3}, shards: 200, doubledUp: 22},             // they stop at 63, 1.05 of 60, so each lacks 11
 		{zones: []int{3, 3}, shards: 100, doubledUp: 100},               // two zones, three copies
-		{zones: []int{334, 333, 333}, shards: 11_000},                   // one spare node
+		{zones: []int{334, 333, 333}, shards: 11_400},                   // one spare node
 		{zones: []int{9, 1}, shards: 200, doubledUp: 200, oneZone: 137}, // the lone node stops at 63
 	} {
 		p := place(t, equalShards(c.shards), zonesOfSizes(c.zones...))

@@ -94,14 +94,11 @@ func TestOnlyAnUnavoidableShardIsSmall(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, o := drawModel(t), drawOptions(t)
 		o.AllowSmall = false
-		shards := m.split(o).Shards
-		whole := 0
-		for _, shard := range shards {
-			whole += oneIf(!shard.Piece)
-		}
-		for _, shard := range shards {
-			if shard.Small() && (shard.Piece || whole > 1) {
-				t.Fatalf("small shard %+v has a neighbour that it could join", shard)
+		split := m.split(o)
+		for _, shard := range split.Shards {
+			// A small shard has already taken in every table that it could.
+			if shard.Small() && (shard.Piece || split.SmallShards() > 1 || shard.Tables < split.Sections[1]) {
+				t.Fatalf("small shard %+v among %d, with sections %v", shard, split.SmallShards(), split.Sections)
 			}
 		}
 	})
