@@ -58,9 +58,9 @@ func TestServesEveryShardsFiles(t *testing.T) {
 	must(t, err)
 	served := 0
 	check := func(first, n int64) {
-		files, err := m.Files(first, n)
-		if must(t, err); len(files) != int(n) {
-			t.Fatalf("%d files from %d, want %d", len(files), first, n)
+		files, sum, err := m.Files(first, n)
+		if must(t, err); len(files) != int(n) || sum.Keys != uint64(2*n) {
+			t.Fatalf("%d files from %d, summing to %v; want %d", len(files), first, sum, n)
 		}
 		for i, f := range files {
 			if !proto.Equal(f, all[int(first)+i]) {
@@ -82,7 +82,7 @@ func TestServesEveryShardsFiles(t *testing.T) {
 		t.Errorf("served %d files of %d, and %s is first", served, len(all), m.Tables[0].Name)
 	}
 	for _, span := range [][2]int64{{-1, 1}, {int64(len(all)) - 10, 2}, {int64(len(all)) - 1, 2}} {
-		if _, err := m.Files(span[0], span[1]); err == nil {
+		if _, _, err := m.Files(span[0], span[1]); err == nil {
 			t.Errorf("files %v are served, though not all are selected", span)
 		}
 	}
@@ -110,7 +110,7 @@ func TestDamagedSpoolIsNoticed(t *testing.T) {
 	data[10]++
 	for _, damaged := range [][]byte{data, data[:5]} {
 		must(t, os.WriteFile(request.SpoolPath, damaged, 0o600))
-		if _, err := m.Files(0, 1); !errors.Is(err, ErrSpool) {
+		if _, _, err := m.Files(0, 1); !errors.Is(err, ErrSpool) {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/longshore-db/longshore/internal/units"
 )
 
+// notableSize spares the operator a note about shards that are all modest.
+const notableSize = 16 << 20
+
 // Summary describes a plan for the operator. Its notes explain every way in
 // which the plan falls short of a compact, balanced and zone-safe cluster.
 func Summary(m *Manifest, nodes []plan.Node, placement plan.Placement) *api.Plan {
@@ -48,7 +51,7 @@ func Summary(m *Manifest, nodes []plan.Node, placement plan.Placement) *api.Plan
 		"one shard is small: its tables hold under 1 MiB together, and every other table spans shards")
 	note(p.Shards < int64(len(nodes)) && !plan.EvenCount(len(m.Split.Shards), len(nodes)),
 		"there are too few shards to give every node a leader: a shard holds at least 1 MiB, and whole files")
-	note(largest > 2*m.Split.ShardSize, "the largest shard holds %s, because shards are cut only between files", units.BinarySize(largest))
+	note(largest > 2*max(m.Split.ShardSize, notableSize), "the largest shard holds %s, because shards are cut only between files", units.BinarySize(largest))
 	note(placement.DoubledUp > 0, "%s shards have more than one replica in a zone, because the zones are too few or too uneven",
 		units.Count(placement.DoubledUp))
 	note(placement.OneZone > 0, "%s shards have all their replicas in one zone, because the others cannot hold a copy; add nodes to them",

@@ -18,12 +18,16 @@ const (
 // load is an amount of each measure, in units of the job's mean per node.
 type load [measures]float64
 
+// weight says how much each measure matters. Bytes matter most, because a restore
+// ends when the most loaded link does.
+var weight = load{ofBytes: 16, ofFiles: 1, ofTables: 0.1, ofFirst: 1}
+
 const (
-	// A round tries this many swaps per shard, up to mostTries. Large jobs need
+	// A match tries this many swaps per shard, up to mostTries. Large jobs need
 	// fewer, because chance alone evens out thousands of shards per node.
-	triesPerShard = 300
-	mostTries     = 2_000_000
-	// A round ends early once this many tries per shard in a row were in vain.
+	triesPerShard = 600
+	mostTries     = 3_000_000
+	// A match ends early once this many tries per shard in a row were in vain.
 	vainPerShard = 10
 	// totalsSlack is how far a node's bytes from all jobs may exceed the mean
 	// before this job gives up its own evenness, and so speed, to correct them.
@@ -34,13 +38,11 @@ const (
 
 // matcher lowers the weighted sum of squares of the nodes' excess loads.
 type matcher struct {
-	loads       []load // by shard
-	teams       []team // by shard
-	excess      []load // by node: what it has less what it should have
-	ledBytes    []float64
-	spare       []float64 // by node: the excess of bytes at which its disk is full
-	weight      load
-	leaderShare float64 // the weight of ledBytes
+	loads    []load // by shard
+	teams    []team // by shard
+	excess   []load // by node: what it has less what it should have
+	ledBytes []float64
+	spare    []float64 // by node: the excess of bytes at which its disk is full
 }
 
 // match reorders teams so that teams[i] suits shards[i], by swapping the teams
@@ -48,15 +50,10 @@ type matcher struct {
 func match(shards []Shard, teams []team, nodes []Node, random *rand.Rand) {
 	random.Shuffle(len(teams), func(i, j int) { teams[i], teams[j] = teams[j], teams[i] })
 	m := newMatcher(shards, teams, nodes)
-	// Bytes matter most, but weighing them heavily from the start would freeze
-	// the other measures where they fell.
-	for _, bytes := range []float64{1, 16, 256} {
-		m.weight, m.leaderShare = load{ofBytes: bytes, ofFiles: 1, ofTables: 0.1, ofFirst: 1}, bytes
-		tries := min(triesPerShard*len(shards), max(mostTries, len(shards)))
-		for try, lastSwap := 0, 0; try < tries && try-lastSwap < vainPerShard*len(shards); try++ {
-			if m.trySwap(try%len(shards), random.IntN(len(shards))) {
-				lastSwap = try
-			}
+	tries := min(triesPerShard*len(shards), max(mostTries, len(shards)))
+	for try, lastSwap := 0, 0; try < tries && try-lastSwap < vainPerShard*len(shards); try++ {
+		if m.trySwap(try%len(shards), random.IntN(len(shards))) {
+			lastSwap = try
 		}
 	}
 }
@@ -142,7 +139,7 @@ func (m *matcher) trySwap(i, j int) bool {
 
 	cost := m.cost(&a, &b, &gain, 1) + m.cost(&b, &a, &gain, -1)
 	if d := gain[ofBytes]; a[0] != b[0] {
-		cost += m.leaderShare * 2 * d * (m.ledBytes[a[0]] - m.ledBytes[b[0]] + d)
+		cost += weight[ofBytes] * 2 * d * (m.ledBytes[a[0]] - m.ledBytes[b[0]] + d)
 	}
 	if cost >= 0 {
 		return false
@@ -167,7 +164,7 @@ func (m *matcher) cost(t, other *team, gain *load, sign float64) float64 {
 		}
 		excess := &m.excess[node]
 		for k, g := range gain {
-			cost += m.weight[k] * g * (2*sign*excess[k] + g)
+			cost += weight[k] * g * (2*sign*excess[k] + g)
 		}
 		over := excess[ofBytes] - m.spare[node]
 		if after := over + sign*gain[ofBytes]; over > 0 || after > 0 {
