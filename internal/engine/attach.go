@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,21 +31,17 @@ func (l *Lease) Attach(pack *Pack, files []File) error {
 	if err != nil {
 		return err
 	}
-	// The hold outlasts the ingest even if the handle is closed meanwhile.
-	held := e.packs.hold(pack.ID())
-	if held == nil {
-		return fs.ErrClosed
-	}
-	defer func() { _ = e.packs.release(held) }() // deletes nothing: the pack is marked attached
-	e.packs.markAttached(held)
-	if err := pack.Sync(); err != nil {
-		return err
-	}
-	return l.replace(external, func(untouched bool) error {
-		if untouched {
-			return e.externalIngests.do(external...)
+	return pack.whileOpen(func() error {
+		if err := pack.file.writer.Sync(); err != nil {
+			return err
 		}
-		return e.ingestOver(l.Span(), nil, external)
+		e.packs.markAttached(pack.file)
+		return l.replace(external, func(untouched bool) error {
+			if untouched {
+				return e.externalIngests.do(external...)
+			}
+			return e.ingestOver(l.Span(), nil, external)
+		})
 	})
 }
 
@@ -66,11 +61,14 @@ func (l *Lease) AttachCopy(pack *Pack, files []File) error {
 	staging := &staging{engine: e}
 	defer staging.discard()
 	tables := tableCutter{options: e.tableOptions, create: staging.create}
-	for _, file := range external {
-		if err = e.copyFile(file, &tables); err != nil {
-			break
+	err = pack.whileOpen(func() error {
+		for _, file := range external {
+			if err := e.copyFile(file, &tables); err != nil {
+				return err
+			}
 		}
-	}
+		return nil
+	})
 	if err := errors.Join(err, tables.finish()); err != nil {
 		return err
 	}
@@ -122,7 +120,7 @@ func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 		}
 		external[i] = pebble.ExternalFile{
 			Locator:           packLocator,
-			ObjName:           extent{pack.ID(), f.Offset, f.Size}.name(),
+			ObjName:           extent{pack.file.id, pack.base + f.Offset, f.Size}.name(),
 			Size:              uint64(f.Size),
 			StartKey:          keys.Encode(f.Table, f.FirstKey),
 			EndKey:            keys.Encode(f.Table, f.LastKey),

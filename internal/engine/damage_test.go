@@ -39,7 +39,7 @@ func TestDamagedPackIsReportedAndReplaced(t *testing.T) {
 			t.Parallel()
 			disk := vfs.NewMem()
 			badSpan, goodSpan := keys.TablesSpan(1, 3), keys.TablesSpan(4, 3)
-			bad, good := randomTables(1, 1, 3, 100, 100), randomTables(2, 4, 3, 100, 100)
+			bad, good := randomTables(1, 1, 3, 100, 1000), randomTables(2, 4, 3, 100, 1000)
 			e := openSwept(t, disk)
 			load(t, e, badSpan, bad)
 			path := filesIn(disk, packDir, packSuffix)[0]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"strings"
@@ -39,7 +40,7 @@ func TestLateLoadCannotTouchTheNextOwner(t *testing.T) {
 
 func TestConcurrentAttachesShareAnIngest(t *testing.T) {
 	t.Parallel()
-	const shards = 2 * packOpenFiles
+	const shards = 100
 	var manifestSyncs atomic.Int64
 	e := openSwept(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if strings.Contains(op.Path, "MANIFEST") && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
@@ -74,10 +75,43 @@ func TestConcurrentAttachesShareAnIngest(t *testing.T) {
 	for _, lease := range e.leases.overlapping(everything) {
 		expect(t, lease, data.within(lease.Span()))
 	}
-	e.packs.mu.Lock()
-	defer e.packs.mu.Unlock()
+}
+
+func TestReadersShareFewDescriptors(t *testing.T) {
+	t.Parallel()
+	e := openSwept(t, vfs.NewMem())
+	for i := range 2 * packOpenFiles {
+		pack, got := must(e.CreatePack(smallPack+1)), []byte{0}
+		must(pack.WriteAt([]byte{byte(i)}, 0))
+		if must(pack.ReadAt(got, 0)); got[0] != byte(i) {
+			t.Fatalf("pack %d holds %d", i, got[0])
+		}
+	}
 	if n := e.packs.idle.Len(); n > packOpenFiles {
-		t.Errorf("%d packs are open", n)
+		t.Errorf("%d packs are open for reading", n)
+	}
+}
+
+func TestSmallPacksShareAFileButNoBytes(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	e := openSwept(t, disk)
+	first, second := must(e.CreatePack(3)), must(e.CreatePack(3))
+	must(second.WriteAt([]byte("def"), 0))
+	must(first.WriteAt([]byte("abc"), 0))
+	if _, err := first.WriteAt([]byte("xy"), 2); err == nil {
+		t.Error("a write past the end was accepted")
+	}
+	got := make([]byte, 5)
+	if n, err := first.ReadAt(got, 1); string(got[:n]) != "bc" || !errors.Is(err, io.EOF) {
+		t.Errorf("a read past the end gave %q, %v", got[:n], err)
+	}
+	check(t, first.Close())
+	if must(second.ReadAt(got[:3], 0)); string(got[:3]) != "def" || len(filesIn(disk, packDir, "")) != 1 {
+		t.Errorf("the second pack holds %q in %v", got[:3], filesIn(disk, packDir, ""))
+	}
+	if check(t, second.Close()); tableBytes(disk) != 0 {
+		t.Error("the discarded packs' file is still there")
 	}
 }
 
@@ -113,9 +147,8 @@ func TestPackLivesAsLongAsItIsUsed(t *testing.T) {
 	packed, _ := backupFiles(data, 3)
 	pack, files := newPack(e, data, 3)
 	lease := must(e.Claim(keys.TableSpan(1)))
-	check(t, errors.Join(lease.Attach(pack, files), pack.Close(), e.tidy(true)))
+	check(t, errors.Join(lease.Attach(pack, files), e.tidy(true)))
 
-	pack = must(e.OpenPack(pack.ID()))
 	got := make([]byte, len(packed))
 	if must(pack.ReadAt(got, 0)); !bytes.Equal(got, packed) {
 		t.Fatal("an attached pack reads back differently")
@@ -127,8 +160,8 @@ func TestPackLivesAsLongAsItIsUsed(t *testing.T) {
 	}
 	view.Close()
 	eventually(t, "the pack is deleted", func() bool { return tableBytes(disk) == 0 })
-	if _, err := e.OpenPack(pack.ID()); !errors.Is(err, fs.ErrNotExist) {
-		t.Fatalf("opening a deleted pack: %v", err)
+	if _, err := pack.ReadAt(got, 0); !errors.Is(err, fs.ErrClosed) {
+		t.Fatalf("reading a closed pack: %v", err)
 	}
 }
 
@@ -136,8 +169,8 @@ func TestSweepRemovesWhatNobodyClaims(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
 	e := openSwept(t, disk)
-	kept := randomTables(1, 2, 1, 10, 10)
-	load(t, e, keys.TableSpan(1), randomTables(1, 1, 1, 10, 10))
+	kept := randomTables(1, 2, 1, 1, smallPack)
+	load(t, e, keys.TableSpan(1), randomTables(1, 1, 1, 1, smallPack))
 	load(t, e, keys.TableSpan(2), kept)
 	unfinished, _ := newPack(e, kept, 1)
 	check(t, errors.Join(unfinished.Sync(), e.Close()))

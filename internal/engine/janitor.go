@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -113,6 +114,7 @@ type backing struct {
 
 // wastefulSpans returns the spans whose data keeps mostly dead files on disk.
 func (e *Engine) wastefulSpans() ([]keys.Span, error) {
+	quietBefore := e.packs.quietFiles()
 	levels, err := e.data.SSTables()
 	if err != nil {
 		return nil, err
@@ -145,23 +147,23 @@ func (e *Engine) wastefulSpans() ([]keys.Span, error) {
 			previous = b
 		}
 	}
+	maps.DeleteFunc(runs, func(b backing, _ []keys.Span) bool { return !e.isWasteful(b, live[b]) })
 	var spans []keys.Span
+	quiet := e.packs.quietFiles()
 	for b := range runs {
-		if e.isWasteful(b, live[b]) {
+		if opened, ok := quietBefore[b.pack]; b.pack == 0 || ok && quiet[b.pack] == opened {
 			spans = append(spans, runs[b]...)
+		} else {
+			e.janitor.lookAgain() // what seems dead may be about to be attached
 		}
 	}
 	return spans, nil
 }
 
 func (e *Engine) isWasteful(b backing, live int64) bool {
-	path := e.fs.PathJoin(e.path(dataDir), fmt.Sprintf("%06d.sst", b.local))
-	if b.pack != 0 {
-		if e.packs.isHeld(b.pack) {
-			e.janitor.lookAgain()
-			return false
-		}
-		path = e.packs.path(b.pack)
+	path := e.packs.path(b.pack)
+	if b.pack == 0 {
+		path = e.fs.PathJoin(e.path(dataDir), fmt.Sprintf("%06d.sst", b.local))
 	}
 	info, err := e.fs.Stat(path)
 	return err == nil && info.Size()-live >= max(live, minWaste)

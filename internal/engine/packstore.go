@@ -13,16 +13,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const packSuffix = ".pack"
+const (
+	packSuffix = ".pack"
+	// Packs of up to smallPack bytes share a file, and so its creation and its syncs.
+	smallPack      = 256 << 10
+	sharedFileSize = 4 << 20
+)
 
-// packStore is the directory of packs. It decides when a pack may go, and shares a bounded number
+// packStore is the directory of pack files. It decides when one may go, and shares a bounded number
 // of descriptors among all readers.
 type packStore struct {
 	fs       vfs.FS
 	dir      string
 	dirSyncs batcher[struct{}]
+	creating sync.Mutex
 
 	mu     sync.Mutex
+	shared *packFile // where the next small pack goes, if anywhere yet
 	files  map[uint64]*packFile
 	idle   list.List // of *packFile with a descriptor and no readers, least recently used first
 	closed bool
@@ -31,9 +38,11 @@ type packStore struct {
 // packFile is guarded by its store's lock.
 type packFile struct {
 	id       uint64
-	handles  int  // open handles and attaches in progress
-	holds    int  // how often handles has gone up
-	attached bool // Pebble may know of it
+	writer   *packWriter // nil for a file of an earlier run
+	length   int64       // bytes given to packs
+	open     int         // packs that are open
+	opened   int         // packs that have ever been
+	attached bool        // Pebble may know of it
 
 	reader  vfs.File
 	readers int
@@ -59,24 +68,33 @@ func (s *packStore) path(id uint64) string {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf("%016x%s", id, packSuffix))
 }
 
-// add records a new pack, with one handle.
-func (s *packStore) add(id uint64) *packFile {
+// allocate finds room for a pack, and keeps its file on disk until release.
+func (s *packStore) allocate(size int64) (file *packFile, base int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.files[id] = &packFile{id: id, handles: 1}
-	return s.files[id]
+	small := size <= smallPack
+	file = s.shared
+	if !small || file == nil || file.length+size > sharedFileSize || file.writer.failure.Load() != nil {
+		file = &packFile{id: randomID()}
+		file.writer = newPackWriter(s, s.path(file.id))
+		s.files[file.id] = file
+	}
+	if small {
+		s.shared = file
+	}
+	base = file.length
+	file.length += size
+	file.open++
+	file.opened++
+	return file, base
 }
 
-// hold keeps a pack on disk until release. It returns nil if the pack has gone.
-func (s *packStore) hold(id uint64) *packFile {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	file := s.files[id]
-	if file != nil {
-		file.handles++
-		file.holds++
-	}
-	return file
+// openForWriting creates one file at a time: threads that wait for a directory's lock in the
+// kernel spin.
+func (s *packStore) openForWriting(path string) (vfs.File, error) {
+	s.creating.Lock()
+	defer s.creating.Unlock()
+	return s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 func (s *packStore) markAttached(file *packFile) {
@@ -85,11 +103,13 @@ func (s *packStore) markAttached(file *packFile) {
 	file.attached = true
 }
 
-// release undoes a hold, and deletes a pack that is then surely unused.
+// release undoes allocate, and deletes a file that is then surely unused.
 func (s *packStore) release(file *packFile) error {
 	s.mu.Lock()
-	file.handles--
-	unused := file.handles == 0 && !file.attached
+	if file.open--; file.open == 0 {
+		file.writer.abandon()
+	}
+	unused := file.open == 0 && !file.attached && !s.closed // if closed, the next Sweep finds it
 	if unused {
 		s.forget(file)
 	}
@@ -97,48 +117,53 @@ func (s *packStore) release(file *packFile) error {
 	if !unused {
 		return nil
 	}
-	return s.fs.Remove(s.path(file.id))
+	return s.remove(file.id)
 }
 
-func (s *packStore) isHeld(id uint64) bool {
+func (s *packStore) remove(id uint64) error {
+	if err := s.fs.Remove(s.path(id)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// quietFiles maps each file with no open pack to how many it has had. What Pebble says about a
+// file afterwards stays true for as long as that number stays the same.
+func (s *packStore) quietFiles() map[uint64]int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.files[id] != nil && s.files[id].handles > 0
-}
-
-// deleteUnused deletes the packs that Pebble has let go of. A pack qualifies only if it had no
-// handle from before Pebble was asked until after, so no attach can have slipped in between.
-func (s *packStore) deleteUnused(db *pebble.DB) error {
-	candidates := make(map[uint64]int)
-	s.mu.Lock()
+	quiet := make(map[uint64]int)
 	for id, file := range s.files {
-		if file.handles == 0 {
-			candidates[id] = file.holds
+		if file.open == 0 {
+			quiet[id] = file.opened
 		}
 	}
-	s.mu.Unlock()
+	return quiet
+}
+
+// deleteUnused deletes the files that Pebble has let go of.
+func (s *packStore) deleteUnused(db *pebble.DB) error {
+	candidates := s.quietFiles()
 	if len(candidates) == 0 {
 		return nil
 	}
-	// Unlike the current tables, this list includes the files that only views still use.
+	// Unlike the current tables, this list includes those that only views still use.
 	for _, object := range db.ObjProvider().List() {
 		if object.IsExternal() {
 			delete(candidates, parseExtent(object.Remote.CustomObjectName).pack)
 		}
 	}
 	var failures error
-	for id, holds := range candidates {
+	for id, opened := range candidates {
 		s.mu.Lock()
 		file := s.files[id]
-		unused := file != nil && file.holds == holds
+		unused := file != nil && file.opened == opened
 		if unused {
 			s.forget(file)
 		}
 		s.mu.Unlock()
 		if unused {
-			if err := s.fs.Remove(s.path(id)); !errors.Is(err, fs.ErrNotExist) {
-				failures = errors.Join(failures, err)
-			}
+			failures = errors.Join(failures, s.remove(id))
 		}
 	}
 	return failures
@@ -147,6 +172,9 @@ func (s *packStore) deleteUnused(db *pebble.DB) error {
 // forget needs mu.
 func (s *packStore) forget(file *packFile) {
 	delete(s.files, file.id)
+	if s.shared == file {
+		s.shared = nil
+	}
 	if file.idleAt != nil {
 		s.closeIdle(file)
 	}
