@@ -134,7 +134,7 @@ func (c *call) tryReplicas(ctx context.Context) error {
 		if c.write && sent && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_OUTCOME_UNKNOWN) {
 			c.blame(address, err)
 			return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN,
-				"unavailable: outcome unknown: the write to table %q may or may not take effect (%s); read the key to find out", c.table, c.cause)
+				"unavailable: outcome unknown: the write to table %q may have taken effect, or may yet (%s); read the key before repeating it", c.table, c.cause)
 		}
 		if final(err) {
 			return err

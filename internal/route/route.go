@@ -48,7 +48,7 @@ func New(pool *rpc.Pool, directory grpc.ClientConnInterface) *Router {
 
 // Get reads a key.
 func (r *Router) Get(ctx context.Context, request *api.GetRequest) (*api.GetResponse, error) {
-	if err := check(request.Table, request.Key, nil); err != nil {
+	if err := CheckPair(request.Table, request.Key, nil); err != nil {
 		return nil, err
 	}
 	direct := &api.GetRequest{Table: request.Table, Key: request.Key, Direct: true}
@@ -57,7 +57,7 @@ func (r *Router) Get(ctx context.Context, request *api.GetRequest) (*api.GetResp
 
 // Put writes a key, at most once.
 func (r *Router) Put(ctx context.Context, request *api.PutRequest) (*api.PutResponse, error) {
-	if err := check(request.Table, request.Key, request.Value); err != nil {
+	if err := CheckPair(request.Table, request.Key, request.Value); err != nil {
 		return nil, err
 	}
 	direct := &api.PutRequest{Table: request.Table, Key: request.Key, Value: request.Value, Direct: true}
@@ -66,7 +66,7 @@ func (r *Router) Put(ctx context.Context, request *api.PutRequest) (*api.PutResp
 
 // Delete removes a key, at most once.
 func (r *Router) Delete(ctx context.Context, request *api.DeleteRequest) (*api.DeleteResponse, error) {
-	if err := check(request.Table, request.Key, nil); err != nil {
+	if err := CheckPair(request.Table, request.Key, nil); err != nil {
 		return nil, err
 	}
 	direct := &api.DeleteRequest{Table: request.Table, Key: request.Key, Direct: true}
@@ -75,12 +75,8 @@ func (r *Router) Delete(ctx context.Context, request *api.DeleteRequest) (*api.D
 
 // Scan reads one page.
 func (r *Router) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanResponse, error) {
-	if err := invalid(backup.CheckTableName(request.Table)); err != nil {
+	if err := CheckScan(request); err != nil {
 		return nil, err
-	}
-	// A page's next start may be one byte longer than the longest key.
-	if size := max(len(request.Start), len(request.End)); size > backup.MaxKey+1 {
-		return nil, api.Errorf(api.Reason_REASON_INVALID, "a scan's bound of %d bytes is longer than any key", size)
 	}
 	direct := &api.ScanRequest{
 		Table: request.Table, Start: request.Start, End: request.End, Limit: request.Limit, TableId: request.TableId, Direct: true,
@@ -133,11 +129,21 @@ func patient(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, Patience)
 }
 
-func check(table string, key, value []byte) error {
+// CheckPair refuses, as INVALID, a name, key or value that no table can hold.
+func CheckPair(table string, key, value []byte) error {
 	if err := backup.CheckTableName(table); err != nil {
 		return invalid(err)
 	}
 	return invalid(backup.CheckPair(key, value))
+}
+
+// CheckScan refuses, as INVALID, a scan with a bad name or bound.
+func CheckScan(request *api.ScanRequest) error {
+	// One byte more than a key lets a bound lie just after any key.
+	if max(len(request.Start), len(request.End)) > backup.MaxKey+1 {
+		return api.Errorf(api.Reason_REASON_INVALID, "a scan's start or end is longer than the longest key, of %d bytes", backup.MaxKey)
+	}
+	return invalid(backup.CheckTableName(request.Table))
 }
 
 func invalid(err error) error {
