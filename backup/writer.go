@@ -27,10 +27,14 @@ func NewID() string {
 	return hex.EncodeToString(id[:])
 }
 
-// DataName names the nth data file of attempt id, a thousand to a folder.
+// dataFolders spreads files that are written at the same time, because a file
+// system locks a folder for each new name in it.
+const dataFolders = 100
+
+// DataName names the nth data file of attempt id.
 // Writers on several machines each take an id of their own, or their own numbers.
 func DataName(id string, n int64) string {
-	return fmt.Sprintf("data/%s/%04d/%07d.sst", id, n/1000, n)
+	return fmt.Sprintf("data/%s/%02d/%07d.sst", id, n%dataFolders, n)
 }
 
 // CheckAbsent returns [ErrExists] if src holds a backup.
