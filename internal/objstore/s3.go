@@ -29,7 +29,7 @@ const (
 )
 
 // s3Store writes through the SDK's client. It reads with the SDK's endpoint rules and signer but a
-// plain HTTP request, which takes a third of the CPU and half of the header bytes.
+// plain HTTP request, which takes under half of the CPU and half of the header bytes.
 type s3Store struct {
 	at          location
 	bucketURL   string // without a trailing slash

@@ -1,0 +1,37 @@
+# Reading from S3
+
+## The problem
+
+A restore makes at least one GET per file: 1.1 million of them, or 3.3 million when every replica reads the
+store. With 5 kB files, the cost of a request is most of the cost of the file, in CPU and on the wire.
+Pacing also has to see every 503, so a client that retries by itself hides what the pacer steers by.
+
+## Options
+
+32,000 GETs of a 5,000-byte object from the emulator, 32 at a time on 4 cores, three runs each. The CPU
+includes the emulator, which ran in the same process.
+
+| Client | CPU per GET | Request bytes |
+|---|---|---|
+| The AWS SDK's `GetObject` | 355 to 362 µs | 728 |
+| The SDK's endpoint rules and signer, with a plain HTTP request | 140 to 150 µs | 372 |
+
+Reads take the second way. The SDK still finds credentials, regions and endpoints, and makes the writes,
+which are rare. Its retries are off. The price is parsing error replies ourselves, which one function does
+for both paths. It keeps only the error's code, since S3's error replies can repeat key ids and session
+tokens.
+
+The emulator's response headers come to 109 bytes. Real stores send more, so with tiny files a capped link
+carries somewhat more data here than it would from one of them.
+
+## Credentials that expire
+
+The SDK refreshes credentials only when it knows their expiry, which it does not for keys in a shared file.
+After a denial or an expiry, the store reads the standard settings again, at most once a second. So an
+operator can put new keys in the file without restarting a node.
+
+## A wrong guess
+
+The first write to a new SeaweedFS took 19 s, and we suspected `Expect: 100-continue` on large uploads. A
+100-byte write was just as slow, and later 5 MB ones took 0.1 s: the server waits for volume servers to
+rejoin before it grows volumes. Asking it for fewer volumes did not help, so its test is slow.
