@@ -96,12 +96,12 @@ func TestAnyTablesInAnyOrderGetTheirFiles(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, count := range []int{0, 1, 5, 50, 2500, 5000} {
 		random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-		got, last := make([][]backup.File, count), ""
+		got, last := make([][]backup.File, count), int64(0)
 		check(t, b.Files(t.Context(), all[:count], func(table int, f backup.File) error {
-			if f.Name <= last {
-				t.Errorf("%s came after %s", f.Name, last)
+			if f.Size <= last { // sizes rise with the position
+				t.Errorf("%s came out of manifest order", f.Name)
 			}
-			got[table], last = append(got[table], f), f.Name
+			got[table], last = append(got[table], f), f.Size
 			return nil
 		}))
 		for i, table := range all[:count] {
