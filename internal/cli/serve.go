@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/internal/coordinator"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/trust"
@@ -29,6 +30,7 @@ func newServeCommand(env *environment) *cobra.Command {
 	}
 	command.AddCommand(
 		newServeRoleCommand(env, "node", "Run a node, which holds shards and serves clients", node.Run),
+		newServeRoleCommand(env, "coordinator", "Run a coordinator, which holds the catalog and runs jobs", coordinator.Run),
 	)
 	return command
 }

@@ -60,15 +60,19 @@ func (v *View) Healthy(s *pb.Shard) bool {
 	return led
 }
 
-// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again.
-func (v *View) Lost(s *pb.Shard) bool {
-	voters := 0
+// Voters counts the members of a shard that could ever vote again, leaving out one node if it is named.
+func (v *View) Voters(s *pb.Shard, without string) (count int) {
 	for _, r := range s.Members() {
-		if !v.Ruined(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
-			voters++
+		if r.Node != without && !v.Ruined(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
+			count++
 		}
 	}
-	return s.State == pb.Shard_SEALED && voters <= catalog.Copies/2
+	return count
+}
+
+// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again.
+func (v *View) Lost(s *pb.Shard) bool {
+	return s.State == pb.Shard_SEALED && v.Voters(s, "") <= catalog.Copies/2
 }
 
 // Serves reports whether a sealed shard can answer clients, as far as is known.
@@ -122,4 +126,18 @@ func (v *View) Note(s *pb.Shard) string {
 		notes = append(notes, "merging")
 	}
 	return strings.Join(notes, "; ")
+}
+
+// Down reports whether a sealed shard cannot serve until a node returns. An
+// election, or a report that is still on its way, does not count.
+func (v *View) Down(s *pb.Shard) bool {
+	able := 0
+	for _, r := range s.Members() {
+		report := v.Report(s, r)
+		waits := slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return v.nodes[node] != nil && v.Away(node) > 0 })
+		if v.Away(r.Node) <= 0 && !v.Ruined(s, r) && !waits && report.GetState() != pb.ReplicaReport_JOINING {
+			able++
+		}
+	}
+	return s.State == pb.Shard_SEALED && able <= catalog.Copies/2
 }

@@ -1,0 +1,171 @@
+// Package coordinator is the process that holds a copy of the catalog and,
+// while it leads, runs jobs and balancing. It is the I/O shell around the pure
+// packages catalog, health, restore and balance.
+//
+// One lock guards the catalog and everything that the leader knows. It is never
+// held across I/O, and work under it is cut into bounded pieces.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/quorum"
+	"github.com/longshore-db/longshore/internal/rpc"
+)
+
+type coordinator struct {
+	api.UnimplementedAdminServer
+	api.UnimplementedDirectoryServer
+	pb.UnimplementedControlServer
+
+	process.Config
+	pool    *rpc.Pool
+	quorum  *quorum.Quorum
+	leader  atomic.Pointer[leader] // nil unless this process leads
+	stalled atomic.Pointer[string] // why none does, if that is known
+
+	mu      sync.RWMutex
+	catalog *catalog.Catalog
+	applied chan struct{} // closed and replaced whenever the catalog changes
+}
+
+// Run serves as a coordinator until ctx ends.
+func Run(ctx context.Context, config process.Config) (err error) {
+	c := &coordinator{
+		Config: config, pool: rpc.NewPool(config.Folder, config.Dial),
+		catalog: catalog.New(), applied: make(chan struct{}),
+	}
+	defer c.pool.Close()
+	server := rpc.NewServer(config.Folder, config.Log)
+	if c.quorum, err = quorum.Open(config, server, c.pool, c); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.quorum.Close()) }()
+	api.RegisterAdminServer(server, c)
+	api.RegisterDirectoryServer(server, c)
+	pb.RegisterControlServer(server, c)
+	server.Metrics().MustRegister(collector{c})
+
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		defer stop()
+		err = server.Serve(config.Listener)
+	})
+	tasks.Go(func() { c.quorum.Lead(ctx, c.lead) })
+	tasks.Go(func() { c.explainStalls(ctx) })
+	var broken error
+	select {
+	case <-ctx.Done():
+	case <-c.quorum.Broken():
+		broken = errors.New("the catalog's disk is corrupt; start this coordinator again, and it copies the catalog from the others")
+	}
+	stop()
+	server.Close()
+	tasks.Wait()
+	return errors.Join(err, broken)
+}
+
+// Apply implements quorum.State. Its result is a []error, one for each command.
+func (c *coordinator) Apply(index uint64, command []byte) any {
+	var batch pb.Batch
+	if err := proto.Unmarshal(command, &batch); err != nil {
+		panic(fmt.Sprintf("catalog entry %d: %v", index, err))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	errs := c.catalog.Apply(index, &batch)
+	close(c.applied)
+	c.applied = make(chan struct{})
+	return errs
+}
+
+// Capture implements quorum.State.
+func (c *coordinator) Capture() func(io.Writer) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.catalog.Capture()
+}
+
+// Load implements quorum.State.
+func (c *coordinator) Load(r io.Reader) error {
+	loaded, err := catalog.Read(r)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.catalog = loaded
+	return nil
+}
+
+// leading returns the present leader, without proof that it still leads.
+func (c *coordinator) leading() (*leader, error) {
+	if l := c.leader.Load(); l != nil {
+		return l, nil
+	}
+	return nil, c.notLeader()
+}
+
+// confirmed returns the leader, once its catalog has every change made before the call.
+func (c *coordinator) confirmed(ctx context.Context) (*leader, error) {
+	l, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	if c.quorum.Read(ctx) != nil || l.ctx.Err() != nil {
+		return nil, c.notLeader()
+	}
+	return l, nil
+}
+
+// notLeader sends a caller on to the leader or, if there is none, says why that may be.
+func (c *coordinator) notLeader() error {
+	leader := c.quorum.Leader()
+	if note := c.stalled.Load(); leader == "" && note != nil {
+		return api.Errorf(api.Reason_REASON_NOT_LEADER, "unavailable: %s", *note)
+	}
+	return api.NotLeader(leader)
+}
+
+// explainStalls keeps a note of why no coordinator leads, for as long as none does.
+func (c *coordinator) explainStalls(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+		var note *string
+		if c.quorum.Leader() == "" {
+			for _, m := range c.quorum.Members(ctx) {
+				if len(m.WaitingFor) > 0 {
+					note = new(waitNote(m))
+				}
+			}
+		}
+		c.stalled.Store(note)
+	}
+}
+
+// refusal turns an error from the catalog or a planner into one for a caller.
+func refusal(err error) error {
+	switch {
+	case err == nil || api.FailureOf(err) != nil:
+		return err
+	case errors.Is(err, catalog.ErrNoTable):
+		return api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "%v", err)
+	case errors.Is(err, catalog.ErrBusy), errors.Is(err, catalog.ErrStale), errors.Is(err, context.Canceled):
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
+	}
+	return api.Errorf(api.Reason_REASON_REFUSED, "%v", err)
+}
+
+func invalid(err error) error { return api.Errorf(api.Reason_REASON_INVALID, "%v", err) }

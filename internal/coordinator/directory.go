@@ -1,0 +1,143 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// listChunk bounds the records that a listing visits under one hold of the lock.
+	listChunk = 2048
+	maxRoutes = 1000
+)
+
+// Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable (P2).
+func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.LocateResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	t := l.view.Named(r.Table)
+	switch state := t.GetState(); {
+	case t == nil || state == pb.TableRecord_CREATING:
+		return nil, api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table %q", r.Table)
+	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
+		return nil, api.Errorf(api.Reason_REASON_BEING_RESTORED, "table %q is being restored by job %s", r.Table, l.view.Job(t.Job).Id)
+	case state != pb.TableRecord_READY:
+		// Some shards have the fence and some do not, so no answer is final yet.
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being dropped or renamed", r.Table)
+	}
+	response := &api.LocateResponse{TableId: t.Id, Version: t.Version, MinRevision: t.MinRevision}
+	size := 0
+	for s := range l.view.ShardsIn(keys.Span{Start: keys.Encode(t.Id, r.Key), End: keys.TableSpan(t.Id).End}) {
+		if len(response.Routes) >= int(min(r.Limit, maxRoutes)) || size > messageBytes {
+			break
+		}
+		route := &api.Route{Shard: s.Id, Addresses: l.addresses(s)}
+		route.Start, route.End = s.Span().Within(t.Id)
+		response.Routes = append(response.Routes, route)
+		size += len(route.Start) + len(route.End)
+	}
+	return response, nil
+}
+
+// addresses returns where a shard's members are, the likeliest leader first.
+func (l *leader) addresses(s *pb.Shard) (addresses []string) {
+	first, _ := l.view.Leader(s)
+	if first == nil {
+		first = s.Member(s.Leader)
+	}
+	for _, r := range slices.Concat([]*pb.Replica{first}, s.Members()) {
+		if address := l.view.Node(r.Node).Address; !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// ListTables implements api.DirectoryServer.
+func (c *coordinator) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamingServer[api.ListTablesResponse]) error {
+	l, err := c.confirmed(stream.Context())
+	if err != nil {
+		return err
+	}
+	if err := l.informed(stream.Context()); err != nil {
+		return err
+	}
+	return l.eachTable(r.Patterns, r.After, func(tables []*pb.TableRecord) error {
+		return stream.Send(l.describeTables(tables))
+	})
+}
+
+// eachTable passes on the tables that match, or all if there is no pattern,
+// in name order and in chunks. It does not hold the lock while use runs.
+func (l *leader) eachTable(patterns []string, after string, use func([]*pb.TableRecord) error) error {
+	globs, err := backup.CompileGlobs(patterns)
+	if err != nil {
+		return invalid(err)
+	}
+	for more := true; more; {
+		var tables []*pb.TableRecord
+		visited := 0
+		more = false
+		unlock := l.rlock()
+		for name, id := range l.view.NamesFrom(after + "\x00") {
+			if visited++; visited > listChunk {
+				more = true
+				break
+			}
+			after = name
+			if len(patterns) > 0 && !globs.Match(name) {
+				continue
+			}
+			if t := l.view.Table(id); t.Name == name && t.State != pb.TableRecord_CREATING {
+				tables = append(tables, t)
+			}
+		}
+		unlock()
+		if len(tables) > 0 {
+			if err := use(tables); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *leader) describeTables(tables []*pb.TableRecord) *api.ListTablesResponse {
+	defer l.rlock()()
+	response := &api.ListTablesResponse{}
+	for _, t := range tables {
+		table := &api.Table{Id: t.Id, Name: t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
+		table.State, table.Reason = l.tableState(t)
+		response.Tables = append(response.Tables, table)
+	}
+	return response
+}
+
+func (l *leader) tableState(t *pb.TableRecord) (state, reason string) {
+	switch t.State {
+	case pb.TableRecord_RESTORING:
+		return "restoring", ""
+	case pb.TableRecord_FAILED:
+		return "failed", t.Reason
+	case pb.TableRecord_DROPPING:
+		return "unavailable", "being dropped"
+	case pb.TableRecord_RENAMING:
+		return "unavailable", "being renamed"
+	}
+	for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
+		if l.view.Down(s) {
+			return "unavailable", l.view.Note(s)
+		}
+	}
+	return "ready", ""
+}

@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/restore"
+)
+
+// describe returns a job's status. The caller holds the lock.
+func (l *leader) describe(job *pb.JobRecord) *api.Job {
+	var notes restore.Notes
+	if run := l.runs[job.Number]; run != nil {
+		notes = run.notes
+	}
+	return restore.Progress(l.view, job, notes)
+}
+
+// job returns the confirmed leader and one of its jobs.
+func (c *coordinator) job(ctx context.Context, id string) (*leader, *pb.JobRecord, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer l.rlock()()
+	job := l.view.JobNamed(id)
+	if job == nil {
+		return nil, nil, api.Errorf(api.Reason_REASON_NO_SUCH_JOB, "no such job %q; `longshore jobs` lists them", id)
+	}
+	return l, job, nil
+}
+
+// GetJob implements api.AdminServer.
+func (c *coordinator) GetJob(ctx context.Context, r *api.GetJobRequest) (*api.Job, error) {
+	l, job, err := c.job(ctx, r.Id)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(r.WaitMs)*time.Millisecond)
+	defer cancel()
+	if err := l.await(ctx, func() bool { return job.State != pb.JobRecord_RUNNING }); err != nil && ctx.Err() == nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	return l.describe(job), nil
+}
+
+// ListJobs implements api.AdminServer.
+func (c *coordinator) ListJobs(ctx context.Context, _ *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	response := &api.ListJobsResponse{}
+	for _, job := range l.view.Jobs() {
+		response.Jobs = append(response.Jobs, l.describe(job))
+	}
+	return response, nil
+}
+
+// ControlJob implements api.AdminServer.
+func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) (*api.Job, error) {
+	l, job, err := c.job(ctx, r.Id)
+	if err != nil {
+		return nil, err
+	}
+	if r.Action == api.ControlJobRequest_ACTION_RESUME {
+		if err := l.informed(ctx); err != nil {
+			return nil, err
+		}
+	}
+	commands, err := l.control(job, r)
+	if err == nil {
+		err = l.propose(commands...)
+	}
+	defer l.lock()()
+	if job.State == pb.JobRecord_RUNNING {
+		l.startRun(job.Number, nil)
+	}
+	if err != nil {
+		return nil, refusal(err)
+	}
+	return l.describe(job), nil
+}
+
+func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {
+	defer l.rlock()()
+	switch r.Action {
+	case api.ControlJobRequest_ACTION_RESUME:
+		return restore.Resume(l.view, job)
+	case api.ControlJobRequest_ACTION_FIRST:
+		globs, err := backup.CompileGlobs(r.First)
+		if err != nil {
+			return nil, invalid(err)
+		}
+		command, matched := restore.First(l.view, job, globs.Match)
+		if !matched {
+			return nil, fmt.Errorf("no table that job %s has yet to restore matches %q", job.Id, r.First)
+		}
+		return []*pb.Command{command}, nil
+	}
+	if r.RateLimit < 0 {
+		return nil, invalid(errors.New("a rate cannot be negative"))
+	}
+	control := &pb.ControlJob{Job: job.Number, Action: r.Action, RateLimit: r.RateLimit}
+	return []*pb.Command{{Kind: &pb.Command_ControlJob{ControlJob: control}}}, nil
+}

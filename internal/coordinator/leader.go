@@ -1,0 +1,193 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// leader is one spell of leading. When anything is in doubt, such as whether a
+// proposal was applied, the spell ends, and the next starts from the catalog alone.
+type leader struct {
+	*coordinator
+	ctx    context.Context
+	resign context.CancelFunc
+	tasks  sync.WaitGroup
+	wake   signal // of the loop
+
+	// planning is held while a job is placed and its plan written, so that the next sees it whole.
+	planning sync.Mutex
+
+	// Guarded by mu.
+	view     *health.View
+	balancer *balance.Balancer
+	sessions map[string]*session
+	runs     map[uint64]*run // by job
+	orders   []*pb.JobOrder
+	probes   map[uint64]*probe
+}
+
+// signal wakes one waiter. Signals that it has not yet seen count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// lead runs for as long as this process leads.
+func (c *coordinator) lead(ctx context.Context) {
+	for ctx.Err() == nil {
+		if c.quorum.Read(ctx) == nil {
+			c.leadOnce(ctx)
+		}
+		sleep(ctx, 100*time.Millisecond)
+	}
+}
+
+func (c *coordinator) leadOnce(ctx context.Context) {
+	l := &leader{
+		coordinator: c, wake: newSignal(), balancer: balance.New(),
+		sessions: map[string]*session{}, runs: map[uint64]*run{}, probes: map[uint64]*probe{},
+	}
+	l.ctx, l.resign = context.WithCancel(ctx)
+	defer l.resign()
+	// This entry also settles the fate of every proposal from an earlier spell.
+	if l.propose(&pb.Command{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}) != nil {
+		return
+	}
+	l.clearSpools()
+	c.mu.Lock()
+	l.view = health.New(c.catalog, time.Now())
+	c.catalog.Watch(l)
+	for _, job := range c.catalog.Running() {
+		l.startRun(job.Number, nil)
+	}
+	c.mu.Unlock()
+	c.leader.Store(l)
+	c.Log.Info("leading the cluster")
+
+	l.loop()
+
+	c.leader.Store(nil)
+	c.mu.Lock()
+	l.view.Watch(nil)
+	c.mu.Unlock()
+	l.tasks.Wait()
+	c.Log.Info("no longer leading the cluster")
+}
+
+// lock takes the lock for a change to the view, and returns the function that releases it.
+func (l *leader) lock() (unlock func()) {
+	l.mu.Lock()
+	l.view.Now = time.Now()
+	return l.mu.Unlock
+}
+
+// rlock takes the lock for reading, and returns the function that releases it.
+func (l *leader) rlock() (unlock func()) {
+	l.mu.RLock()
+	return l.mu.RUnlock
+}
+
+// ShardChanged implements catalog.Watcher.
+func (l *leader) ShardChanged(before, after *pb.Shard) {
+	l.view.ShardChanged(before, after)
+	l.wake.send()
+	if before != nil && after != nil && before.Published != after.Published {
+		return // replicas need not hear of it
+	}
+	for _, s := range []*pb.Shard{before, after} {
+		for _, r := range s.Members() {
+			if session := l.sessions[r.Node]; session != nil {
+				session.changed(s.Id)
+			}
+		}
+	}
+}
+
+// NodeChanged implements catalog.Watcher.
+func (l *leader) NodeChanged(name string) {
+	l.view.NodeChanged(name)
+	l.wake.send()
+	if s := l.sessions[name]; s != nil && !l.view.Status(name).Live {
+		delete(l.sessions, name)
+		s.end()
+	}
+	for _, s := range l.sessions {
+		s.peerChanged(name)
+	}
+}
+
+// commit applies commands as one log entry, and returns why each was refused, or nil.
+func (l *leader) commit(commands []*pb.Command) ([]error, error) {
+	entry, err := proto.Marshal(&pb.Batch{UnixMs: time.Now().UnixMilli(), Commands: commands})
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.quorum.Propose(l.ctx, entry)
+	if err != nil {
+		if l.ctx.Err() == nil {
+			l.Log.Warn("a catalog write did not complete", "error", err)
+		}
+		l.resign()
+		return nil, l.notLeader()
+	}
+	l.wake.send()
+	return result.([]error), nil
+}
+
+// propose commits commands, and fails if any was refused.
+func (l *leader) propose(commands ...*pb.Command) error {
+	refusals, err := l.commit(commands)
+	if err != nil {
+		return err
+	}
+	return errors.Join(refusals...)
+}
+
+// await returns once done does, which it calls under the read lock after each
+// change to the catalog, and a few times a second.
+func (l *leader) await(ctx context.Context, done func() bool) error {
+	for {
+		l.mu.RLock()
+		ok, applied := done(), l.applied
+		l.mu.RUnlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-applied:
+		case <-time.After(100 * time.Millisecond):
+		case <-l.ctx.Done():
+			return l.notLeader()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// informed waits until a new leader has heard from the nodes that are live.
+func (l *leader) informed(ctx context.Context) error { return l.await(ctx, l.view.Informed) }
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+var _ catalog.Watcher = (*leader)(nil)

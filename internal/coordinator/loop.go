@@ -1,0 +1,143 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/restore"
+)
+
+const (
+	// tick is how often the loop looks at what only time changes.
+	tick = 200 * time.Millisecond
+	// stepShards bounds the shards looked at under one hold of the lock.
+	stepShards = 2048
+)
+
+// chore is work whose cost grows with the cluster. It is spaced out so that it
+// never takes more than a tenth of the time.
+type chore struct{ next time.Time }
+
+func (c *chore) run(rest time.Duration, work func()) bool {
+	began := time.Now()
+	if began.Before(c.next) {
+		return false
+	}
+	work()
+	c.next = time.Now().Add(max(rest, 9*time.Since(began)))
+	return true
+}
+
+// schedule is the loop's own state.
+type schedule struct {
+	repair, census chore
+	// stale means that something has changed since the last census.
+	stale bool
+}
+
+// loop turns changes into catalog writes until the spell ends. Whatever
+// arrives during one write goes into the next, so writes batch by themselves.
+func (l *leader) loop() {
+	var s schedule
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-l.wake:
+		case <-timer.C:
+		case <-l.ctx.Done():
+			return
+		}
+		commands, wait := l.decide(&s)
+		timer.Reset(wait)
+		if len(commands) == 0 {
+			continue
+		}
+		refusals, _ := l.commit(commands)
+		for _, err := range refusals {
+			if err != nil && !errors.Is(err, catalog.ErrStale) {
+				l.Log.Error("the catalog refused a step", "error", err)
+			}
+		}
+		s.stale = true
+	}
+}
+
+// decide returns the next commands, and how long to wait if nothing happens.
+func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration) {
+	defer l.lock()()
+	v := l.view
+	l.updateOrders()
+
+	shards, more := v.Touched(stepShards)
+	if more {
+		l.wake.send()
+	}
+	s.stale = s.stale || len(shards) > 0
+	commands = restore.Step(v, shards)
+	for _, shard := range shards {
+		if command := l.balancer.Step(v, shard); command != nil {
+			commands = append(commands, command)
+		}
+	}
+
+	s.repair.run(tick/2, func() {
+		round := balance.NewRound(v)
+		l.balancer.Tick(v)
+		l.balancer.Repair(round)
+		restore.Rescatter(round)
+		commands = append(commands, round.Commands...)
+	})
+	if len(commands) > 0 || more {
+		return commands, tick
+	}
+
+	// Balancing waits while a job loads, unless another job needs it in order to finish.
+	settling := restore.Settling(v)
+	loading := slices.ContainsFunc(v.Running(), func(job *pb.JobRecord) bool { return !job.Held && !catalog.Loaded(job) })
+	if !v.Informed() || len(settling) == 0 && (loading || !s.stale) {
+		return nil, tick
+	}
+	rest := tick
+	if len(settling) > 0 {
+		rest = tick / 20
+	}
+	if s.census.run(rest, func() { commands = l.census(settling) }) {
+		s.stale = false
+	}
+	return commands, min(tick, time.Until(s.census.next))
+}
+
+// census evens the cluster out, and finishes the jobs that wait for nothing more.
+func (l *leader) census(settling []*pb.JobRecord) []*pb.Command {
+	round := balance.NewRound(l.view)
+	verdict := l.balancer.Even(round, settling)
+	for _, job := range settling {
+		finish, waitsFor := restore.Finish(l.view, job, verdict)
+		if finish != nil {
+			round.Add(finish)
+		}
+		if run := l.runs[job.Number]; run != nil {
+			run.notes.WaitsFor = waitsFor
+		}
+	}
+	return round.Commands
+}
+
+// updateOrders tells the nodes at once when a job starts, stops or changes.
+func (l *leader) updateOrders() {
+	orders := restore.Orders(l.view)
+	if slices.EqualFunc(orders, l.orders, func(a, b *pb.JobOrder) bool { return proto.Equal(a, b) }) {
+		return
+	}
+	l.orders = orders
+	for _, s := range l.sessions {
+		s.wake.send()
+	}
+}

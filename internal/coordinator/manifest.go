@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Manifest implements pb.ControlServer. A shard's content at an epoch never
+// changes, so even a deposed leader's answer is right.
+func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamingServer[pb.ManifestPart]) error {
+	l, err := c.leading()
+	if err != nil {
+		return err
+	}
+	var (
+		s      *pb.Shard
+		tables []*pb.TableRecord
+		m      *manifest.Manifest
+	)
+	err = l.await(stream.Context(), func() bool {
+		if s = l.view.Shard(r.Shard); s == nil || s.State != pb.Shard_LOADING || s.Content.Epoch != r.Epoch {
+			s = nil
+			return true
+		}
+		if run := l.runs[s.Job]; run != nil && run.manifest != nil {
+			m, tables = run.manifest, l.view.Pending(s)
+		}
+		return m != nil || s.Job == 0
+	})
+	if err != nil {
+		return err
+	}
+	if s == nil {
+		return api.Errorf(api.Reason_REASON_REFUSED, "shard %d is not loading at epoch %d", r.Shard, r.Epoch)
+	}
+	err = sendFiles(stream, m, s, tables)
+	if errors.Is(err, manifest.ErrSpool) {
+		l.discardManifest(s.Job, m, err)
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
+	}
+	return err
+}
+
+func sendFiles(stream grpc.ServerStreamingServer[pb.ManifestPart], m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord) error {
+	part, size := &pb.ManifestPart{}, 0
+	for _, t := range tables {
+		first, count := t.FirstFile, t.Files
+		if s.Content.Piece {
+			first, count = s.Content.FirstFile, s.Content.Files
+		}
+		files, expected, err := m.Files(first, count)
+		if err != nil {
+			return err
+		}
+		if !s.Content.Piece {
+			expected = t.Totals()
+		}
+		entry := &pb.TableFiles{Id: t.Id, Expected: expected}
+		part.Tables = append(part.Tables, entry)
+		for _, f := range files {
+			if size > messageBytes {
+				if err := stream.Send(part); err != nil {
+					return err
+				}
+				entry = &pb.TableFiles{Id: t.Id, Expected: expected}
+				part, size = &pb.ManifestPart{Tables: []*pb.TableFiles{entry}}, 0
+			}
+			entry.Files = append(entry.Files, f)
+			size += proto.Size(f)
+		}
+	}
+	return stream.Send(part)
+}
+
+// discardManifest makes a job's run read the manifest again, since its local copy is damaged.
+func (l *leader) discardManifest(job uint64, m *manifest.Manifest, cause error) {
+	unlock := l.lock()
+	run := l.runs[job]
+	current := run != nil && run.manifest == m
+	if current {
+		run.manifest = nil
+	}
+	unlock()
+	if current {
+		l.Log.Warn("reading a manifest again", "error", cause)
+		l.closeManifest(m)
+	}
+}

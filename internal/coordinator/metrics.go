@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func metric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("longshore_"+name, help, labels, nil)
+}
+
+var (
+	leadingMetric       = metric("coordinator_leading", "1 on the leading coordinator, which alone has the cluster's and the jobs' metrics.")
+	catalogBytesMetric  = metric("catalog_written_bytes_total", "Bytes of catalog log and checkpoints written.")
+	nodesMetric         = metric("cluster_nodes", "Active nodes.", "state")
+	tablesMetric        = metric("cluster_tables", "Tables in any state.")
+	shardsMetric        = metric("cluster_shards", "Shards in any state.")
+	jobBytesMetric      = metric("job_bytes", "Stored bytes of a running job.", "job")
+	jobBytesDoneMetric  = metric("job_done_bytes", "Stored bytes that a running job has done.", "job")
+	jobTablesMetric     = metric("job_tables", "Tables of a running job.", "job")
+	jobTablesDoneMetric = metric("job_done_tables", "Tables that a running job has reported.", "job")
+	jobPausedMetric     = metric("job_paused", "1 while a job is paused.", "job")
+)
+
+// collector reads the metrics from the catalog's counters when they are asked for.
+type collector struct{ *coordinator }
+
+// Describe implements prometheus.Collector. It names nothing, since the set changes with leadership.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	var metrics []prometheus.Metric
+	gauge := func(desc *prometheus.Desc, value int64, labels ...string) {
+		metrics = append(metrics, prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...))
+	}
+	flag := map[bool]int64{true: 1}
+	l := c.leader.Load()
+	gauge(leadingMetric, flag[l != nil])
+	if l != nil {
+		unlock := l.rlock()
+		gauge(nodesMetric, int64(len(l.view.Usable())), "live")
+		gauge(nodesMetric, int64(len(l.view.Absent())), "away")
+		gauge(tablesMetric, int64(l.view.TableCount()))
+		gauge(shardsMetric, int64(l.view.ShardCount()))
+		for _, record := range l.view.Running() {
+			job := l.describe(record)
+			gauge(jobBytesMetric, job.Bytes, job.Id)
+			gauge(jobBytesDoneMetric, job.BytesDone, job.Id)
+			gauge(jobTablesMetric, job.Tables, job.Id)
+			gauge(jobTablesDoneMetric, job.TablesDone, job.Id)
+			gauge(jobPausedMetric, flag[job.State == "paused"], job.Id)
+		}
+		unlock()
+	}
+	out <- prometheus.MustNewConstMetric(catalogBytesMetric, prometheus.CounterValue, float64(c.quorum.BytesWritten()))
+	for _, m := range metrics {
+		out <- m
+	}
+}

@@ -1,0 +1,157 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/quorum"
+)
+
+// ListNodes implements api.AdminServer.
+func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*api.ListNodesResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &api.ListNodesResponse{CatalogBytes: c.quorum.BytesWritten()}
+	for _, m := range c.quorum.Members(ctx) {
+		response.Nodes = append(response.Nodes, &api.Node{
+			Name: m.Name, Role: "coordinator", Zone: m.Zone, Address: m.Address, State: "active",
+			Live: m.Live && m.Running, Leader: m.Leader, Note: waitNote(m),
+		})
+	}
+	defer l.rlock()()
+	for _, n := range l.view.Nodes() {
+		h, status := l.view.Holding(n.Name), l.view.Status(n.Name)
+		node := &api.Node{
+			Name: n.Name, Role: "node", Zone: n.Zone, Address: n.Address, State: strings.ToLower(n.State.String()),
+			Live: status.Live, Replicas: int64(h.Replicas), Leaders: int64(h.Leaders), StoredBytes: h.Bytes, FreeBytes: status.Free,
+		}
+		if rate, current := status.Rate(); current {
+			node.Rate = rate
+		}
+		for _, job := range status.Jobs {
+			if status.Live && job.Trouble != "" {
+				node.Note = job.Trouble
+			}
+		}
+		response.Nodes = append(response.Nodes, node)
+	}
+	return response, nil
+}
+
+func waitNote(m quorum.Member) string {
+	if len(m.WaitingFor) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s has restarted and waits to hear from %s (for one that will never return, run `longshore recover --gone NAME`)",
+		m.Name, strings.Join(m.WaitingFor, " and "))
+}
+
+// ChangeNode implements api.AdminServer. Removing a node drains it first.
+func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) (*api.ChangeNodeResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	remove := r.Action == api.ChangeNodeRequest_ACTION_REMOVE
+	if !l.isNode(r.Name) {
+		if err = errors.New("only a node can be drained; `longshore nodes` lists them"); remove {
+			err = c.quorum.Remove(ctx, r.Name)
+		}
+		if remove && err != nil && !errors.Is(err, quorum.ErrNotMember) && !errors.Is(err, quorum.ErrRefused) {
+			return nil, l.notLeader()
+		}
+		return &api.ChangeNodeResponse{}, unknownName(r.Name, err)
+	}
+	if err := l.setNodeState(r.Name, pb.NodeRecord_DRAINING); err != nil {
+		return nil, err
+	}
+	unlock := l.rlock()
+	left := len(l.view.Holding(r.Name).Shards)
+	unlock()
+	if left == 0 && remove {
+		err = l.setNodeState(r.Name, pb.NodeRecord_GONE)
+	}
+	return &api.ChangeNodeResponse{ReplicasLeft: int64(left)}, err
+}
+
+func unknownName(name string, err error) error {
+	if errors.Is(err, quorum.ErrNotMember) {
+		err = fmt.Errorf("there is no node or coordinator %q; `longshore nodes` lists them", name)
+	}
+	return refusal(err)
+}
+
+func (l *leader) isNode(name string) bool {
+	defer l.rlock()()
+	return l.view.Node(name) != nil
+}
+
+func (l *leader) setNodeState(name string, state pb.NodeRecord_State) error {
+	return refusal(l.propose(&pb.Command{Kind: &pb.Command_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}}))
+}
+
+// Recover implements api.AdminServer. Any coordinator can give up on another
+// coordinator; only the leader can give up on a node.
+func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.RecoverResponse, error) {
+	for _, m := range c.quorum.Members(ctx) {
+		if m.Name != r.Gone {
+			continue
+		}
+		if m.Live {
+			return nil, api.Errorf(api.Reason_REASON_REFUSED, "%s is live; to retire it, run `longshore node remove %s`", m.Name, m.Name)
+		}
+		risks := []string{fmt.Sprintf("If another coordinator's disk was rolled back or emptied, catalog changes that only it and %s held are lost.", m.Name)}
+		if r.DryRun {
+			return &api.RecoverResponse{Risks: risks}, nil
+		}
+		return &api.RecoverResponse{Risks: risks}, refusal(c.quorum.Gone(r.Gone))
+	}
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.informed(ctx); err != nil {
+		return nil, err
+	}
+	risks, err := l.risksWithout(r.Gone)
+	if err == nil && !r.DryRun {
+		err = l.setNodeState(r.Gone, pb.NodeRecord_GONE)
+	}
+	return &api.RecoverResponse{Risks: risks}, unknownName(r.Gone, err)
+}
+
+// risksWithout says what may be lost if a node never returns.
+func (l *leader) risksWithout(name string) (risks []string, err error) {
+	defer l.rlock()()
+	v := l.view
+	if v.Node(name) == nil {
+		return nil, quorum.ErrNotMember
+	}
+	if v.Status(name).Live {
+		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
+	}
+	var waiting, doomed int
+	for id := range v.Holding(name).Shards {
+		s := v.Shard(id)
+		switch others := v.Voters(s, name); {
+		case !s.Published || v.Serves(s):
+		case others < 2:
+			doomed++
+		default:
+			waiting++
+		}
+	}
+	if waiting > 0 {
+		risks = append(risks, fmt.Sprintf("%d shards will stop waiting for %s. If another of their disks was rolled back, writes that only it and %s held are lost.", waiting, name, name))
+	}
+	if doomed > 0 {
+		risks = append(risks, fmt.Sprintf("%d shards will have lost their majority. Their tables stay unavailable until they are dropped and restored again.", doomed))
+	}
+	return risks, nil
+}

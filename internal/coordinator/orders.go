@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/restore"
+)
+
+// messageBytes is the size at which a stream's message is ended and the next begun.
+const messageBytes = 256 << 10
+
+// session is what one node has been told, and what it has yet to be. Its
+// fields change under the write lock, or in its own sender under the read lock.
+type session struct {
+	node string
+	disk uint64
+	end  func()
+	wake signal
+
+	shards map[uint64]struct{}     // changed since the last orders
+	peers  map[string]bool         // those it needs, and whether it has their present record
+	stale  bool                    // some peer's record has changed
+	jobs   map[uint64]*pb.JobOrder // as last sent
+	probes []*pb.Probe
+}
+
+func newSession(v *health.View, h *pb.Hello, end func()) *session {
+	s := &session{
+		node: h.Name, disk: h.Disk, end: end, wake: newSignal(),
+		shards: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
+	}
+	maps.Copy(s.shards, v.Holding(h.Name).Shards)
+	return s
+}
+
+func (s *session) changed(shard uint64) {
+	s.shards[shard] = struct{}{}
+	s.wake.send()
+}
+
+func (s *session) peerChanged(name string) {
+	if s.peers[name] {
+		s.peers[name], s.stale = false, true
+		s.wake.send()
+	}
+}
+
+// collect returns all that has changed for the node, and counts it as sent.
+func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
+	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes}
+	tell := func(name string) {
+		if !s.peers[name] {
+			s.peers[name] = true
+			n := v.Node(name)
+			orders.Peers = append(orders.Peers, &pb.Peer{Name: name, Address: n.Address, Zone: n.Zone, Gone: n.State == pb.NodeRecord_GONE})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
+		shard := v.Shard(id)
+		if shard.ReplicaOn(s.node, s.disk) == nil {
+			orders.Removed = append(orders.Removed, id)
+			continue
+		}
+		orders.Shards = append(orders.Shards, shard)
+		for _, r := range shard.Members() {
+			tell(r.Node)
+		}
+	}
+	if s.stale {
+		for name := range s.peers {
+			tell(name)
+		}
+	}
+	if len(s.shards) > 0 {
+		s.shards = map[uint64]struct{}{}
+	}
+	s.stale, s.probes = false, nil
+	s.collectJobs(v, jobs, orders)
+	return orders
+}
+
+func (s *session) collectJobs(v *health.View, jobs []*pb.JobOrder, orders *pb.Orders) {
+	for id := range s.jobs {
+		if !slices.ContainsFunc(jobs, func(job *pb.JobOrder) bool { return job.Job == id }) {
+			delete(s.jobs, id)
+			orders.EndedJobs = append(orders.EndedJobs, id)
+		}
+	}
+	for _, job := range jobs {
+		if job.RateLimit != 0 {
+			job = proto.CloneOf(job)
+			job.RateLimit = restore.Share(v, job, s.node)
+		}
+		if sent := s.jobs[job.Job]; sent != job && !proto.Equal(sent, job) {
+			orders.Jobs = append(orders.Jobs, job)
+		}
+		s.jobs[job.Job] = job
+	}
+}
+
+// cut spreads a batch of orders over messages of bounded size. Peers go in the
+// first, and all else but shards in the last.
+func cut(orders *pb.Orders) (parts []*pb.Orders) {
+	for size, i := 0, 0; i < len(orders.Shards); i++ {
+		if size += proto.Size(orders.Shards[i]); size > messageBytes {
+			parts = append(parts, &pb.Orders{Cluster: orders.Cluster, Peers: orders.Peers, Shards: orders.Shards[:i+1]})
+			orders.Peers, orders.Shards = nil, orders.Shards[i+1:]
+			size, i = 0, -1
+		}
+	}
+	return append(parts, orders)
+}

@@ -1,0 +1,156 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/restore"
+)
+
+// run is the leader's part in a running job: it holds the manifest for the
+// nodes, and finishes the plan if that was interrupted. Guarded by mu.
+type run struct {
+	manifest *manifest.Manifest // nil while it is being read
+	notes    restore.Notes
+}
+
+// startRun starts a job's run unless it has one, with the manifest if that is
+// at hand. The caller holds the lock.
+func (l *leader) startRun(number uint64, m *manifest.Manifest) {
+	if l.runs[number] != nil || l.ctx.Err() != nil {
+		if m != nil {
+			l.closeManifest(m)
+		}
+		return
+	}
+	r := &run{manifest: m}
+	l.runs[number] = r
+	l.tasks.Go(func() {
+		for l.keepRun(number, r) {
+			err := l.prepare(number, r)
+			unlock := l.lock()
+			r.notes.Trouble = ""
+			if err != nil {
+				r.notes.Trouble = err.Error()
+			}
+			unlock()
+			sleep(l.ctx, beat)
+		}
+	})
+}
+
+// keepRun reports whether the run is still needed, and ends it if not.
+func (l *leader) keepRun(number uint64, r *run) bool {
+	unlock := l.lock()
+	job, m := l.view.Job(number), r.manifest
+	if job.State == pb.JobRecord_RUNNING && l.ctx.Err() == nil {
+		unlock()
+		return true
+	}
+	if job.State != pb.JobRecord_RUNNING {
+		l.Log.Info("a job has ended", "job", job.Id, "state", job.State.String())
+	}
+	delete(l.runs, number)
+	unlock()
+	if m != nil {
+		l.closeManifest(m)
+	}
+	return false
+}
+
+// prepare makes sure that the manifest is at hand and the plan is complete.
+func (l *leader) prepare(number uint64, r *run) (err error) {
+	unlock := l.rlock()
+	job, m := l.view.Job(number), r.manifest
+	planned := catalog.Planned(job)
+	idle := catalog.Loaded(job) && l.view.Flow(number).Loading == 0
+	unlock()
+	if m == nil && !idle {
+		if m, err = l.loadManifest(l.ctx, job.Request, job.Digest, int(job.PlannedNodes)); err != nil {
+			return fmt.Errorf("reading the backup's manifest: %w", err)
+		}
+		unlock := l.lock()
+		r.manifest = m
+		unlock()
+	}
+	if planned {
+		return nil
+	}
+	if err := l.informed(l.ctx); err != nil {
+		return err
+	}
+	l.planning.Lock()
+	defer l.planning.Unlock()
+	return l.writePlan(number, m, nil)
+}
+
+// writePlan writes what is missing of a job's fine plan, placing the shards
+// unless p has. The caller holds the planning lock.
+func (l *leader) writePlan(number uint64, m *manifest.Manifest, p *scattered) (err error) {
+	unlock := l.rlock()
+	job := proto.CloneOf(l.view.Job(number))
+	unlock()
+	if catalog.Planned(job) || job.State != pb.JobRecord_RUNNING {
+		return nil
+	}
+	if err := restore.CheckSplit(job, m.Split); err != nil {
+		return err
+	}
+	for batch := range restore.TableBatches(job, m.Tables) {
+		if err := l.propose(batch); err != nil {
+			return err
+		}
+	}
+	rest := m.Split.Shards[job.ShardsWritten:]
+	if p == nil {
+		if p, err = l.scatter(job.Request, rest); err != nil {
+			return err
+		}
+	}
+	for batch := range restore.ShardBatches(job, rest, p.nodes, p.placement) {
+		if err := l.propose(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leader) spools() string { return l.FS.PathJoin(l.Data, "spool") }
+
+// clearSpools deletes the copies of manifests that a crash left behind.
+func (l *leader) clearSpools() {
+	if err := l.FS.RemoveAll(l.spools()); err != nil {
+		l.Log.Warn("deleting old copies of manifests", "error", err)
+	}
+}
+
+func (l *leader) loadManifest(ctx context.Context, r *api.RestoreRequest, digest []byte, nodes int) (*manifest.Manifest, error) {
+	if err := l.FS.MkdirAll(l.spools(), 0o700); err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	m, err := manifest.Load(ctx, manifest.Request{
+		URL: r.Url, Selection: backup.Selection{Include: r.Tables, Exclude: r.Exclude}, First: r.First,
+		Digest: digest, Split: restore.SplitOptions(r, nodes), Dial: l.Dial,
+		SpoolFS: l.FS, SpoolPath: l.FS.PathJoin(l.spools(), fmt.Sprintf("%016x", rand.Uint64())),
+	})
+	if err == nil {
+		l.Log.Info("read a manifest", "tables", len(m.Tables), "seconds", time.Since(began).Seconds())
+	}
+	return m, err
+}
+
+func (l *leader) closeManifest(m *manifest.Manifest) {
+	if err := m.Close(); err != nil {
+		l.Log.Warn("deleting the copy of a manifest", "error", err)
+	}
+}

@@ -1,0 +1,173 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// beat is the longest that a session goes without a message to its node.
+	beat = 500 * time.Millisecond
+	// silence is how long a node may send nothing before its session ends.
+	silence = 4 * time.Second
+)
+
+type sessionStream = grpc.BidiStreamingServer[pb.Report, pb.Orders]
+
+// Session implements pb.ControlServer.
+func (c *coordinator) Session(stream sessionStream) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	l, err := c.confirmed(stream.Context())
+	if err != nil {
+		return err
+	}
+	if err := l.admit(first.Hello); err != nil {
+		return refusal(err)
+	}
+	ctx, end := context.WithCancel(l.ctx)
+	defer end()
+	s := l.connect(first.Hello, end)
+	if s == nil {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: another run of %s has joined", first.Hello.Name)
+	}
+	defer l.disconnect(s)
+	l.take(s, first)
+
+	// Both block on the stream, and end when this handler returns.
+	go l.receive(s, stream)
+	go l.send(ctx, s, stream)
+	<-ctx.Done()
+	if l.ctx.Err() != nil {
+		return l.notLeader()
+	}
+	return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the session has ended")
+}
+
+// admit registers a new run of a node.
+func (l *leader) admit(h *pb.Hello) error {
+	if h.GetName() == "" || h.Address == "" {
+		return invalid(errors.New("a session begins with the node's name and address"))
+	}
+	known, err := l.checkHello(h)
+	if err != nil || known {
+		return err
+	}
+	l.Log.Info("a node has started", "node", h.Name, "address", h.Address)
+	return l.propose(&pb.Command{Kind: &pb.Command_Register{Register: &pb.NodeRecord{
+		Name: h.Name, Address: h.Address, Zone: h.Zone, Disk: h.Disk, Incarnation: h.Incarnation,
+	}}})
+}
+
+func (l *leader) checkHello(h *pb.Hello) (known bool, err error) {
+	defer l.rlock()()
+	if h.Cluster != 0 && h.Cluster != l.view.Cluster() {
+		return false, fmt.Errorf("the data of %s belongs to another catalog; bring that one's coordinators back, or empty the node's data folder", h.Name)
+	}
+	for _, n := range l.view.Nodes() {
+		switch {
+		case n.Name != h.Name && n.Disk == h.Disk && n.State != pb.NodeRecord_GONE:
+			return false, fmt.Errorf("this data folder belongs to %s; start it with --name %s, or give it an empty folder", n.Name, n.Name)
+		case n.Name == h.Name && n.Address != h.Address && l.view.Status(n.Name).Live:
+			return false, fmt.Errorf("a node named %s is already running at %s; choose another --name", n.Name, n.Address)
+		}
+	}
+	n := l.view.Node(h.Name)
+	return n.GetIncarnation() == h.Incarnation && n.GetDisk() == h.Disk && n.GetState() != pb.NodeRecord_GONE, nil
+}
+
+// connect starts a session in place of any other, or returns nil if the node has since restarted.
+func (l *leader) connect(h *pb.Hello, end func()) *session {
+	defer l.lock()()
+	if n := l.view.Node(h.Name); n.Incarnation != h.Incarnation || n.State == pb.NodeRecord_GONE {
+		return nil
+	}
+	if old := l.sessions[h.Name]; old != nil {
+		old.end()
+	}
+	s := newSession(l.view, h, end)
+	l.sessions[h.Name] = s
+	l.view.Connect(h.Name)
+	return s
+}
+
+func (l *leader) disconnect(s *session) {
+	defer l.lock()()
+	if l.sessions[s.node] != s {
+		return
+	}
+	delete(l.sessions, s.node)
+	l.view.Disconnect(s.node)
+	l.wake.send()
+	if l.ctx.Err() == nil {
+		l.Log.Info("lost touch with a node", "node", s.node)
+	}
+}
+
+func (l *leader) receive(s *session, stream sessionStream) {
+	defer s.end()
+	watchdog := time.AfterFunc(silence, s.end)
+	defer watchdog.Stop()
+	for {
+		report, err := stream.Recv()
+		if err != nil {
+			return
+		}
+		watchdog.Stop() // waiting for the lock is not the node's fault
+		l.take(s, report)
+		watchdog.Reset(silence)
+	}
+}
+
+func (l *leader) take(s *session, report *pb.Report) {
+	defer l.lock()()
+	if l.sessions[s.node] != s || l.ctx.Err() != nil {
+		return
+	}
+	l.view.Take(s.node, report)
+	for _, result := range report.Probes {
+		l.probes[result.Id].answer(s.node, result.Error)
+	}
+	if len(report.Replicas) > 0 {
+		l.wake.send()
+	}
+}
+
+func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
+	defer s.end()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-s.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		unlock := l.rlock()
+		var orders *pb.Orders
+		// Once the spell ends the session hears of no changes, and must claim no revision.
+		if l.ctx.Err() == nil && l.sessions[s.node] == s {
+			orders = s.collect(l.view, l.orders)
+		}
+		unlock()
+		if orders == nil {
+			return
+		}
+		for _, part := range cut(orders) {
+			if stream.Send(part) != nil {
+				return
+			}
+		}
+		timer.Reset(beat)
+	}
+}

@@ -1,0 +1,259 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/restore"
+)
+
+const maxJobID = 128
+
+// Restore implements api.AdminServer. It changes nothing until the whole
+// manifest has been checked, every node can read the backup, the names are
+// free and the shards fit.
+func (c *coordinator) Restore(ctx context.Context, r *api.RestoreRequest) (*api.RestoreResponse, error) {
+	submitted := time.Now()
+	if err := checkRestore(r); err != nil {
+		return nil, invalid(err)
+	}
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	response, err := l.submit(ctx, r, submitted)
+	if l.ctx.Err() != nil {
+		return nil, l.notLeader()
+	}
+	return response, refusal(err)
+}
+
+func checkRestore(r *api.RestoreRequest) (err error) {
+	if !strings.Contains(r.Url, "://") {
+		return errors.New("the backup's URL must begin with s3:// or file://")
+	}
+	if r.Url, err = objstore.Normalize(r.Url); err != nil {
+		return err
+	}
+	if r.ShardSize < 0 || r.RateLimit < 0 {
+		return errors.New("sizes and rates cannot be negative")
+	}
+	if r.Token == 0 {
+		r.Token = rand.Uint64() | 1
+	}
+	return checkJobID(r.Id)
+}
+
+func checkJobID(id string) error {
+	if len(id) > maxJobID || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
+		return fmt.Errorf("a job's id is text of up to %d bytes, with no control characters", maxJobID)
+	}
+	return nil
+}
+
+func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted time.Time) (*api.RestoreResponse, error) {
+	if response, err := l.attach(ctx, r); response != nil || err != nil {
+		return response, err
+	}
+	m, nodes, err := l.inspect(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if m != nil {
+			l.closeManifest(m)
+		}
+	}()
+
+	l.planning.Lock()
+	defer l.planning.Unlock()
+	if response, err := l.attach(ctx, r); response != nil || err != nil {
+		return response, err
+	}
+	namesRevision, err := l.checkNames(r.Prefix, m.Tables)
+	if err != nil {
+		return nil, err
+	}
+	p, err := l.scatter(r, m.Split.Shards)
+	if err != nil {
+		return nil, err
+	}
+	if r.DryRun {
+		return &api.RestoreResponse{Plan: manifest.Summary(m, p.nodes, p.placement)}, nil
+	}
+
+	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
+	job.SubmittedMs, job.ExemptNodes = submitted.UnixMilli(), p.absent
+	err = l.propose(&pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: namesRevision}}})
+	if err != nil {
+		return nil, err
+	}
+	unlock := l.lock()
+	job, _ = l.findJob(r)
+	l.Log.Info("a restore has begun", "job", job.Id, "tables", job.Tables, "shards", job.Shards, "bytes", job.Bytes)
+	l.startRun(job.Number, m)
+	unlock()
+	owned := m
+	m = nil
+	// If this fails, the run finishes the plan.
+	if err := l.writePlan(job.Number, owned, p); err != nil {
+		l.Log.Warn("a plan was interrupted", "job", job.Id, "error", err)
+	}
+	defer l.rlock()()
+	return &api.RestoreResponse{Job: l.describe(job)}, nil
+}
+
+// inspect reads and splits the manifest while every node tries the backup. It
+// also returns the number of nodes that the split is for.
+func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifest.Manifest, nodes int, err error) {
+	if err := l.informed(ctx); err != nil {
+		return nil, 0, err
+	}
+	unlock := l.rlock()
+	nodes, absent := len(l.view.Usable()), l.view.Absent()
+	unlock()
+	if nodes < catalog.Copies {
+		return nil, 0, fmt.Errorf("too few nodes: %d are live and a restore needs %d (away: %s); start or add nodes",
+			nodes, catalog.Copies, restore.Some(absent))
+	}
+	digest, err := l.rootDigest(ctx, r.Url)
+	if err != nil {
+		return nil, 0, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.probeNodes(ctx, r.Url, digest) })
+	group.Go(func() (err error) {
+		m, err = l.loadManifest(ctx, r, digest, nodes)
+		return err
+	})
+	if err = group.Wait(); err != nil && m != nil {
+		l.closeManifest(m)
+	}
+	return m, nodes, err
+}
+
+func (l *leader) rootDigest(ctx context.Context, url string) ([]byte, error) {
+	store, err := objstore.Open(ctx, url, objstore.Options{Dial: l.Dial})
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	b, err := backup.Open(ctx, objstore.Patient(store))
+	if err != nil {
+		return nil, err
+	}
+	return b.Digest[:], nil
+}
+
+// attach returns the job that the request repeats, or nil if it is a new one.
+func (l *leader) attach(ctx context.Context, r *api.RestoreRequest) (*api.RestoreResponse, error) {
+	unlock := l.rlock()
+	job, err := l.findJob(r)
+	unlock()
+	if job == nil || err != nil {
+		return nil, err
+	}
+	if r.DryRun {
+		return nil, fmt.Errorf("job %s already restores this; `longshore job show %s` describes it", job.Id, job.Id)
+	}
+	own := job.Request.Token == r.Token
+	if !own {
+		// A job can be followed while its store is down, so only a clear difference refuses.
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if digest, err := l.rootDigest(ctx, r.Url); err == nil && !bytes.Equal(digest, job.Digest) {
+			return nil, fmt.Errorf("job %s restores another backup that was at this URL; choose another --id", job.Id)
+		}
+	}
+	defer l.rlock()()
+	return &api.RestoreResponse{Job: l.describe(job), Attached: !own}, nil
+}
+
+// findJob returns the job with the request's token or id or, if it has no id,
+// an unfinished job for the same tables.
+func (l *leader) findJob(r *api.RestoreRequest) (*pb.JobRecord, error) {
+	if job := l.view.JobNamed(r.Id); job != nil {
+		if !sameRestore(job.Request, r) {
+			return nil, fmt.Errorf("job %s exists with another backup or selection; choose another --id", r.Id)
+		}
+		return job, nil
+	}
+	for _, job := range slices.Backward(l.view.Jobs()) {
+		unfinished := job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED
+		if job.Request.GetToken() == r.Token || r.Id == "" && unfinished && sameRestore(job.Request, r) {
+			return job, nil
+		}
+	}
+	return nil, nil
+}
+
+func sameRestore(a, b *api.RestoreRequest) bool {
+	same := func(a, b []string) bool {
+		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
+	}
+	return a != nil && a.Url == b.Url && a.Prefix == b.Prefix && same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
+}
+
+// checkNames refuses names that are taken or too long. Opening the job fails
+// if any name is claimed after the revision that it returns.
+func (l *leader) checkNames(prefix string, tables []backup.Table) (revision uint64, err error) {
+	unlock := l.rlock()
+	revision = l.view.NamesRevision()
+	unlock()
+	var taken []string
+	for chunk := range slices.Chunk(tables, listChunk) {
+		unlock := l.rlock()
+		for _, t := range chunk {
+			if l.view.Named(prefix+t.Name) != nil {
+				taken = append(taken, fmt.Sprintf("%q", prefix+t.Name))
+			}
+		}
+		unlock()
+		for _, t := range chunk {
+			if err := backup.CheckTableName(prefix + t.Name); err != nil {
+				return 0, fmt.Errorf("with --prefix: %w", err)
+			}
+		}
+	}
+	if len(taken) > 0 {
+		slices.Sort(taken)
+		return 0, fmt.Errorf("these table names are already taken: %s; use --prefix or --exclude, or drop the tables", restore.Some(taken))
+	}
+	return revision, nil
+}
+
+// scattered is a placement of shards on the nodes that were usable at the time.
+type scattered struct {
+	nodes     []plan.Node
+	absent    []string
+	placement plan.Placement
+}
+
+func (l *leader) scatter(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {
+	unlock := l.rlock()
+	p := &scattered{nodes: restore.Nodes(l.view), absent: l.view.Absent()}
+	unlock()
+	var err error
+	p.placement, err = plan.Scatter(shards, p.nodes, plan.ScatterOptions{ByCount: r.Policy.GetScatterByCount()})
+	return p, err
+}

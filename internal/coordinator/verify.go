@@ -1,0 +1,182 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// verifyPatience is how long a shard may fail to give every replica's sums.
+const verifyPatience = 15 * time.Second
+
+// verification is the tables being verified, by id, with what is known of each so far.
+type verification struct {
+	records []*pb.TableRecord
+	results []*api.VerifiedTable
+}
+
+// Verify implements api.AdminServer. Each shard's replicas sum their data at
+// one position of its log, so writes may go on meanwhile.
+func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingServer[api.VerifyResponse]) error {
+	ctx := stream.Context()
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return err
+	}
+	var v verification
+	err = l.eachTable(r.Tables, "", func(tables []*pb.TableRecord) error {
+		v.records = append(v.records, slices.DeleteFunc(tables, func(t *pb.TableRecord) bool { return t.State != pb.TableRecord_READY })...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if len(v.records) == 0 && len(r.Tables) > 0 {
+		return api.Errorf(api.Reason_REASON_REFUSED, "no ready table matches %q; `longshore tables` lists them", r.Tables)
+	}
+	byName := v.sortByID()
+	spans, window := l.spansOf(v.records)
+	err = parallel.Ordered(ctx, len(spans), window,
+		func(ctx context.Context, i int) ([]summed, error) { return l.sumSpan(ctx, spans[i]) },
+		func(_ int, parts []summed) error {
+			for _, part := range parts {
+				v.add(part)
+			}
+			return nil
+		})
+	if err != nil {
+		return err
+	}
+	for i, t := range v.records {
+		got := v.results[i]
+		got.MatchesBackup = got.Problem == "" && t.Totals().Equal(&pb.Totals{Keys: got.Keys, Bytes: got.Bytes, Checksum: got.Checksum})
+	}
+	for chunk := range slices.Chunk(byName, listChunk) {
+		if err := stream.Send(&api.VerifyResponse{Tables: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortByID makes the results, and returns them in the order that the records had.
+func (v *verification) sortByID() (byName []*api.VerifiedTable) {
+	byID := map[uint64]*api.VerifiedTable{}
+	for _, t := range v.records {
+		byID[t.Id] = &api.VerifiedTable{Name: t.Name}
+		byName = append(byName, byID[t.Id])
+	}
+	slices.SortFunc(v.records, func(a, b *pb.TableRecord) int { return int(a.Id - b.Id) })
+	for _, t := range v.records {
+		v.results = append(v.results, byID[t.Id])
+	}
+	return byName
+}
+
+// spansOf returns, for each shard of the tables, the part of it that they lie
+// in, and how many to sum at once.
+func (l *leader) spansOf(tables []*pb.TableRecord) (spans []keys.Span, window int) {
+	var last uint64
+	for chunk := range slices.Chunk(tables, listChunk) {
+		unlock := l.rlock()
+		for _, t := range chunk {
+			for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
+				if span := s.Span().Intersect(keys.TableSpan(t.Id)); s.Id == last {
+					spans[len(spans)-1].End = span.End
+				} else {
+					spans, last = append(spans, span), s.Id
+				}
+			}
+		}
+		window = len(l.sessions)
+		unlock()
+	}
+	return spans, max(window, catalog.Copies)
+}
+
+// summed is every replica's sums over a span, or why there are none.
+type summed struct {
+	span     keys.Span
+	replicas []*pb.ReplicaSums
+	problem  string
+}
+
+// sumSpan sums a span, in several parts if it has been split meanwhile.
+func (l *leader) sumSpan(ctx context.Context, rest keys.Span) (parts []summed, err error) {
+	var failing time.Time
+	for string(rest.Start) < string(rest.End) {
+		if l.ctx.Err() != nil || ctx.Err() != nil {
+			return nil, l.notLeader()
+		}
+		part := l.sumFirst(ctx, rest)
+		if part.problem != "" && failing.IsZero() {
+			failing = time.Now()
+		}
+		if part.problem != "" && time.Since(failing) < verifyPatience {
+			sleep(ctx, tick)
+			continue
+		}
+		parts, rest.Start, failing = append(parts, part), part.span.End, time.Time{}
+	}
+	return parts, nil
+}
+
+// sumFirst asks the shard at the start of span for its part.
+func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
+	var shard *pb.Shard
+	var address string
+	unlock := l.rlock()
+	for s := range l.view.ShardsIn(span) {
+		shard, address = s, l.addresses(s)[0]
+		break
+	}
+	unlock()
+	if shard == nil {
+		return summed{span: span, problem: "the table was dropped"}
+	}
+	part := summed{span: span.Intersect(shard.Span())}
+	ctx, cancel := l.pool.Watch(ctx, address)
+	defer cancel()
+	request := &pb.ChecksumRequest{Shard: shard.Id, Start: part.span.Start, End: part.span.End}
+	response, err := pb.NewReplicasClient(l.pool.Conn(address)).Checksum(ctx, request)
+	part.replicas = response.GetReplicas()
+	switch i := slices.IndexFunc(part.replicas, func(r *pb.ReplicaSums) bool { return r.Error != "" }); {
+	case err != nil:
+		part.problem = fmt.Sprintf("shard %d: %v", shard.Id, err)
+	case i >= 0:
+		part.problem = fmt.Sprintf("shard %d on %s: %s", shard.Id, part.replicas[i].Node, part.replicas[i].Error)
+	case len(part.replicas) < catalog.Copies:
+		part.problem = fmt.Sprintf("shard %d has only %d replicas", shard.Id, len(part.replicas))
+	}
+	return part
+}
+
+func (v *verification) add(part summed) {
+	first, last := part.span.Tables()
+	i, _ := slices.BinarySearchFunc(v.records, first, func(t *pb.TableRecord, id uint64) int { return int(t.Id - id) })
+	for ; i < len(v.records) && v.records[i].Id <= last; i++ {
+		id, result := v.records[i].Id, v.results[i]
+		if part.problem != "" {
+			result.Problem = part.problem
+			continue
+		}
+		sums := part.replicas[0].Tables[id]
+		result.Keys += sums.GetKeys()
+		result.Bytes += sums.GetBytes()
+		result.Checksum += sums.GetChecksum()
+		for _, other := range part.replicas[1:] {
+			if !sums.Equal(other.Tables[id]) {
+				result.Problem = fmt.Sprintf("the replicas on %s and %s differ", part.replicas[0].Node, other.Node)
+			}
+		}
+	}
+}
