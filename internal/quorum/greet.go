@@ -3,8 +3,10 @@ package quorum
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -16,65 +18,11 @@ const (
 	greetTimeout = 2 * time.Second
 )
 
-// peers is what this run has heard from coordinators, itself included. Its zero value is ready.
-type peers struct {
-	mu       sync.Mutex
-	answers  map[string]*quorumpb.Greeting // by address; only where the last greeting was answered
-	greeting map[string]bool               // addresses with a regular greeting under way
-	met      map[string]*quorumpb.Seat     // by name; everyone who has ever answered or called
-}
-
-func (p *peers) lock() (unlock func()) {
-	p.mu.Lock()
-	if p.answers == nil {
-		p.answers, p.greeting, p.met = map[string]*quorumpb.Greeting{}, map[string]bool{}, map[string]*quorumpb.Seat{}
-	}
-	return p.mu.Unlock
-}
-
-func (p *peers) answer(address string) *quorumpb.Greeting {
-	defer p.lock()()
-	return p.answers[address]
-}
-
-func (p *peers) setAnswer(address string, answer *quorumpb.Greeting) {
-	defer p.lock()()
-	p.answers[address] = answer
-}
-
-// setGreeting reports whether it changed anything.
-func (p *peers) setGreeting(address string, greeting bool) bool {
-	defer p.lock()()
-	was := p.greeting[address]
-	p.greeting[address] = greeting
-	return was != greeting
-}
-
-func (p *peers) meet(seat *quorumpb.Seat) {
-	defer p.lock()()
-	p.met[seat.GetName()] = seat
-}
-
-func (p *peers) lastMet(name string) *quorumpb.Seat {
-	defer p.lock()()
-	return p.met[name]
-}
-
-// leading returns the answer of a coordinator that says it leads, or nil.
-func (p *peers) leading() (best *quorumpb.Greeting) {
-	defer p.lock()()
-	for _, answer := range p.answers {
-		if answer.GetLeading() && answer.Roster.GetGen() >= best.GetRoster().GetGen() {
-			best = answer
-		}
-	}
-	return best
-}
-
-func (p *peers) leader() string { return p.leading().GetSelf().GetAddress() }
-
 // addressOf returns where a coordinator is, or "". A disk may come back at a new address.
 func (q *Quorum) addressOf(name string) string {
+	if name == q.self.Name {
+		return q.self.Address
+	}
 	seat := named(seated(q.store.Roster()), name)
 	if met := q.peers.lastMet(name); seat == nil || met.GetDisk() == seat.Disk {
 		return met.GetAddress()
@@ -116,7 +64,7 @@ func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
 	if err != nil || q.hear(answer) != nil {
 		answer = nil
 	}
-	q.peers.setAnswer(address, answer)
+	q.peers.setOutcome(address, outcome{answer, status.Code(err) == codes.DeadlineExceeded})
 	q.changes.raise()
 	return answer
 }

@@ -49,14 +49,14 @@ func (q *Quorum) Members(ctx context.Context) []Member {
 	return members
 }
 
-// checkOn returns a fresh answer from a seat's holder, or nil. It does not wait for one that
-// failed to answer the last greeting.
+// checkOn returns a fresh answer from a seat's holder, or nil. It does not wait for one whose
+// last greeting timed out.
 func (q *Quorum) checkOn(ctx context.Context, seat *quorumpb.Seat) *quorumpb.Greeting {
 	if seat.Name == q.self.Name {
 		return q.greeting()
 	}
 	address := q.addressOf(seat.Name)
-	if q.peers.answer(address) == nil {
+	if q.peers.outcome(address).timedOut {
 		return nil
 	}
 	if answer := q.greet(ctx, address); answer.GetSelf().GetName() == seat.Name {

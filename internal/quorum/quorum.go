@@ -55,7 +55,7 @@ type Quorum struct {
 	disk   *engine.Disk
 	store  *store
 	host   *replication.Host
-	peers  peers
+	peers  *peers
 
 	replica atomic.Pointer[replica] // nil if there is none; set only by Open and tend
 	changes signal                  // of the roster, the replica or its status
@@ -81,7 +81,7 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	if err != nil {
 		return nil, err
 	}
-	q := &Quorum{log: cfg.Log, listed: cfg.Folder.Coordinators, state: state, pool: pool, disk: disk}
+	q := &Quorum{log: cfg.Log, listed: cfg.Folder.Coordinators, state: state, pool: pool, disk: disk, peers: newPeers()}
 	q.ctx, q.cancel = context.WithCancel(context.Background())
 	q.close = sync.OnceValue(q.shutDown)
 	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone, Disk: disk.DiskID()}

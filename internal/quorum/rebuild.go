@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,7 +18,8 @@ const rebuildLeap = 1 << 20
 
 // Rebuild makes the stopped coordinator in the folder data the group's only member, for when a
 // majority of the disks is lost. Commands that it never received are lost with them. Once it runs
-// again the other coordinators join it, dropping whatever they hold. It may be repeated.
+// again the other coordinators join it, dropping whatever they hold. They must be stopped
+// meanwhile. It may be repeated.
 func Rebuild(fs vfs.FS, data string, log *slog.Logger) (err error) {
 	if _, err := fs.Stat(fs.PathJoin(data, engine.CheckpointDir)); err != nil {
 		return fmt.Errorf("%s is not a coordinator's data folder: %w", data, err)
@@ -43,7 +45,9 @@ func Rebuild(fs vfs.FS, data string, log *slog.Logger) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; choose another coordinator", err)
 	}
-	roster := &quorumpb.Roster{Group: old.Group, Gen: old.Gen + rebuildLeap, Founders: old.Founders, Removed: old.Removed}
+	// The time makes a later attempt win over one that was cut short or made on another survivor.
+	gen := max(old.Gen+rebuildLeap, uint64(time.Now().UnixMilli()))
+	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Founders: old.Founders, Removed: old.Removed}
 	member, err := replication.ForceSoleMember(disk.LogDB(), old.Group, roster.Gen)
 	if err != nil {
 		return fmt.Errorf("rebuild from %s: %w", data, err)

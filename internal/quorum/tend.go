@@ -73,7 +73,7 @@ func (q *Quorum) tend() error {
 func (q *Quorum) found() error {
 	var founders []*quorumpb.Seat
 	for _, address := range q.listed {
-		answer := q.peers.answer(address)
+		answer := q.peers.outcome(address).answer
 		if answer == nil {
 			return fmt.Errorf("a new cluster needs all of its coordinators, and %s does not answer", address)
 		}
