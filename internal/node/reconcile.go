@@ -41,7 +41,7 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 			n.work.kick(id)
 			return 0
 		}
-		n.report(record, &pb.ReplicaReport{Shard: id, Replica: me.Id, State: pb.ReplicaReport_JOINING, Note: "waiting for its parent shard to split"})
+		n.report(record, &pb.ReplicaReport{Shard: id, Replica: me.Id, State: pb.ReplicaReport_RECOVERING, Note: "waiting for its parent shard to split"})
 		return recheck
 	}
 	if wait := n.tend(local[i], record); retry == 0 || wait > 0 && wait < retry {

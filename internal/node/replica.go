@@ -76,7 +76,7 @@ func (r *replica) status() replication.Status {
 	if g := r.group.Load(); g != nil {
 		return g.Status()
 	}
-	return replication.Status{Phase: replication.Joining}
+	return replication.Status{Phase: replication.Recovering}
 }
 
 // assume sets a state that is, or is as good as, durable.

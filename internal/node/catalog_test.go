@@ -1,0 +1,120 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// fakeCatalog stands in for the coordinator. It decides nothing: tests write its records.
+type fakeCatalog struct {
+	pb.UnimplementedControlServer
+	api.UnimplementedDirectoryServer
+
+	mu       sync.Mutex
+	cluster  uint64
+	revision uint64
+	shards   map[uint64]*pb.Shard
+	tables   map[string]*api.LocateResponse // nil while being restored
+	hellos   map[string]*pb.Hello
+	reports  map[string]map[uint64]*pb.ReplicaReport
+	mute     bool // Locate does not answer
+}
+
+func (c *fakeCatalog) change(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.revision++
+	f()
+}
+
+func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
+	report, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	hello, reports := report.Hello, map[uint64]*pb.ReplicaReport{}
+	c.change(func() { c.hellos[hello.Name], c.reports[hello.Name] = hello, reports })
+	go func() {
+		for {
+			report, err := stream.Recv()
+			if err != nil {
+				return
+			}
+			c.mu.Lock()
+			for _, r := range report.Replicas {
+				reports[r.Shard] = r
+			}
+			c.mu.Unlock()
+		}
+	}()
+	sent := map[uint64]*pb.Shard{}
+	for {
+		// Every batch comes in two messages, as a long one would.
+		orders := c.orders(hello, sent)
+		end := &pb.Orders{Revision: orders.Revision}
+		orders.Revision = 0
+		if stream.Send(orders) != nil || stream.Send(end) != nil {
+			return nil
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Orders {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster}
+	for _, h := range c.hellos {
+		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address})
+	}
+	for id := range sent {
+		if c.shards[id].ReplicaOn(hello.Name, hello.Disk) == nil {
+			orders.Removed = append(orders.Removed, id)
+			delete(sent, id)
+		}
+	}
+	for id, s := range c.shards {
+		if s.ReplicaOn(hello.Name, hello.Disk) != nil && !proto.Equal(s, sent[id]) {
+			sent[id] = proto.CloneOf(s)
+			orders.Shards = append(orders.Shards, sent[id])
+		}
+	}
+	return orders
+}
+
+func (c *fakeCatalog) Locate(_ context.Context, request *api.LocateRequest) (*api.LocateResponse, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	table, known := c.tables[request.Table]
+	switch {
+	case c.mute:
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "no quorum")
+	case !known:
+		return nil, api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table")
+	case table == nil:
+		return nil, api.Errorf(api.Reason_REASON_BEING_RESTORED, "table is being restored")
+	}
+	response := proto.CloneOf(table)
+	rest := keys.Span{Start: keys.Encode(table.TableId, request.Key), End: keys.TableSpan(table.TableId).End}
+	for _, s := range slices.SortedFunc(maps.Values(c.shards), func(a, b *pb.Shard) int { return bytes.Compare(a.Start, b.Start) }) {
+		if s.Span().Overlaps(rest) && len(response.Routes) < int(request.Limit) {
+			route := &api.Route{Shard: s.Id}
+			route.Start, route.End = s.Span().Within(table.TableId)
+			for _, r := range s.Members() {
+				route.Addresses = append(route.Addresses, c.hellos[r.Node].Address)
+			}
+			response.Routes = append(response.Routes, route)
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,113 @@
+package node_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func TestAPowerCutLosesNoWrite(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	want := c.fill("t1", 20, "v")
+	c.cut("a", "b", "c")
+	for name := range c.machines {
+		c.start(name)
+	}
+	c.expect("t1", want)
+	c.agree(1, 20)
+}
+
+func TestAFounderMayMissTheSeal(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.load(1, keys.TableSpan(1))
+	c.cut("c")
+	c.seal(1)
+	c.change(func() { c.tables["t1"] = &api.LocateResponse{TableId: 1} })
+	want := c.fill("t1", 5, "v")
+	c.start("c")
+	c.awaitState(1, pb.ReplicaReport_RUNNING, "c")
+	c.expect("t1", want)
+	c.agree(1, 5)
+}
+
+func TestASealOfOtherContentFoundsNothing(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.load(1, keys.TableSpan(1))
+	c.order(1, func(s *pb.Shard) { s.State, s.Content.Epoch = pb.Shard_SEALED, 1 })
+	c.awaitState(1, pb.ReplicaReport_BROKEN, "a", "b", "c")
+}
+
+func TestReplicasMove(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	want := c.fill("t1", 20, "v")
+	c.move(1, "a", "d")
+	c.move(1, "b", "a") // its old replica must make room
+	c.expect("t1", want)
+	c.agree(1, 20)
+	c.refused(second(c.get("b", "t1", "k00")), api.Reason_REASON_WRONG_NODE, "unavailable")
+}
+
+func TestARolledBackDiskIsNeverBelieved(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	empty := c.image("d")
+	c.serve(1, 1, 1)
+	old := c.image("c")
+	c.move(1, "b", "d")
+	want := c.fill("t1", 10, "v")
+	c.agree(1, 10)
+
+	// A joiner that its disk has forgotten may have voted, so it does not join again.
+	c.cut("d")
+	c.machines["d"].disk = empty
+	c.start("d")
+	c.awaitState(1, pb.ReplicaReport_BROKEN, "d")
+	c.move(1, "d", "d")
+
+	c.cut("c")
+	c.machines["c"].disk = old
+	c.start("c")
+	c.awaitState(1, pb.ReplicaReport_BROKEN, "c")
+	c.move(1, "c", "c")
+	c.expect("t1", want)
+	c.agree(1, 10)
+}
+
+func TestAnotherClusterCannotEraseADisk(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	want := c.fill("t1", 3, "v")
+	c.cut("a", "b", "c")
+	shards := c.shards
+	c.change(func() { c.cluster, c.shards = 8, nil })
+	for name := range c.machines {
+		c.start(name)
+		// A second hello shows that the node has seen the orders and refused them.
+		var first *pb.Hello
+		c.change(func() { first = c.hellos[name] })
+		c.await("the node tries again", func() bool { return c.hellos[name] != first && c.hellos[name].Cluster == 7 })
+	}
+	c.change(func() { c.cluster, c.shards = 7, shards })
+	c.expect("t1", want)
+}
+
+func TestMetrics(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.put("t1", "k", "v")
+	response := must(c.pool.HTTP().Get("https://" + c.machines["a"].address + "/metrics")) //nolint:bodyclose // closed below
+	defer response.Body.Close()
+	page := string(must(io.ReadAll(response.Body)))
+	for _, line := range []string{
+		`longshore_node_requests_total{method="put",outcome="ok"} 1`, `longshore_node_replicas{phase="running"} 1`, "longshore_node_leaders 1",
+	} {
+		if !strings.Contains(page, line) {
+			t.Errorf("the metrics lack %s", line)
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func TestSplitsAndMergesUnderLoad(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	const pairs = 20
+	c.fill("t1", pairs, "0")
+
+	ctx, stop := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stop()
+	for i := 0; i < pairs; i += 3 {
+		clients.Go(func() {
+			key := fmt.Appendf(nil, "k%02d", i)
+			for n := 1; ctx.Err() == nil; n++ {
+				_, err := c.router.Put(ctx, &api.PutRequest{Table: "t1", Key: key, Value: []byte(strconv.Itoa(n))})
+				if err != nil {
+					return // the write may land later, so this key can no longer be checked
+				}
+				got, err := c.router.Get(ctx, &api.GetRequest{Table: "t1", Key: key})
+				if ctx.Err() == nil && string(got.GetValue()) != strconv.Itoa(n) {
+					t.Errorf("wrote %d to %s, and read %v, %v", n, key, got, err)
+					return
+				}
+			}
+		})
+	}
+	clients.Go(func() {
+		for ctx.Err() == nil {
+			if got, err := c.scan("t1"); len(got) != pairs {
+				t.Errorf("a scan gave %q, %v", got, err)
+				return
+			}
+		}
+	})
+
+	random := rand.New(rand.NewPCG(1, 2))
+	for right := uint64(2); right < 12; right++ {
+		c.split(1, keys.Encode(1, fmt.Appendf(nil, "k%02d", 1+random.IntN(pairs-1))), right)
+		c.freeze(1, right)
+		if right%3 == 0 {
+			c.order(right, func(s *pb.Shard) { s.Freeze = nil })
+			c.settle(right)
+			c.agree(right, uint64(pairs-must(strconv.Atoi(string(c.shards[right].Start[keys.PrefixLen+1:])))))
+			c.freeze(1, right)
+		}
+		c.absorb(1, right)
+	}
+	c.agree(1, pairs)
+}
+
+func TestALeaderFindsTheMiddleAndReportsFreshSizes(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.change(func() { c.shards[1].SplitSize = 3 << 20 })
+	noise := make([]byte, 1<<20)
+	must(rand.NewChaCha8([32]byte{}).Read(noise))
+	want := c.fill("t1", 4, string(noise))
+	var middle []byte
+	c.await("the leader reports a middle", func() bool {
+		sizes := c.reports["a"][1].GetSizes()
+		middle = sizes.GetMiddle()
+		return sizes.GetLogical() > 4<<20 && middle != nil
+	})
+	const half = 2 * (3 + 1<<20)
+	if done := c.split(1, middle, 2); done.Sizes.GetLogical() != half || done.Sizes.Middle != nil {
+		t.Fatalf("after the split: %v", done)
+	}
+	c.freeze(1, 2)
+	if done := c.absorb(1, 2); done.Sizes.GetLogical() != 2*half {
+		t.Fatalf("after the merge: %v", done)
+	}
+	c.expect("t1", want)
+}
+
+func TestALaggingReplicaSplitsLate(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.fill("t1", 10, "old")
+	c.cut("c")
+	c.split(1, keys.Encode(1, []byte("k04")), 2)
+	want := c.fill("t1", 10, "new")
+	c.start("c")
+	c.awaitState(2, pb.ReplicaReport_RUNNING, "c")
+	c.expect("t1", want)
+	c.agree(1, 4)
+	c.agree(2, 6)
+}
+
+// outrun writes to t1's first shard until the leader has dropped the log that c needs.
+func (c *cluster) outrun() {
+	c.Helper()
+	for range 40 {
+		c.put("t1", "a", strings.Repeat("x", 4<<20))
+	}
+	must(c.router.Delete(c.Context(), &api.DeleteRequest{Table: "t1", Key: []byte("a")}))
+}
+
+func TestASnapshotSkipsASplit(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	want := c.fill("t1", 10, "v")
+	c.cut("c")
+	c.split(1, keys.Encode(1, []byte("k04")), 2)
+	c.outrun()
+	c.start("c")
+	c.awaitState(2, pb.ReplicaReport_BROKEN, "c")
+	c.move(2, "c", "c")
+	c.expect("t1", want)
+	c.agree(1, 4)
+	c.agree(2, 6)
+}
+
+func TestALaggingReplicaMergesLate(t *testing.T) {
+	for _, how := range []string{"by the log", "by a snapshot"} {
+		t.Run(how, func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c")
+			c.serve(1, 1, 1)
+			c.serve(2, 2, 1)
+			c.serve(3, 3, 1)
+			left, right := c.fill("t1", 5, "left"), c.fill("t3", 5, "right")
+			c.put("t2", "k", "dropped")
+			c.freeze(1, 3)
+
+			// Node c sleeps through the end of shard 2, and the merge across its gap.
+			c.cut("c")
+			c.change(func() { delete(c.shards, 2); delete(c.tables, "t2") })
+			c.absorb(1, 3)
+			c.refused(second(c.get("a", "t2", "k")), api.Reason_REASON_NO_SUCH_TABLE, "no such table")
+			c.put("t3", "later", "write")
+			if how == "by a snapshot" {
+				c.outrun()
+			}
+			c.start("c")
+			c.agree(1, 11)
+			c.cut("a", "b", "c")
+			for name := range c.machines {
+				c.start(name)
+			}
+			c.expect("t1", left)
+			c.expect("t3", slices.Concat(right, []string{"later=write"}))
+			c.agree(1, 11)
+		})
+	}
+}
+
+func TestAMergeWithoutTheRightReplicaBreaksTheLeft(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 1)
+	want := c.fill("t2", 5, "v")
+	c.agree(1, 0)
+	unfrozen := c.image("c")
+	c.freeze(1, 2)
+	c.cut("c")
+	c.absorb(1, 2)
+	c.machines["c"].disk = unfrozen
+	c.start("c")
+	c.awaitState(1, pb.ReplicaReport_BROKEN, "c")
+	c.move(1, "c", "c")
+	c.expect("t2", want)
+	c.agree(1, 5)
+}
