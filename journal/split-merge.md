@@ -1,0 +1,57 @@
+# Splitting and merging live shards
+
+The options below were weighed by argument and checked by tests. Only what is given with a figure was measured.
+
+## One command, ordered by gen
+
+The catalog's record is the order, and the leader copies its fences, split, freeze or absorb into one log entry with the
+record's gen. A replica ignores an entry whose gen is not above its own. A command for each verb would need a rule for
+each pair of them that a stale leader might reorder; a late freeze after its thaw would stop a shard for good. With whole
+orders, the newest wins. A seal commits no order, since an order costs a sync of the data database on three nodes.
+
+The rules are a pure function in `internal/node/shard`, tested against a naive model: 200 seeds of 80 random splits,
+merges, thaws, drops, renames and deleted shards, with orders repeated under later gens and replayed.
+
+## No data moves
+
+Both halves live in one Pebble database, so a split or merge only changes who holds the lease on a span. The log
+database stores the parent's new state together with the child's birth, or the neighbour's removal, in one synced write,
+after the data is synced. No command is replayed across it.
+
+## Replicas that lag
+
+A split needs only a majority, and a merge needs only a majority of the left shard, so a node can miss either.
+
+| Case | What the node does |
+|---|---|
+| The right half's record arrives before the local split | Waits while a live local replica still holds the half's first key |
+| A snapshot skips the split | Nothing holds that key any more, so the half is reported broken and replaced under a new id. Starting it empty under its old id would be wrong on a rolled-back disk, where it may have voted. |
+| The split is applied before the orders know of it | Keeps the half until the orders have reached the split's gen |
+| The right shard's record is removed before the local merge | Keeps the frozen replica until the left one is durably past its record's gen, or is broken or gone |
+| A snapshot skips the merge | Erases the frozen replica as it installs |
+| A snapshot overlaps any other replica | Refuses it; the leader tries again |
+| A merge finds no frozen neighbour | The left replica is broken. Only a rolled-back or damaged disk gets here. |
+
+One rule decides what may be erased: a shard never gives up its first key, so a state with a later gen that covers that
+key proves that the shard is no more. It serves for the frozen neighbour, for dead shards that linger in a gap, and for
+overlapping records after a crash.
+
+## Mistakes found on the way
+
+All three were found by reading, before any test ran.
+
+- The first version let go of the frozen replica, and reported the merge done, once the left replica's state had changed
+  in memory. A power cut to all three nodes in the next milliseconds would have replayed the merge with no neighbour on any
+  of them, and lost both shards. Reports and deletions now follow the durable state only.
+- An error in applying a command breaks the replica, which is harmless only if replicas fail independently. They do not
+  when a just-cancelled job's data is still leaving the gap on all three. The merge now waits for the gap.
+- A half that waited for its local split was reported as joining. The catalog does not count joiners as voters, so two
+  followers a millisecond behind made the new shard look lost. It is now reported as recovering.
+
+## Sizes
+
+Pebble's estimates miss recent writes and deletes, and are wrong for part of an attached file, so the leader reads the
+shard. That is rationed. It reads at once after a drop, split or merge, and holds back the report of a split or merge
+until it has. After writes it waits 2 s if they amount to a quarter of the shard, and otherwise a second for each MiB,
+with the node reading at most a fifth of the time. Counting bytes alone would not do: a delete does not know how much it
+removed. After a restart it skips a large shard whose disk usage is within an eighth of its record.
