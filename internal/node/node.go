@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -101,13 +102,17 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	}
 	for _, r := range stored {
 		g, err := n.host.Reopen(r.shard, r.id, r)
-		if err != nil {
+		if errors.Is(err, replication.ErrAbsorbed) {
+			r.fail(errOutlived)
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("reopen replica %d of shard %d: %w", r.id, r.shard, err)
 		}
 		r.start(g)
 	}
 
 	n.server.Handle(load.CopyPattern, trust.Node, n.loader)
+	n.server.Handle("POST /debug/compact", trust.Operator, http.HandlerFunc(n.compact))
 	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, coordinator)})
 	pb.RegisterReplicasServer(n.server, &checksums{n: n})
 	pb.RegisterMarksServer(n.server, newMarks(n))
@@ -166,6 +171,13 @@ func (n *node) damaged(span keys.Span, cause error) {
 	n.loader.Corrupt(span)
 	for _, r := range n.overlapping(span) {
 		r.fail(cause)
+	}
+}
+
+// compact rewrites all of the node's tables, and answers when it is done.
+func (n *node) compact(w http.ResponseWriter, request *http.Request) {
+	if err := n.engine.Compact(request.Context()); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }
 

@@ -61,9 +61,10 @@ func (r *replica) fail(cause error) {
 	if !r.fault.CompareAndSwap(nil, &cause) {
 		return
 	}
-	r.n.log.Warn("a replica is broken and must be replaced", "shard", r.shard, "replica", r.id, "cause", cause)
 	if g := r.group.Load(); g != nil {
 		g.Break(cause)
+	} else {
+		r.n.log.Warn("the replica cannot start and must be replaced", "shard", r.shard, "replica", r.id, "error", cause)
 	}
 	r.n.work.kick(r.shard)
 }

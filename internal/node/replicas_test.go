@@ -8,6 +8,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 func TestAPowerCutLosesNoWrite(t *testing.T) {
@@ -100,7 +101,9 @@ func TestMetrics(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
 	c.put("t1", "k", "v")
-	response := must(c.pool.HTTP().Get("https://" + c.machines["a"].address + "/metrics")) //nolint:bodyclose // closed below
+	operator := rpc.NewPool(c.folders.Operator, nil)
+	defer operator.Close()
+	response := must(operator.HTTP().Get("https://" + c.machines["a"].address + "/metrics")) //nolint:bodyclose // closed below
 	defer response.Body.Close()
 	page := string(must(io.ReadAll(response.Body)))
 	for _, line := range []string{
