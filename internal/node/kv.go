@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
@@ -29,7 +28,7 @@ type kv struct {
 }
 
 func (s *kv) Get(ctx context.Context, request *api.GetRequest) (_ *api.GetResponse, err error) {
-	if err := checkPair(request.Table, request.Key, nil); err != nil {
+	if err := route.CheckPair(request.Table, request.Key, nil); err != nil {
 		return nil, err
 	}
 	if !request.Direct {
@@ -54,7 +53,7 @@ func (s *kv) Get(ctx context.Context, request *api.GetRequest) (_ *api.GetRespon
 }
 
 func (s *kv) Put(ctx context.Context, request *api.PutRequest) (_ *api.PutResponse, err error) {
-	if err := checkPair(request.Table, request.Key, request.Value); err != nil {
+	if err := route.CheckPair(request.Table, request.Key, request.Value); err != nil {
 		return nil, err
 	}
 	if !request.Direct {
@@ -67,7 +66,7 @@ func (s *kv) Put(ctx context.Context, request *api.PutRequest) (_ *api.PutRespon
 }
 
 func (s *kv) Delete(ctx context.Context, request *api.DeleteRequest) (_ *api.DeleteResponse, err error) {
-	if err := checkPair(request.Table, request.Key, nil); err != nil {
+	if err := route.CheckPair(request.Table, request.Key, nil); err != nil {
 		return nil, err
 	}
 	if !request.Direct {
@@ -80,12 +79,8 @@ func (s *kv) Delete(ctx context.Context, request *api.DeleteRequest) (_ *api.Del
 }
 
 func (s *kv) Scan(ctx context.Context, request *api.ScanRequest) (page *api.ScanResponse, err error) {
-	if err := invalid(backup.CheckTableName(request.Table)); err != nil {
+	if err := route.CheckScan(request); err != nil {
 		return nil, err
-	}
-	// One byte more than a key lets a bound lie just after any key.
-	if max(len(request.Start), len(request.End)) > backup.MaxKey+1 {
-		return nil, api.Errorf(api.Reason_REASON_INVALID, "a scan's start or end is longer than the longest key, of %d bytes", backup.MaxKey)
 	}
 	if !request.Direct {
 		return s.router.Scan(ctx, request)
@@ -142,18 +137,4 @@ func (s *kv) observe(method string, began time.Time, err *error) {
 	if method != "scan" && (*err == nil || reason == api.Reason_REASON_NO_SUCH_KEY) {
 		s.n.loader.ObserveClient(took)
 	}
-}
-
-func checkPair(table string, key, value []byte) error {
-	if err := backup.CheckTableName(table); err != nil {
-		return invalid(err)
-	}
-	return invalid(backup.CheckPair(key, value))
-}
-
-func invalid(err error) error {
-	if err == nil {
-		return nil
-	}
-	return api.Errorf(api.Reason_REASON_INVALID, "%v", err)
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"strings"
 	"testing"
 
@@ -28,7 +29,9 @@ func second[T any](_ T, err error) error { return err }
 func TestReadsAndWritesThroughAnyNode(t *testing.T) {
 	c := newCluster(t, "a", "b", "c", "d")
 	c.serve(1, 1, 2)
-	ctx, outsider := t.Context(), c.kv("d")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	outsider := c.kv("d")
 	big := bytes.Repeat([]byte{0xff}, backup.MaxValue)
 	longest := bytes.Repeat([]byte{0xff}, backup.MaxKey)
 	for key, value := range map[string][]byte{"empty": nil, "\x00": {0}, string(longest): big} {

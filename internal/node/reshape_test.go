@@ -3,14 +3,19 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -103,13 +108,33 @@ func TestALaggingReplicaSplitsLate(t *testing.T) {
 	c.agree(2, 6)
 }
 
-// outrun writes to t1's first shard until the leader has dropped the log that c needs.
+// outrun writes to t1's first shard until its leader, a, has dropped the log that c needs.
 func (c *cluster) outrun() {
 	c.Helper()
-	for range 40 {
-		c.put("t1", "a", strings.Repeat("x", 4<<20))
+	const writes, size = 20, 1 << 20
+	for range writes {
+		c.put("t1", "a", strings.Repeat("x", size))
 	}
-	must(c.router.Delete(c.Context(), &api.DeleteRequest{Table: "t1", Key: []byte("a")}))
+	for deadline := time.Now().Add(patience); ; time.Sleep(time.Second) {
+		must(c.router.Delete(c.Context(), &api.DeleteRequest{Table: "t1", Key: []byte("a")}))
+		if logBytes(c.image("a")) < (writes-1)*size {
+			return
+		}
+		if time.Now().After(deadline) {
+			c.Fatal("the leader keeps its whole log")
+		}
+	}
+}
+
+func logBytes(image vfs.FS) (total int) {
+	disk := must(engine.OpenDisk(engine.Config{FS: image, Dir: "/data", Log: slog.New(slog.DiscardHandler)}))
+	defer disk.Close()
+	iter := must(disk.LogDB().NewIter(nil))
+	defer iter.Close()
+	for iter.First(); iter.Valid(); iter.Next() {
+		total += len(iter.Value())
+	}
+	return total
 }
 
 func TestASnapshotSkipsASplit(t *testing.T) {

@@ -114,7 +114,7 @@ func (n *node) failure(err error) error {
 		return nil
 	}
 	if errors.Is(err, replication.ErrUnknown) {
-		return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "unavailable: %v; read the key to find out", err)
+		return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "unavailable: %v; read the key before repeating it", err)
 	}
 	if other, ok := errors.AsType[*replication.NotLeaderError](err); ok {
 		return api.NotLeader(n.address(other.Leader.Node))
