@@ -32,7 +32,7 @@ func TestReadsAndWritesThroughAnyNode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	outsider := c.kv("d")
-	big := bytes.Repeat([]byte{0xff}, backup.MaxValue)
+	big := bytes.Repeat([]byte{0xff}, 2<<20) // more than a page
 	longest := bytes.Repeat([]byte{0xff}, backup.MaxKey)
 	for key, value := range map[string][]byte{"empty": nil, "\x00": {0}, string(longest): big} {
 		must(outsider.Put(ctx, &api.PutRequest{Table: "t1", Key: []byte(key), Value: value}))
@@ -54,7 +54,7 @@ func TestReadsAndWritesThroughAnyNode(t *testing.T) {
 	c.refused(second(c.get("b", "t1", "k")), api.Reason_REASON_NOT_LEADER, "unavailable")
 
 	for _, bad := range []*api.PutRequest{
-		{Table: "t1"}, {Key: []byte("k")}, {Table: "t1", Key: append(longest, 0)}, {Table: "t1", Key: []byte("k"), Value: append(big, 0)},
+		{Table: "t1"}, {Key: []byte("k")}, {Table: "t1", Key: append(longest, 0)}, {Table: "t1", Key: []byte("k"), Value: make([]byte, backup.MaxValue+1)},
 	} {
 		c.refused(second(outsider.Put(ctx, bad)), api.Reason_REASON_INVALID, "")
 	}

@@ -153,6 +153,7 @@ func TestASnapshotSkipsASplit(t *testing.T) {
 }
 
 func TestALaggingReplicaMergesLate(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"by the log", "by a snapshot"} {
 		t.Run(how, func(t *testing.T) {
 			c := newCluster(t, "a", "b", "c")
