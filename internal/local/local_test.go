@@ -61,7 +61,7 @@ func (s standIn) ListNodes(context.Context, *api.ListNodesRequest) (*api.ListNod
 	l, err := readLayout(s.dir)
 	reply := new(api.ListNodesResponse)
 	for _, p := range l.Processes {
-		node := &api.Node{Name: p.Name, Live: true}
+		node := &api.Node{Name: p.Name, Address: p.Advertise, Live: true}
 		if exists(filepath.Join(s.dir, p.Name+".gone")) {
 			node.Live, node.State = false, "gone"
 		}

@@ -96,7 +96,7 @@ func (c *Cluster) keepRunning(m *member) error {
 	return err
 }
 
-// listNodes returns the leading coordinator's view by name, or nil if none answers.
+// listNodes returns the leading coordinator's view by address, or nil if none answers.
 func listNodes(ctx context.Context, admin api.AdminClient) map[string]*api.Node {
 	reply, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
 	if err != nil {
@@ -104,7 +104,7 @@ func listNodes(ctx context.Context, admin api.AdminClient) map[string]*api.Node 
 	}
 	listed := make(map[string]*api.Node, len(reply.Nodes))
 	for _, node := range reply.Nodes {
-		listed[node.Name] = node
+		listed[node.Address] = node
 	}
 	return listed
 }
@@ -126,11 +126,12 @@ func healthy(ctx context.Context, client *http.Client, address string) bool {
 // unready names what Up still waits for, or fails if waiting is useless.
 func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiting []string, err error) {
 	for _, m := range members {
+		node := listed[m.Advertise]
 		switch {
-		case listed[m.Name].GetState() == "gone":
+		case node.GetState() == "gone", listed != nil && node == nil && m.Role == Coordinator: // It is retired.
 		case m.failed && (listed != nil || m.Role == Coordinator):
 			return nil, fmt.Errorf("%s exits as soon as it starts; %s ends with: %s", m.Name, c.LogFile(m.Name), lastLine(c.LogFile(m.Name)))
-		case m.failed || !m.answers || (listed != nil && !listed[m.Name].GetLive()):
+		case m.failed || !m.answers || (listed != nil && !node.GetLive()):
 			waiting = append(waiting, m.Name)
 		}
 	}
