@@ -169,6 +169,10 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		verdict.Pending = "merging small shards"
 		return verdict
 	}
+	// A job may end on this verdict, so nothing must be set in motion then.
+	if even && c.settling && !c.moving {
+		return verdict
+	}
 	before := len(r.Commands)
 	c.spreadReplicas()
 	c.spreadLeaders()

@@ -123,7 +123,9 @@ func (c *Catalog) move(cmd *pb.Move) error {
 		c.order(s)
 	}
 	if s.Leader == old.Id {
-		s.Leader = slices.MinFunc(s.Replicas, func(a, b *pb.Replica) int {
+		// Others may be copying from the leader, so one with a head start is preferred.
+		survivors := slices.Delete(slices.Clone(s.Replicas), i, i+1)
+		s.Leader = slices.MinFunc(survivors, func(a, b *pb.Replica) int {
 			return c.Holding(a.Node).Leaders - c.Holding(b.Node).Leaders
 		}).Id
 	}

@@ -24,14 +24,13 @@ const (
 // never takes more than a tenth of the time.
 type chore struct{ next time.Time }
 
-func (c *chore) run(rest time.Duration, work func()) bool {
+func (c *chore) run(rest time.Duration, work func()) {
 	began := time.Now()
 	if began.Before(c.next) {
-		return false
+		return
 	}
 	work()
 	c.next = time.Now().Add(max(rest, 9*time.Since(began)))
-	return true
 }
 
 // schedule is the loop's own state.
@@ -98,36 +97,22 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 		return commands, tick
 	}
 
-	// Balancing waits while a job loads, unless another job needs it in order to finish.
-	settling := restore.Settling(v)
-	loading := slices.ContainsFunc(v.Running(), func(job *pb.JobRecord) bool { return !job.Held && !catalog.Loaded(job) })
-	if !v.Informed() || len(settling) == 0 && (loading || !s.stale) {
+	if !restore.NeedsCensus(v, s.stale) {
 		return nil, tick
 	}
 	rest := tick
-	if len(settling) > 0 {
-		rest = tick / 20
+	if len(v.Running()) > 0 {
+		rest = tick / 20 // a job is waiting
 	}
-	if s.census.run(rest, func() { commands = l.census(settling) }) {
+	s.census.run(rest, func() {
+		var waits map[uint64]string
+		commands, waits = restore.Census(v, l.balancer)
+		for job, run := range l.runs {
+			run.notes.WaitsFor = waits[job]
+		}
 		s.stale = false
-	}
+	})
 	return commands, min(tick, time.Until(s.census.next))
-}
-
-// census evens the cluster out, and finishes the jobs that wait for nothing more.
-func (l *leader) census(settling []*pb.JobRecord) []*pb.Command {
-	round := balance.NewRound(l.view)
-	verdict := l.balancer.Even(round, settling)
-	for _, job := range settling {
-		finish, waitsFor := restore.Finish(l.view, job, verdict)
-		if finish != nil {
-			round.Add(finish)
-		}
-		if run := l.runs[job.Number]; run != nil {
-			run.notes.WaitsFor = waitsFor
-		}
-	}
-	return round.Commands
 }
 
 // updateOrders tells the nodes at once when a job starts, stops or changes.

@@ -72,7 +72,7 @@ func (l *leader) prepare(number uint64, r *run) (err error) {
 	unlock := l.rlock()
 	job, m := l.view.Job(number), r.manifest
 	planned := catalog.Planned(job)
-	idle := catalog.Loaded(job) && l.view.Flow(number).Loading == 0
+	idle := restore.Settling(l.view, job)
 	unlock()
 	if m == nil && !idle {
 		if m, err = l.loadManifest(l.ctx, job.Request, job.Digest, int(job.PlannedNodes)); err != nil {

@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,18 +15,42 @@ import (
 	"github.com/longshore-db/longshore/internal/plan"
 )
 
-// Settling returns the running jobs that have nothing left to load.
-func Settling(v *health.View) (jobs []*pb.JobRecord) {
-	for _, job := range v.Running() {
-		if catalog.Loaded(job) && v.Flow(job.Number).Loading == 0 {
-			jobs = append(jobs, job)
-		}
-	}
-	return jobs
+// Settling reports whether a running job has nothing left to load.
+func Settling(v *health.View, job *pb.JobRecord) bool {
+	return catalog.Loaded(job) && v.Flow(job.Number).Loading == 0
 }
 
-// Finish returns the command that ends a settling job, or else what the job waits for.
-func Finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (finish *pb.Command, waitsFor string) {
+// NeedsCensus reports whether to look over the whole cluster: always while a
+// job waits to finish, and otherwise if something has changed and no job is
+// loading, since balancing must not fight a restore.
+func NeedsCensus(v *health.View, changed bool) bool {
+	for _, job := range v.Running() {
+		if Settling(v, job) {
+			return v.Informed()
+		}
+		changed = changed && job.Held
+	}
+	return changed && v.Informed()
+}
+
+// Census evens the cluster out and ends the jobs that wait for nothing more.
+// It also says, by job, what the others wait for.
+func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]string) {
+	settling := slices.DeleteFunc(v.Running(), func(job *pb.JobRecord) bool { return !Settling(v, job) })
+	r := balance.NewRound(v)
+	verdict := b.Even(r, settling)
+	waits := map[uint64]string{}
+	for _, job := range settling {
+		var command *pb.Command
+		if command, waits[job.Number] = finish(v, job, verdict); command != nil {
+			r.Add(command)
+		}
+	}
+	return r.Commands, waits
+}
+
+// finish returns the command that ends a settling job, or else what the job waits for.
+func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command *pb.Command, waitsFor string) {
 	if job.TablesFailed == 0 {
 		for s := range v.ShardsFrom(catalog.JobSpan(job).Start) {
 			if balance.Owns(job, s) && !v.Healthy(s) {

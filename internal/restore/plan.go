@@ -128,8 +128,11 @@ func newShard(job *pb.JobRecord, s plan.Shard) *pb.NewShard {
 	if s.EndKey != nil {
 		shard.End = keys.Encode(first, s.EndKey)
 	}
-	if s.First {
+	switch {
+	case s.First:
 		shard.Content.Priority = 0
+	case s.Piece:
+		shard.Content.Priority = 2 // after small tables, of other jobs too
 	}
 	return shard
 }

@@ -46,7 +46,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	switch {
 	case !catalog.Planned(job):
 		p.Phase = "split"
-	case catalog.Loaded(job) && flow.Loading == 0:
+	case Settling(v, job):
 		p.Phase, p.Bottleneck = "settle", notes.WaitsFor
 	default:
 		p.Phase = "load"

@@ -1,0 +1,164 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// node is a model of one node: it follows the catalog's records at its own pace.
+type node struct {
+	record   *pb.NodeRecord
+	up       bool
+	speed    int64 // bytes a step
+	received int64
+	replicas map[uint64]*replica // by shard
+	sent     map[uint64]string   // the last report on each shard, in this session
+}
+
+type replica struct {
+	id, epoch uint64
+	fetched   int64
+	state     pb.ReplicaReport_State
+	frozenGen uint64
+}
+
+// work advances the node by one step, and returns what it has to report.
+func (w *world) work(n *node) *pb.Report {
+	held := w.catalog.Holding(n.record.Name).Shards
+	maps.DeleteFunc(n.replicas, func(id uint64, _ *replica) bool { _, ok := held[id]; return !ok })
+	report := &pb.Report{FreeBytes: 1 << 50}
+	budget := n.speed
+	for _, id := range slices.Sorted(maps.Keys(held)) {
+		s := w.catalog.Shard(id)
+		member := s.ReplicaOn(n.record.Name, n.record.Disk)
+		if member == nil || s.State == pb.Shard_DAMAGED {
+			delete(n.replicas, id)
+			continue
+		}
+		r := n.replicas[id]
+		if r == nil || r.id != member.Id {
+			r = w.newReplica(n, s, member)
+			n.replicas[id] = r
+		}
+		var said *pb.ReplicaReport
+		if s.State == pb.Shard_LOADING {
+			said = w.load(n, s, r, &budget)
+		} else {
+			said = w.replicate(n, s, r)
+		}
+		said.Shard, said.Replica, said.State = id, r.id, r.state
+		if text := said.String(); text != n.sent[id] {
+			n.sent[id] = text
+			report.Replicas = append(report.Replicas, said)
+		}
+	}
+	for _, job := range w.catalog.Running() {
+		report.Jobs = append(report.Jobs, &pb.JobReport{Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received}})
+	}
+	return report
+}
+
+func (w *world) newReplica(n *node, s *pb.Shard, member *pb.Replica) *replica {
+	r := &replica{id: member.Id}
+	switch {
+	case s.State == pb.Shard_LOADING:
+	case member.Joiner && member.Incarnation == n.record.Incarnation:
+		r.state = pb.ReplicaReport_JOINING
+	case member.Incarnation == 0: // the right half of a split
+		r.state = pb.ReplicaReport_RUNNING
+	default:
+		r.state = pb.ReplicaReport_BROKEN
+	}
+	return r
+}
+
+func (w *world) load(n *node, s *pb.Shard, r *replica, budget *int64) *pb.ReplicaReport {
+	if r.epoch != s.Content.Epoch {
+		r.epoch, r.state = s.Content.Epoch, pb.ReplicaReport_LOADING
+	}
+	said := &pb.ReplicaReport{Epoch: r.epoch}
+	if s.Job != 0 && !w.ordered(s.Job) {
+		return said
+	}
+	take := max(0, min(*budget, s.StoredBytes-r.fetched))
+	r.fetched, *budget, n.received = r.fetched+take, *budget-take, n.received+take
+	if said.Fetched = r.fetched; r.fetched < s.StoredBytes {
+		return said
+	}
+	sum := &pb.Totals{}
+	for _, t := range w.catalog.Pending(s) {
+		first, count := t.FirstFile, t.Files
+		if s.Content.Piece {
+			first, count = s.Content.FirstFile, s.Content.Files
+		}
+		for file := first; file < first+count; file++ {
+			sum.Add(w.files[file])
+			if w.damaged[file] && r.state != pb.ReplicaReport_LOADED {
+				said.Damage = append(said.Damage, &pb.Damage{Table: t.Id, Reason: "a file is missing"})
+			}
+		}
+	}
+	if said.Damage == nil {
+		r.state = pb.ReplicaReport_LOADED
+		if s.Leader == r.id {
+			said.ReadBack = sum
+		}
+	}
+	return said
+}
+
+// running returns the members of s that hold its data on a node that is up.
+func (w *world) running(s *pb.Shard) (members []*pb.Replica) {
+	for _, m := range s.Members() {
+		n := w.nodes[m.Node]
+		if r := n.replicas[s.Id]; n.up && r != nil && r.id == m.Id && r.state == pb.ReplicaReport_RUNNING {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+func (w *world) replicate(n *node, s *pb.Shard, r *replica) *pb.ReplicaReport {
+	running := w.running(s)
+	quorum := len(running) >= 2
+	switch {
+	case r.state == pb.ReplicaReport_LOADING:
+		w.t.Fatalf("shard %d was sealed before %s had loaded it", s.Id, n.record.Name)
+	case r.state == pb.ReplicaReport_LOADED, r.state == pb.ReplicaReport_JOINING && quorum && w.rng.IntN(2) == 0:
+		r.state = pb.ReplicaReport_RUNNING
+	}
+	if quorum {
+		if r.frozenGen = 0; s.Freeze != nil {
+			r.frozenGen = s.Gen
+		}
+	}
+	said := &pb.ReplicaReport{FrozenGen: r.frozenGen}
+	leader := slices.IndexFunc(running, func(m *pb.Replica) bool { return m.Id == s.Leader })
+	if !quorum || running[max(leader, 0)].Id != r.id {
+		return said
+	}
+	said.Leading, said.Term = true, 1
+	filled := !slices.ContainsFunc(s.Replicas, func(m *pb.Replica) bool { return !slices.Contains(running, m) })
+	if filled || len(s.Leaving) == 0 {
+		said.DoneGen, said.Sizes = s.Gen, w.sizes(s)
+	}
+	return said
+}
+
+// sizes returns what s holds once its order is carried out.
+func (w *world) sizes(s *pb.Shard) *pb.Sizes {
+	sizes := &pb.Sizes{Stored: s.StoredBytes, Logical: s.LogicalBytes}
+	if right := w.catalog.Shard(s.Absorb.GetRight()); right != nil {
+		sizes.Stored += right.StoredBytes
+		sizes.Logical += right.LogicalBytes
+	}
+	for _, f := range s.Fences {
+		if t := w.catalog.Table(f.Table); f.Version == pb.Tombstone && t != nil {
+			sizes.Stored, sizes.Logical = max(0, sizes.Stored-t.StoredBytes), max(0, sizes.Logical-int64(t.Bytes))
+		}
+	}
+	return sizes
+}
