@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/longshore-db/longshore/internal/keys"
 )
@@ -20,11 +19,11 @@ type File struct {
 	FirstKey, LastKey []byte
 }
 
-// Attach syncs the pack and makes files the lease's whole contents, without reading or copying
-// them. Attaching again replaces the contents again, later writes included.
+// Attach syncs the pack and makes files the lease's whole contents, without copying them.
+// Attaching again replaces the contents again, later writes included.
 //
-// Nothing here checks the files' bytes, and keys beyond FirstKey and LastKey stay hidden. Totals
-// shows what really arrived.
+// Only the files' footers are checked, with BadFiles as the result, and keys beyond FirstKey and
+// LastKey stay hidden. Totals shows what really arrived.
 func (l *Lease) Attach(pack *Pack, files []File) error {
 	e := l.engine
 	external, err := describe(pack, files)
@@ -32,6 +31,9 @@ func (l *Lease) Attach(pack *Pack, files []File) error {
 		return err
 	}
 	return pack.whileOpen(func() error {
+		if err := e.readFiles(external, nil); err != nil {
+			return err
+		}
 		if err := pack.file.writer.Sync(); err != nil {
 			return err
 		}
@@ -46,8 +48,8 @@ func (l *Lease) Attach(pack *Pack, files []File) error {
 }
 
 // AttachCopy is Attach by way of rewriting the files into a few local ones. It costs more per
-// byte and less per file. The pack is neither synced nor kept. A file that cannot be read gives
-// ErrDamaged.
+// byte and less per file. The pack is neither synced nor kept. Files that cannot be read give
+// BadFiles.
 func (l *Lease) AttachCopy(pack *Pack, files []File) error {
 	e := l.engine
 	external, err := describe(pack, files)
@@ -61,14 +63,7 @@ func (l *Lease) AttachCopy(pack *Pack, files []File) error {
 	staging := &staging{engine: e}
 	defer staging.discard()
 	tables := tableCutter{options: e.tableOptions, create: staging.create}
-	err = pack.whileOpen(func() error {
-		for _, file := range external {
-			if err := e.copyFile(file, &tables); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	err = pack.whileOpen(func() error { return e.readFiles(external, &tables) })
 	if err := errors.Join(err, tables.finish()); err != nil {
 		return err
 	}
@@ -136,41 +131,4 @@ func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 		}
 	}
 	return external, nil
-}
-
-// copyFile adds the pairs that attaching file would show to tables.
-func (e *Engine) copyFile(file pebble.ExternalFile, tables *tableCutter) error {
-	unreadable := func(err error) error {
-		if isDamage(err) {
-			return fmt.Errorf("%w: file %s: %w", ErrDamaged, file.ObjName, err)
-		}
-		return err
-	}
-	x := parseExtent(file.ObjName)
-	reader, err := sstable.NewReader(context.Background(), extentReader{e.packs, x}, e.readerOptions)
-	if err != nil {
-		return unreadable(err)
-	}
-	defer func() { _ = reader.Close() }()
-	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return unreadable(err)
-	}
-	defer func() { _ = iter.Close() }()
-
-	key := bytes.Clone(file.SyntheticPrefix)
-	for kv := iter.First(); kv != nil; kv = iter.Next() {
-		key = append(key[:len(file.SyntheticPrefix)], kv.K.UserKey...)
-		if kv.Kind() != sstable.InternalKeyKindSet || bytes.Compare(key, file.StartKey) < 0 || bytes.Compare(key, file.EndKey) > 0 {
-			continue
-		}
-		value, _, err := kv.Value(nil)
-		if err != nil {
-			return unreadable(err)
-		}
-		if err := tables.add(key, value); err != nil {
-			return err
-		}
-	}
-	return unreadable(iter.Error())
 }

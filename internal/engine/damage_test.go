@@ -12,9 +12,13 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
 )
 
@@ -212,6 +216,54 @@ func TestSecondOpenIsRefused(t *testing.T) {
 	if _, err := Open(testConfig(disk)); err == nil || len(filesIn(disk, "", "damaged-")) > 0 {
 		t.Fatalf("opening a locked disk: %v", err)
 	}
+}
+
+func TestMistakenFoldersAreLeftAlone(t *testing.T) {
+	t.Parallel()
+	node, coordinator, other := vfs.NewMem(), vfs.NewMem(), vfs.NewMem()
+	check(t, errors.Join(must(Open(testConfig(node))).Close(), must(OpenDisk(testConfig(coordinator))).Close()))
+	check(t, other.MkdirAll(testDir+"/log", dirMode))
+	_, asCoordinator := OpenDisk(testConfig(node))
+	_, asNode := Open(testConfig(coordinator))
+	_, asStranger := Open(testConfig(other))
+	for disk, err := range map[vfs.FS]error{node: asCoordinator, coordinator: asNode, other: asStranger} {
+		if err == nil || len(filesIn(disk, "", "damaged-")) > 0 {
+			t.Errorf("opening a folder with %v: %v", filesIn(disk, "", ""), err)
+		}
+	}
+}
+
+func TestForeignTablesAreRefused(t *testing.T) {
+	t.Parallel()
+	table := func(options sstable.WriterOptions, deleteRange bool) []byte {
+		var object objstorage.MemObj
+		writer := sstable.NewWriter(&object, options)
+		check(t, writer.Set([]byte("k"), nil))
+		if deleteRange {
+			check(t, writer.DeleteRange([]byte("a"), []byte("z")))
+		}
+		check(t, writer.Close())
+		return object.Data()
+	}
+	otherSchema := backup.WriterOptions()
+	otherSchema.KeySchema = new(colblk.DefaultKeySchema(sstable.DefaultComparer, 8))
+	e := openSwept(t, vfs.NewMem())
+	lease := must(e.Claim(keys.TableSpan(1)))
+	for name, file := range map[string][]byte{
+		"another key schema": table(otherSchema, false),
+		"a range deletion":   table(backup.WriterOptions(), true),
+		"text":               bytes.Repeat([]byte("text"), 100),
+	} {
+		pack := must(e.CreatePack(int64(len(file))))
+		must(pack.WriteAt(file, 0))
+		files := []File{{Table: 1, Size: int64(len(file)), FirstKey: []byte("k"), LastKey: []byte("k")}}
+		for _, err := range []error{lease.Attach(pack, files), lease.AttachCopy(pack, files)} {
+			if bad, _ := errors.AsType[BadFiles](err); len(bad) != 1 || bad[0].Table != 1 {
+				t.Errorf("attaching a file with %s: %v", name, err)
+			}
+		}
+	}
+	expect(t, lease, contents{})
 }
 
 func TestWritesWaitOutAFullDisk(t *testing.T) {

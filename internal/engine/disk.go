@@ -59,7 +59,7 @@ type Disk struct {
 // corrupt or has lost files, it is set aside and the disk starts empty, under a new DiskID.
 func OpenDisk(cfg Config) (*Disk, error) {
 	d := newDisk(cfg)
-	if err := d.open(func(bool) error { return d.makeDir(d.path(CheckpointDir)) }); err != nil {
+	if err := d.open(dataDir, func(bool) error { return d.makeDir(d.path(CheckpointDir)) }); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -91,10 +91,14 @@ func (d *Disk) Close() error {
 
 func (d *Disk) path(name string) string { return d.fs.PathJoin(d.dir, name) }
 
-// open locks the directory, opens the log database and calls openRest.
-func (d *Disk) open(openRest func(fresh bool) error) (err error) {
+// open locks the directory, opens the log database and calls openRest. A directory that holds
+// foreign belongs to the other kind of process.
+func (d *Disk) open(foreign string, openRest func(fresh bool) error) (err error) {
 	if err := d.makeDir(d.dir); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
+	}
+	if err := d.checkOwner(foreign); err != nil {
+		return err
 	}
 	if d.lock, err = d.fs.Lock(d.path(lockFile)); err != nil {
 		return fmt.Errorf("lock %s (is another process using it?): %w", d.dir, err)
@@ -111,6 +115,26 @@ func (d *Disk) open(openRest func(fresh bool) error) (err error) {
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", d.dir, err), d.lock.Close())
+	}
+	return nil
+}
+
+// checkOwner keeps a mistaken path from being taken for a damaged disk.
+func (d *Disk) checkOwner(foreign string) error {
+	names, err := d.fs.List(d.dir)
+	if err != nil {
+		return err
+	}
+	_, err = d.fs.Stat(d.fs.PathJoin(d.dir, logDir, "LOCK"))
+	ours := err == nil || slices.Contains(names, lockFile)
+	for _, name := range []string{logDir, dataDir, packDir, stagingDir, CheckpointDir} {
+		switch {
+		case !slices.Contains(names, name):
+		case !ours:
+			return fmt.Errorf("%s already holds %q, which Longshore did not make; use an empty folder", d.dir, name)
+		case name == foreign:
+			return fmt.Errorf("%s belongs to a process of the other kind; nodes and coordinators need folders of their own", d.dir)
+		}
 	}
 	return nil
 }

@@ -85,7 +85,7 @@ func Open(cfg Config) (*Engine, error) {
 		return e.data.Ingest(context.Background(), paths)
 	}
 	e.Disk = newDisk(cfg)
-	if err := e.open(e.openData); err != nil {
+	if err := e.open(CheckpointDir, e.openData); err != nil {
 		e.cancel()
 		return nil, err
 	}

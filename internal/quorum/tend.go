@@ -150,7 +150,7 @@ func (q *Quorum) dropReplica() error {
 func (q *Quorum) askForSeat(roster *quorumpb.Roster) error {
 	leader := q.peers.leader()
 	if leader == "" {
-		return errors.Join(errors.New("it needs to be added again, and no coordinator leads"), q.status().Err)
+		return errors.Join(errors.New("it needs to be added again, and no coordinator leads; if most of their disks are lost, rebuild from a survivor"), q.status().Err)
 	}
 	ctx, cancel := context.WithTimeout(q.ctx, rosterTimeout)
 	defer cancel()

@@ -1,0 +1,35 @@
+# How coordinators found their group and rejoin it
+
+## The problem
+
+A shard's members are decided by the catalog. The catalog's own group has no one above it, yet it must start with no
+operator step, never start twice, and take back a coordinator whose disk is empty, corrupt or rolled back.
+
+## What other systems do
+
+From their source and documentation. etcd exits when an empty member's id has been used before; an operator removes and
+adds it. Kafka makes a random directory id part of a voter's identity, so a new disk is a new voter. TigerBeetle has a
+`recover` command that needs a healthy cluster. We found none that catches a rolled-back disk before it votes.
+
+## Choices
+
+These were settled by argument, and then tested with power cuts, wipes and rollbacks in `internal/quorum`.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When to found | The first listed coordinator, once all answer that they are empty | A majority of empty ones: two wiped disks would found a second catalog beside the survivor |
+| A crash while founding | One synced write, naming the founders' disks, is the founding. A founder takes its seat in any later run, as a rolled-back disk would | Binding the seat to the run alone: if two founders restart before they hear of it, no majority is left to admit them |
+| A crash while rejoining | A later seat belongs to the run that asked. Any other run asks again | Binding it to the disk: a rollback to before the seat was taken would vote twice |
+| Where the roster lives | In one record of its own, replaced by any committed roster with a higher number, from the log or from a peer | Only in the replicated state: a restarted coordinator needs it before there is a leader |
+| What is declared gone | Replica ids | Names: a coordinator that came back under the name would stay excused from recovery |
+| When to checkpoint | When the log outweighs the last checkpoint, and 1 MiB | Every so many entries: the cost is quadratic in the number of tables |
+
+With 16 MB of commands that all stay in the state, the test allows five checkpoints and three times the commands' bytes.
+
+The first version looked its own address up in the roster. A disk that was moved to a new address then sent clients to
+the old one whenever it led.
+
+## The price
+
+A restarted coordinator waits until it has heard from every other member, or is told that one is gone. If most disks are
+lost, only a rebuild from a survivor goes on, without the commands that the survivor never received.
