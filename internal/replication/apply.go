@@ -26,7 +26,8 @@ func (r *replica) apply(entry *raftpb.Entry) {
 	}
 }
 
-// applyMove stores the roster at once, so it never goes back after a restart.
+// applyMove stores the roster at once, so the members never go back after a restart.
+// A move that only records an order needs no sync if it would be applied again.
 func (r *replica) applyMove(entry *raftpb.Entry) {
 	if entry.GetIndex() <= r.log.record.RosterIndex {
 		return
@@ -34,7 +35,11 @@ func (r *replica) applyMove(entry *raftpb.Entry) {
 	change, roster := decodeMove(entry)
 	r.node.ApplyConfChange(change)
 	r.log.record.Roster, r.log.record.RosterIndex = roster, entry.GetIndex()
-	r.write(pebble.Sync, r.log.putRecord)
+	options := pebble.Sync
+	if _, skips := r.machine.(Checkpointer); !skips && change.GetType() == raftpb.ConfChangeUpdateNode {
+		options = pebble.NoSync
+	}
+	r.write(options, r.log.putRecord)
 	r.rosterChanged()
 	if r.standing == unvouched && r.seat(r.id).GetPromoted() == r.run {
 		r.standing = trusted
@@ -48,7 +53,7 @@ func (r *replica) applyMove(entry *raftpb.Entry) {
 func (r *replica) applyCommand(entry *raftpb.Entry) (result any) {
 	var effect *Effect
 	var err error
-	r.host.watchDisk(func() { result, effect, err = r.machine.Apply(entry.GetIndex(), entry.Data) })
+	r.host.watch(&r.host.applies, func() { result, effect, err = r.machine.Apply(entry.GetIndex(), entry.Data) })
 	if err != nil {
 		must(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 	}

@@ -27,6 +27,7 @@ type cluster struct {
 	folder   *trust.Folder
 	log      *slog.Logger
 	nodes    []string
+	dir      string
 	beat     time.Duration
 	syncTime time.Duration
 	manual   bool // the test starts replicas and gives orders itself
@@ -73,6 +74,10 @@ func newCluster(t testing.TB, nodes int, options ...func(*cluster)) *cluster {
 }
 
 func realBeat(c *cluster) { c.beat = defaultBeat }
+
+// realDisk is for large entries, which take minutes in a MemFS under the race detector.
+// Such a disk loses nothing when the power goes.
+func realDisk(c *cluster) { c.dir = c.t.TempDir() }
 
 func manual(c *cluster) { c.manual = true }
 

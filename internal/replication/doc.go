@@ -54,7 +54,7 @@
 //
 // # Idle groups
 //
-// Groups do not tick. Hosts that share a group exchange small beats, and a group
+// Groups do not tick. Hosts that share a group exchange small frames, and a group
 // wakes only for a request, a lagging member, or a change in a peer's liveness.
 // Clocks decide when to act, never whether an action is safe.
 package replication

@@ -43,18 +43,23 @@ func (r *replica) backoff(n int) time.Duration {
 	return r.host.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + rand.Float64()/2))
 }
 
-// setTimer arranges a round for the next alarm. With none set, the replica sleeps.
-func (r *replica) setTimer() {
+// nextAlarm returns the zero time if the replica may sleep.
+func (r *replica) nextAlarm() (next time.Time) {
 	dues := [4]time.Time{r.askAlarm.due, r.electAlarm.due}
 	if l := r.leadership; l != nil {
 		dues[2], dues[3] = l.nudge.due, l.handOver.due
 	}
-	var next time.Time
 	for _, due := range dues {
 		if !due.IsZero() && (next.IsZero() || due.Before(next)) {
 			next = due
 		}
 	}
+	return next
+}
+
+// setTimer arranges a round for the next alarm.
+func (r *replica) setTimer() {
+	next := r.nextAlarm()
 	if next.IsZero() || time.Now().Before(r.timerDue) && !next.Before(r.timerDue) {
 		return
 	}

@@ -12,9 +12,9 @@ import (
 )
 
 // three returns a cluster with group 1 on a, b and c, led by a, where key 1 holds "first".
-func three(t *testing.T, nodes int) *cluster {
+func three(t *testing.T, nodes int, options ...func(*cluster)) *cluster {
 	t.Parallel()
-	c := newCluster(t, nodes)
+	c := newCluster(t, nodes, options...)
 	c.found(1, allKeys, "abc")
 	c.put(1, "first")
 	for _, node := range c.nodes[:3] {
@@ -37,7 +37,7 @@ func TestFollowersPointToTheLeader(t *testing.T) {
 
 func TestCommandLimits(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, realBeat) // the largest write must not count as a stalled disk
+	c := newCluster(t, 3, realDisk, realBeat) // the largest write must not count as a stalled disk
 	c.found(1, allKeys, "abc")
 	for _, size := range []int{0, MaxCommand + 1} {
 		if _, err := c.replica("a", 1).handle.Propose(t.Context(), make([]byte, size)); !errors.Is(err, ErrBadCommand) {
@@ -95,6 +95,17 @@ func TestLosingTheLeader(t *testing.T) {
 	}
 }
 
+func TestALeaderWithoutWorkingFollowersStepsDown(t *testing.T) {
+	c := three(t, 3)
+	for _, node := range []string{"b", "c"} {
+		c.replica(node, 1).handle.Break(errors.New("bad file"))
+		c.awaitPhase(node, 1, Broken)
+	}
+	if _, err := c.replica("a", 1).handle.Propose(t.Context(), putCommand(1, "lost")); err == nil {
+		t.Error("a write succeeded without a quorum")
+	}
+}
+
 func TestAPartialCutDoesNotUnseatTheLeader(t *testing.T) {
 	c := three(t, 3)
 	c.cut("a", "c")
@@ -149,7 +160,7 @@ func (c *cluster) logOf(node string, group uint64) (base, last uint64) {
 }
 
 func TestLogsAreTrimmedAndALateMemberGetsASnapshot(t *testing.T) {
-	c := three(t, 3)
+	c := three(t, 3, realDisk, func(c *cluster) { c.beat *= 4 })
 	c.eventually("the log empties", func() bool { base, last := c.logOf("a", 1); return base == last })
 	_, behind := c.logOf("c", 1)
 	disk := c.powerOff("c")
@@ -166,9 +177,7 @@ func TestLogsAreTrimmedAndALateMemberGetsASnapshot(t *testing.T) {
 	}
 	c.boot("c", disk)
 	c.awaitValue("c", 1, 2, fmt.Sprint(big, 9))
-	if c.installs.Load() == 0 {
-		t.Error("c caught up without a snapshot")
-	}
+	c.eventually("a snapshot is counted", func() bool { return c.installs.Load() > 0 })
 }
 
 func TestReplacingEveryMember(t *testing.T) {

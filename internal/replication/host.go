@@ -46,8 +46,8 @@ type Config struct {
 	// the call that starts the replica has returned. It must not block.
 	OnChange func(*Group)
 	Log      *slog.Logger
-	// Beat is the time between beats, of which every other delay is a multiple.
-	// Zero means 500 ms.
+	// Beat is the unit of every delay: hosts signal each other every 2 beats, and are
+	// dead after 5 silent ones. Zero means 500 ms.
 	Beat time.Duration
 }
 
@@ -61,9 +61,10 @@ type Host struct {
 	sendSlots, receiveSlots   chan struct{}
 	checkpoints               checkpoints
 
-	beats     atomic.Int64
-	diskWaits diskWaits
-	stalled   atomic.Bool // some replica has waited too long for the disk
+	beats           atomic.Int64
+	writes, applies waits
+	probing         atomic.Bool
+	stalled         atomic.Bool // some replica has waited too long for the disk
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -93,7 +94,7 @@ func Open(config Config) (*Host, error) {
 		return nil, fmt.Errorf("read the Raft logs: %w", err)
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.diskWaits.began = map[int64]int{}
+	h.writes.began, h.applies.began = map[int64]int{}, map[int64]int{}
 	for _, l := range logs {
 		h.groups[l.group] = append(h.groups[l.group], newGroup(h, l))
 		h.stored = append(h.stored, Stored{

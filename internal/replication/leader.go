@@ -41,6 +41,8 @@ type follower struct {
 	tracker.Progress
 	// run is the run that last answered, or 0 if it may have gone since.
 	run uint64
+	// absent is whether its host last said that it is missing, recovering or broken.
+	absent bool
 	// cancelSnapshot is set while a snapshot is on its way.
 	cancelSnapshot context.CancelFunc
 }
@@ -74,11 +76,12 @@ func (r *replica) endLeadership() {
 }
 
 func (r *replica) lead() {
-	if !r.live(r.id) || !hasQuorum(r.roster(), raft.None, r.seatLive) {
+	l := r.leadership
+	present := func(s *wire.Seat) bool { return r.live(s.Id) && !l.of(s.Id).absent }
+	if !r.live(r.id) || !hasQuorum(r.roster(), raft.None, present) {
 		r.stepDown()
 		return
 	}
-	l := r.leadership
 	r.refreshProgress()
 	for id, f := range l.followers {
 		if f.cancelSnapshot != nil && (r.seat(id) == nil || !r.live(id)) {

@@ -126,6 +126,7 @@ func (r *replica) receive(l letter) {
 			r.forgetLeader()
 		}
 		if r.leadership != nil && l.Kind == wire.Envelope_ABSENT {
+			r.leadership.of(l.From).absent = true
 			r.lostTouch(l.From)
 		}
 	case wire.Envelope_RAFT:
@@ -158,7 +159,8 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 		return m.GetTerm() < r.term || r.admitFromLeader(e, m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.leadership != nil && m.GetTerm() == r.term && r.seat(e.From) != nil {
-			r.leadership.of(e.From).run = e.Run
+			f := r.leadership.of(e.From)
+			f.run, f.absent = e.Run, false
 		}
 		return true
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// Silence and disk waits are counted in this host's own beats, so that a host that
-	// was paused or starved does not take everyone else for dead.
-	deadAfter    = 4
-	stalledAfter = 8
+	// deadAfter counts this host's own beats, so that a host that was paused or starved
+	// does not take everyone else for dead.
+	deadAfter = 5
+	// frameEvery spaces the frames on an idle link, which are most of an idle host's work.
+	frameEvery = 2
 
 	// A peer's queue takes envelopes over bulkSize while it holds less than bulkQueue
 	// bytes, and others while it holds less than fullQueue.
@@ -166,7 +167,7 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 }
 
 // beat counts silence and asks for a frame. It reports whether the peer is still of use.
-func (p *peer) beat() bool {
+func (p *peer) beat(now int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.local() {
@@ -188,7 +189,7 @@ func (p *peer) beat() bool {
 			p.cancelLink()
 		}
 	}
-	if len(p.watchers) > 0 || p.wantsBeats {
+	if now%frameEvery == 0 && (len(p.watchers) > 0 || p.wantsBeats) {
 		p.beatDue = true
 		signal(p.wake)
 	}
@@ -218,44 +219,14 @@ func (h *Host) beatLoop() {
 }
 
 func (h *Host) beat() {
-	h.stalled.Store(h.diskWaits.longest(h.beats.Add(1)) > stalledAfter)
+	now := h.beats.Add(1)
+	h.judgeDisk(now)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for node, p := range h.peers {
-		if !p.beat() {
+		if !p.beat(now) {
 			p.cancel()
 			delete(h.peers, node)
 		}
 	}
-}
-
-// diskWaits counts the writes and applies in progress, by the beat at which they began.
-type diskWaits struct {
-	mu    sync.Mutex
-	began map[int64]int
-}
-
-// watchDisk runs f, and lets the host notice if it does not return.
-func (h *Host) watchDisk(f func()) {
-	beat := h.beats.Load()
-	h.diskWaits.add(beat, 1)
-	defer h.diskWaits.add(beat, -1)
-	f()
-}
-
-func (d *diskWaits) add(beat int64, n int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.began[beat] += n; d.began[beat] == 0 {
-		delete(d.began, beat)
-	}
-}
-
-func (d *diskWaits) longest(now int64) (beats int64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for beat := range d.began {
-		beats = max(beats, now-beat)
-	}
-	return beats
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,11 @@ type quietPebble struct{ pebble.Logger }
 func (quietPebble) Infof(string, ...any) {}
 
 func (p *process) openDB(dir string) *pebble.DB {
-	fs := errorfs.Wrap(p.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	var fs vfs.FS = p.fs
+	if p.cluster.dir != "" {
+		fs, dir = vfs.Default, filepath.Join(p.cluster.dir, p.node, dir)
+	}
+	fs = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			p.syncs.Add(1)
 			p.stall.RLock()

@@ -274,7 +274,7 @@ func (r *replica) flush() bool {
 
 // write commits a batch, under the host's watch for a stalled disk.
 func (r *replica) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) {
-	r.host.watchDisk(func() { write(r.log.db, options, fill) })
+	r.host.watch(&r.host.writes, func() { write(r.log.db, options, fill) })
 }
 
 // observe notices a change of role, term or leader. It follows every call that can make one.
