@@ -31,3 +31,8 @@ choice and a probe.
 
 With 1,003 stand-in processes that serve only the transport and a list of members, on 32 shared cores at a load of about
 30, three runs: `Up` took 1.0, 1.5 and 1.8 s; a second `Up` 0.4 to 0.9 s; `Down` 0.3 to 0.6 s.
+
+With 1,000 real nodes and 3 coordinators, at a load of 70 to 100, one run: `up` took 7.8 s, a second `up` 1.9 s and `down` 2.0 s.
+
+One wrong guess: `up` first waited for every process in its layout to be listed as live. A removed coordinator drops out of
+the list, so that wait could never end; it now passes over retired processes.

@@ -36,6 +36,7 @@ hundreds of connections. These were chosen by reasoning and have not been compar
 A call that has heard nothing on its connection for half a second sends a health check, and gives up after two more
 seconds of silence. Silence is counted in ticks, so a caller that was itself paused blames nobody. In the package's
 tests, the whole case of losing a leader to a black hole and another to a crash took 2.6 s, and a 4 s call to a healthy
-leader was left alone.
+leader was left alone. On a real local cluster, `longshore jobs` answered 2.6 s after the leading coordinator was paused
+and 2.5 s after it was killed, elections included (one run each).
 
 A leader that can send but not hear, and keeps sending, is not noticed this way; the session's own timeout covers that.
