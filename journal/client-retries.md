@@ -24,3 +24,12 @@ These were weighed by reasoning; only the last was built.
   check. The check runs in the background and calls wait at most 100 ms for it, so a distant node is still cleared.
 - A fixed time limit per try would either be slow to leave a paused node or cut off a 16 MiB value on a slow link. Tries end on
   silence instead (see transport.md). Reads also have a limit of 3 s that doubles, for a node that is alive and gets nowhere.
+
+## Tried on a cluster
+
+Six nodes on one busy machine, data in RAM. `export` of 5.8 million pairs (1.5 GB of lines) took 7.3 s and 337 MB, and importing
+it gave the backup's checksum. With a node paused it took 9.0 s, and with a node and a coordinator killed midway 9.1 s; both
+outputs were identical to the first.
+
+200,000 tiny tables on 12 nodes took 20 and 29 s, under a load average near 70. A profile showed gRPC's cost per call, spread
+evenly over each table's look-up and its scan. Putting routes in the listing would remove the look-up; it has not been built.
