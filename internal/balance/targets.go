@@ -44,10 +44,22 @@ func NewRound(v *health.View) *Round {
 	r := &Round{View: v, busy: map[uint64]bool{}}
 	for _, n := range v.Usable() {
 		h := v.Holding(n.Name)
-		r.Targets = append(r.Targets, &Target{Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Filling: h.Filling, Room: Room(v, n.Name)})
+		r.Targets = append(r.Targets, &Target{Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Filling: filling(v, n), Room: Room(v, n.Name)})
 	}
 	r.most = Most(float64(catalog.Copies*v.ShardCount())/float64(max(1, len(r.Targets))), 1.25)
 	return r
+}
+
+// filling counts the snapshots that are on their way to a node. One that cannot
+// arrive does not count, or it would block the move that replaces it.
+func filling(v *health.View, n *pb.NodeRecord) (count int) {
+	for id := range v.Holding(n.Name).Moving {
+		s := v.Shard(id)
+		if r := s.ReplicaOn(n.Name, n.Disk); r.GetJoiner() && !v.Runs(s, r) && !v.Ruined(s, r) && v.Serves(s) {
+			count++
+		}
+	}
+	return count
 }
 
 // Room returns the stored bytes that a node can still be given.

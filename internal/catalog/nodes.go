@@ -12,10 +12,10 @@ import (
 // Holding is what the catalog has placed on one node.
 type Holding struct {
 	Shards   map[uint64]struct{} // every shard that names the node, as leaving too
+	Moving   map[uint64]struct{} // those of them whose members are changing
 	Replicas int                 // the rest count only replicas that are not leaving
 	Leaders  int
 	Bytes    int64
-	Filling  int // joiners in unsettled shards
 }
 
 // Node returns a node's record, or nil.
@@ -28,7 +28,7 @@ func (c *Catalog) Nodes() []*pb.NodeRecord {
 	})
 }
 
-// Holding returns what a node holds. The caller must not change its Shards.
+// Holding returns what a node holds. The caller must not change its sets.
 func (c *Catalog) Holding(node string) Holding {
 	if h := c.holdings[node]; h != nil {
 		return *h
@@ -117,13 +117,17 @@ func (c *Catalog) hold(s *pb.Shard, sign int) {
 	for i, r := range s.Members() {
 		h := c.holdings[r.Node]
 		if h == nil {
-			h = &Holding{Shards: map[uint64]struct{}{}}
+			h = &Holding{Shards: map[uint64]struct{}{}, Moving: map[uint64]struct{}{}}
 			c.holdings[r.Node] = h
 		}
 		if sign > 0 {
 			h.Shards[s.Id] = struct{}{}
+			if len(s.Leaving) > 0 {
+				h.Moving[s.Id] = struct{}{}
+			}
 		} else {
 			delete(h.Shards, s.Id)
+			delete(h.Moving, s.Id)
 		}
 		if i >= len(s.Replicas) {
 			continue
@@ -132,9 +136,6 @@ func (c *Catalog) hold(s *pb.Shard, sign int) {
 		h.Bytes += int64(sign) * s.StoredBytes
 		if r.Id == s.Leader {
 			h.Leaders += sign
-		}
-		if r.Joiner && len(s.Leaving) > 0 {
-			h.Filling += sign
 		}
 	}
 }

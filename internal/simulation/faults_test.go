@@ -14,7 +14,7 @@ var seeds = flag.Uint64("seeds", 12, "how many seeds the fault simulation runs")
 // TestFaults runs jobs and table changes while nodes crash and lose their
 // disks, leaders change, decisions are lost, and old commands arrive again.
 func TestFaults(t *testing.T) {
-	for seed := range *seeds {
+	for _, seed := range append(firstSeeds(*seeds), onceFailed...) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, 4+int(seed%7), 1+int(seed%4))
@@ -97,4 +97,14 @@ func (w *world) whole() bool {
 		}
 	}
 	return true
+}
+
+// onceFailed are seeds in which broken joiners used up a node's share of snapshots, and so were never replaced.
+var onceFailed = []uint64{380, 382, 420, 472}
+
+func firstSeeds(n uint64) (seeds []uint64) {
+	for seed := range n {
+		seeds = append(seeds, seed)
+	}
+	return seeds
 }

@@ -88,6 +88,7 @@ func (w *world) start(n *node) {
 func (w *world) connect(n *node) {
 	n.sent = map[uint64]string{}
 	w.view.Connect(n.record.Name)
+	w.view.Take(n.record.Name, &pb.Report{FreeBytes: 1 << 50}) // as a hello does
 }
 
 // elect starts a new leader, which knows only the catalog.
@@ -181,6 +182,11 @@ func (w *world) until(what string, done func() bool) int {
 		w.step()
 	}
 	_, waits := restore.Census(w.view, w.balancer)
+	for s := range w.catalog.ShardsFrom(nil) {
+		if !w.view.Healthy(s) {
+			w.t.Logf("not healthy: %s: %v", w.view.Note(s), s)
+		}
+	}
 	w.t.Fatalf("never saw %s; jobs wait for %v", what, waits)
 	return 0
 }
