@@ -19,6 +19,8 @@ const (
 	freezeLimit = 3 * time.Second
 	// mergeRest is how long a shard is left alone after that.
 	mergeRest = 15 * time.Second
+	// afterJob is how long the cluster is left as a job has left it.
+	afterJob = 10 * time.Second
 )
 
 // Balancer remembers the little that the view does not.
@@ -26,6 +28,8 @@ type Balancer struct {
 	ailing  map[uint64]struct{}  // shards with a ruined replica
 	frozen  map[uint64]time.Time // since when, by shard
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
+
+	quietUntil time.Time
 }
 
 // New returns a balancer for a new leader.

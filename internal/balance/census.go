@@ -50,8 +50,8 @@ func newCensus(r *Round, settling []*pb.JobRecord) *census {
 	v := r.View
 	c := &census{Round: r, byName: map[string]*member{}, settling: len(settling) > 0}
 	for _, t := range r.Targets {
-		exempt := slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return slices.Contains(job.ExemptNodes, t.Name) })
-		c.byName[t.Name] = &member{Target: t, exempt: exempt}
+		owed := slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return !slices.Contains(job.ExemptNodes, t.Name) })
+		c.byName[t.Name] = &member{Target: t, exempt: c.settling && !owed}
 		c.members = append(c.members, c.byName[t.Name])
 	}
 	for s := range v.ShardsFrom(nil) {
@@ -169,8 +169,11 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		verdict.Pending = "merging small shards"
 		return verdict
 	}
-	// A job may end on this verdict, so nothing must be set in motion then.
-	if even && c.settling && !c.moving {
+	// Within P5 there is no hurry: a job may end on this verdict, and its tables' first users come first.
+	if c.settling {
+		b.quietUntil = r.View.Now.Add(afterJob)
+	}
+	if c.settling && even || !c.settling && r.View.Now.Before(b.quietUntil) {
 		return verdict
 	}
 	before := len(r.Commands)

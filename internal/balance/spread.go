@@ -44,7 +44,8 @@ func (c *census) shift(b bounds, doubleUp bool) (moved bool) {
 }
 
 // choose returns the shard to move between two nodes: the one that does most
-// for zones, then the one nearest to size. It returns nil if none can go.
+// for zones, then one that need not change its leader, then the one nearest to
+// size. It returns nil if none can go.
 func (c *census) choose(from, to *member, size int64, doubleUp bool) (best *entry) {
 	const enough = 128
 	var bestHarm, seen int
@@ -57,6 +58,9 @@ func (c *census) choose(from, to *member, size int64, doubleUp bool) (best *entr
 		harm := clashes - c.Clashes(e.Shard, r, from.Zone)
 		if !c.Fits(e.Shard, r, to.Target) || harm > 0 && (!doubleUp || clashes == catalog.Copies-1) {
 			continue
+		}
+		if harm *= 2; e.lead == from {
+			harm++
 		}
 		if best == nil || cmp.Or(harm-bestHarm, cmp.Compare(abs(e.stored-size), abs(best.stored-size))) < 0 {
 			best, bestHarm = e, harm
@@ -87,9 +91,13 @@ func abs(n int64) int64 { return max(n, -n) }
 func (c *census) spreadBytes() {
 	order := slices.SortedFunc(slices.Values(c.members), func(a, b *member) int { return cmp.Compare(b.bytes, a.bytes) })
 	mean := int64(c.mean(func(m *member) int { return int(m.bytes) }))
+	limit := mean + mean/4
+	if c.mean(replicas) >= tightMean {
+		limit = mean + mean/20
+	}
 	used := map[*member]bool{}
 	for _, heavy := range order {
-		if heavy.bytes <= mean+mean/25 {
+		if heavy.bytes <= limit {
 			return
 		}
 		for _, light := range slices.Backward(order) {

@@ -16,6 +16,8 @@ import (
 const (
 	// tick is how often the loop looks at what only time changes.
 	tick = 200 * time.Millisecond
+	// idleCensus is how often a cluster in which nothing happens is looked over.
+	idleCensus = 5 * time.Second
 	// stepShards bounds the shards looked at under one hold of the lock.
 	stepShards = 2048
 )
@@ -97,7 +99,7 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 		return commands, tick
 	}
 
-	if !restore.NeedsCensus(v, s.stale) {
+	if !restore.NeedsCensus(v, s.stale || time.Since(s.census.next) > idleCensus) {
 		return nil, tick
 	}
 	rest := tick

@@ -37,7 +37,7 @@ func (l *leader) describeShard(s *pb.Shard) *api.Shard {
 	leader, _ := v.Leader(s)
 	shard := &api.Shard{Id: s.Id, Leader: leader.GetNode(), Note: v.Note(s)}
 	shard.StoredBytes, shard.LogicalBytes = v.Sizes(s)
-	for _, r := range s.Replicas {
+	for _, r := range v.Holders(s) {
 		shard.Replicas = append(shard.Replicas, r.Node)
 	}
 	switch {

@@ -141,3 +141,32 @@ func (v *View) Down(s *pb.Shard) bool {
 	}
 	return s.State == pb.Shard_SEALED && able <= catalog.Copies/2
 }
+
+// Holders returns a shard's replicas as they stand: until its replacement has
+// taken over, a leaving replica that still works keeps its place.
+func (v *View) Holders(s *pb.Shard) []*pb.Replica {
+	holders := slices.Clone(s.Replicas)
+	leader, _ := v.Leader(s)
+	for _, old := range s.Leaving {
+		if !v.Runs(s, old) {
+			continue
+		}
+		i := slices.IndexFunc(holders, func(r *pb.Replica) bool { return r.Joiner && !v.Runs(s, r) })
+		for j, r := range s.Replicas {
+			if i < 0 && old == leader && r.Id == newest(s.Replicas) {
+				i = j
+			}
+		}
+		if i >= 0 {
+			holders[i] = old
+		}
+	}
+	return holders
+}
+
+func newest(replicas []*pb.Replica) (id uint64) {
+	for _, r := range replicas {
+		id = max(id, r.Id)
+	}
+	return id
+}

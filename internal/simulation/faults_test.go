@@ -99,8 +99,10 @@ func (w *world) whole() bool {
 	return true
 }
 
-// onceFailed are seeds in which broken joiners used up a node's share of snapshots, and so were never replaced.
-var onceFailed = []uint64{380, 382, 420, 472}
+var onceFailed = []uint64{
+	380, 382, 420, 472, // broken joiners used up a node's share of snapshots, and so were never replaced
+	254, // one job's exempt node was let off P5's minimum for another job too
+}
 
 func firstSeeds(n uint64) (seeds []uint64) {
 	for seed := range n {
