@@ -27,6 +27,8 @@ type fakeCatalog struct {
 	tables   map[string]*api.LocateResponse // nil while being restored
 	hellos   map[string]*pb.Hello
 	reports  map[string]map[uint64]*pb.ReplicaReport
+	probes   []*pb.Probe // for the next node to get orders
+	probed   []*pb.ProbeResult
 	mute     bool // Locate does not answer
 }
 
@@ -54,6 +56,7 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 			for _, r := range report.Replicas {
 				reports[r.Shard] = r
 			}
+			c.probed = append(c.probed, report.Probes...)
 			c.mu.Unlock()
 		}
 	}()
@@ -73,7 +76,8 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Orders {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster}
+	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Probes: c.probes}
+	c.probes = nil
 	for _, h := range c.hellos {
 		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address})
 	}

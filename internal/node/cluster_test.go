@@ -3,14 +3,17 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
@@ -39,6 +42,7 @@ type cluster struct {
 type machine struct {
 	address string
 	disk    *vfs.MemFS
+	faults  errorfs.Injector // may be nil
 	stop    func()
 }
 
@@ -83,6 +87,9 @@ func (c *cluster) start(name string) {
 	cfg := process.Config{
 		Name: name, Data: "/data", Advertise: m.address, Listener: listener, Folder: c.folders.Node,
 		Dial: new(net.Dialer).DialContext, FS: m.disk, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+	}
+	if m.faults != nil {
+		cfg.FS = errorfs.Wrap(m.disk, m.faults)
 	}
 	running.Go(func() {
 		if err := node.Run(ctx, cfg); err != nil {
@@ -246,6 +253,23 @@ func (c *cluster) move(id uint64, from, to string) {
 	})
 	c.settle(id)
 	c.awaitState(id, pb.ReplicaReport_RUNNING, to)
+}
+
+// call makes an operator's HTTP request of a node, and returns the page.
+func (c *cluster) call(name, method, path string) string {
+	c.Helper()
+	operator := rpc.NewPool(c.folders.Operator, nil)
+	defer operator.Close()
+	response, err := operator.HTTP().Do(must(http.NewRequest(method, "https://"+c.machines[name].address+path, nil)))
+	if err != nil {
+		c.Fatal(err)
+	}
+	defer response.Body.Close()
+	page := string(must(io.ReadAll(response.Body)))
+	if response.StatusCode != http.StatusOK {
+		c.Fatalf("%s %s: %s", method, path, page)
+	}
+	return page
 }
 
 func (c *cluster) kv(name string) api.KVClient {

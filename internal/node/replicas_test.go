@@ -1,14 +1,13 @@
 package node_test
 
 import (
-	"io"
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 func TestAPowerCutLosesNoWrite(t *testing.T) {
@@ -101,11 +100,7 @@ func TestMetrics(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
 	c.put("t1", "k", "v")
-	operator := rpc.NewPool(c.folders.Operator, nil)
-	defer operator.Close()
-	response := must(operator.HTTP().Get("https://" + c.machines["a"].address + "/metrics")) //nolint:bodyclose // closed below
-	defer response.Body.Close()
-	page := string(must(io.ReadAll(response.Body)))
+	page := c.call("a", http.MethodGet, "/metrics")
 	for _, line := range []string{
 		`longshore_node_requests_total{method="put",outcome="ok"} 1`, `longshore_node_replicas{phase="running"} 1`, "longshore_node_leaders 1",
 	} {
@@ -113,4 +108,15 @@ func TestMetrics(t *testing.T) {
 			t.Errorf("the metrics lack %s", line)
 		}
 	}
+}
+
+func TestAProbeIsAnswered(t *testing.T) {
+	c := newCluster(t, "a")
+	c.change(func() { c.probes = []*pb.Probe{{Id: 9, Url: "file://" + t.TempDir()}} })
+	c.await("the probe is answered", func() bool { return len(c.probed) > 0 })
+	c.change(func() {
+		if len(c.probed) != 1 || c.probed[0].Id != 9 || c.probed[0].Error == "" {
+			t.Errorf("an empty folder gave %v", c.probed)
+		}
+	})
 }

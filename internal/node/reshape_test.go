@@ -115,7 +115,7 @@ func (c *cluster) outrun() {
 	for range writes {
 		c.put("t1", "a", strings.Repeat("x", size))
 	}
-	for deadline := time.Now().Add(patience); ; time.Sleep(time.Second) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(3 * time.Second) {
 		must(c.router.Delete(c.Context(), &api.DeleteRequest{Table: "t1", Key: []byte("a")}))
 		if logBytes(c.image("a")) < (writes-1)*size {
 			return
@@ -127,7 +127,7 @@ func (c *cluster) outrun() {
 }
 
 func logBytes(image vfs.FS) (total int) {
-	disk := must(engine.OpenDisk(engine.Config{FS: image, Dir: "/data", Log: slog.New(slog.DiscardHandler)}))
+	disk := must(engine.Open(engine.Config{FS: image, Dir: "/data", Log: slog.New(slog.DiscardHandler)}))
 	defer disk.Close()
 	iter := must(disk.LogDB().NewIter(nil))
 	defer iter.Close()

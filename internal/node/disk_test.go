@@ -1,0 +1,55 @@
+package node_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func TestACorruptFileBreaksOneReplica(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 1)
+	want := c.fill("t1", 20, "v")
+	c.call("a", http.MethodPost, "/debug/compact")
+	c.cut("a")
+	disk := c.machines["a"].disk
+	for _, name := range must(disk.List("/data/data")) {
+		if strings.HasSuffix(name, ".sst") {
+			file := must(disk.OpenReadWrite("/data/data/"+name, vfs.WriteCategoryUnspecified))
+			must(file.WriteAt([]byte("damage"), 10))
+			must(0, file.Close())
+		}
+	}
+	c.start("a")
+	c.awaitState(1, pb.ReplicaReport_BROKEN, "a") // once it leads again, it reads the shard to measure it
+	c.expect("t1", want)
+	c.awaitState(2, pb.ReplicaReport_RUNNING, "a")
+	c.move(1, "a", "a")
+	c.agree(1, 20)
+}
+
+func TestANodeWaitsOutAFullDisk(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	want := c.fill("t1", 5, "v")
+	c.cut("a")
+	var refusals atomic.Int32
+	c.machines["a"].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpMkdirAll) && refusals.Add(1) <= 3 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	c.start("a")
+	c.awaitState(1, pb.ReplicaReport_RUNNING, "a")
+	c.expect("t1", want)
+	c.agree(1, 5)
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"errors"
+	"net"
+	"testing"
+)
+
+func TestADoorOutlastsItsServers(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := openDoor(listener)
+	defer d.close()
+	for range 3 {
+		caller, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		lent := d.listener()
+		conn, err := lent.Accept()
+		if err != nil || conn.RemoteAddr().String() != caller.LocalAddr().String() {
+			t.Fatalf("accepted %v, %v", conn, err)
+		}
+		if err := errors.Join(conn.Close(), caller.Close(), lent.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := lent.Accept(); !errors.Is(err, net.ErrClosed) {
+			t.Fatalf("a closed listener gave %v", err)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package session
+
+import (
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func drain(o *Outbox) (terms map[uint64]uint64, sent int) {
+	terms = map[uint64]uint64{}
+	for more := true; more; {
+		var reports []*pb.ReplicaReport
+		reports, more = o.take()
+		for _, r := range reports {
+			terms[r.Shard] = r.Term
+		}
+		sent += len(reports)
+	}
+	return terms, sent
+}
+
+func TestOnlyTheLatestChangesAreSent(t *testing.T) {
+	const shards = 3*reportsPerMessage + 1
+	o := NewOutbox()
+	for term := range uint64(3) {
+		for shard := range uint64(shards) {
+			o.Put(&pb.ReplicaReport{Shard: shard, Term: term})
+		}
+	}
+	o.Forget(0)
+	if terms, sent := drain(o); sent != shards-1 || terms[shards-1] != 2 {
+		t.Fatalf("sent %d reports, the last of term %d", sent, terms[shards-1])
+	}
+
+	o.Put(&pb.ReplicaReport{Shard: 1, Term: 2})
+	o.Forget(2)
+	o.Put(&pb.ReplicaReport{Shard: 2, Term: 2})
+	o.Put(&pb.ReplicaReport{Shard: 3, Term: 3})
+	if terms, sent := drain(o); sent != 2 || terms[2] != 2 || terms[3] != 3 {
+		t.Fatalf("sent %v", terms)
+	}
+}
