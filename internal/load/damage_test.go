@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -24,6 +29,20 @@ func flipped(data []byte, at int) []byte {
 	data = bytes.Clone(data)
 	data[at%len(data)] ^= 1
 	return data
+}
+
+// rewritten returns an SST with the pairs of a table's file 1.
+func rewritten(w *world, table uint64, options sstable.WriterOptions, more func(*sstable.Writer)) []byte {
+	var object objstorage.MemObj
+	out := sstable.NewWriter(&object, options)
+	for _, key := range slices.Sorted(maps.Keys(w.pairs[table])) {
+		if strings.HasPrefix(key, "0001-") {
+			must(w.t, out.Set([]byte(key), []byte(w.pairs[table][key])))
+		}
+	}
+	more(out)
+	must(w.t, out.Close())
+	return object.Data()
 }
 
 // damages each spoil file 1 of a table, and return what the reason must say.
@@ -48,6 +67,20 @@ var damages = map[string]func(w *world, table uint64, name string) string{
 	},
 	"bad block": func(w *world, table uint64, name string) string {
 		w.forge(table, 1, flipped(w.objects[name], 100))
+		return "not a valid data file"
+	},
+	"another schema": func(w *world, table uint64, _ string) string {
+		schema := colblk.DefaultKeySchema(sstable.DefaultComparer, 16)
+		schema.Name = "another"
+		options := backup.WriterOptions()
+		options.KeySchema = &schema
+		w.forge(table, 1, rewritten(w, table, options, func(*sstable.Writer) {}))
+		return "not a valid data file"
+	},
+	"range deletion": func(w *world, table uint64, _ string) string {
+		w.forge(table, 1, rewritten(w, table, backup.WriterOptions(), func(out *sstable.Writer) {
+			must(w.t, out.DeleteRange([]byte("y"), []byte("z")))
+		}))
 		return "not a valid data file"
 	},
 	"narrow bounds": func(w *world, table uint64, _ string) string {

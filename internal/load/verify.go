@@ -134,13 +134,21 @@ func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
 }
 
 // scan adds a data file's pairs to totals, and checks its bounds.
-func scan(ctx context.Context, local *localFile, e entry, totals *backup.Totals) error {
+func scan(ctx context.Context, local *localFile, e entry, totals *backup.Totals) (err error) {
+	defer func() { // Pebble panics on a table with another program's key schema
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
 	written := backup.WriterOptions()
 	reader, err := sstable.NewReader(ctx, local, sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(written.KeySchema)})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = reader.Close() }()
+	if extra := reader.Attributes &^ (sstable.AttributePointKeys | sstable.AttributeTwoLevelIndex | sstable.AttributeValueBlocks); extra != 0 {
+		return fmt.Errorf("it holds more than pairs: %v", extra)
+	}
 	if err := reader.ValidateBlockChecksums(); err != nil {
 		return err
 	}

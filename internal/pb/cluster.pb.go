@@ -540,7 +540,10 @@ type JobReport struct {
 	// Since the process started.
 	Traffic *api.Traffic `protobuf:"bytes,2,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Lasting trouble that stops this node's work, in words; empty if none.
-	Trouble       string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// The node has lately been held up by the store or by its shards' leaders,
+	// not by its own link or disk, so its rate says nothing about its speed.
+	Waiting       bool `protobuf:"varint,20,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +597,13 @@ func (x *JobReport) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *JobReport) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
 }
 
 type Orders struct {
@@ -1437,11 +1447,12 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06middle\x18\x03 \x01(\fR\x06middle\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"h\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x82\x01\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
-	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xbf\x02\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x18\n" +
+	"\awaiting\x18\x14 \x01(\bR\awaiting\"\xbf\x02\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
