@@ -95,15 +95,15 @@ func (c *Catalog) Watch(w Watcher) { c.watcher = w }
 // Cluster returns the cluster's identity, or zero before it is founded.
 func (c *Catalog) Cluster() uint64 { return c.header.Cluster }
 
-// Revision returns the log index of the last batch applied.
+// Revision identifies the last batch applied. It only rises.
 func (c *Catalog) Revision() uint64 { return c.header.Revision }
 
 // NamesRevision returns the revision at which a name was last claimed.
 func (c *Catalog) NamesRevision() uint64 { return c.header.NamesRevision }
 
 // Apply carries out a batch, and returns for each command why it was refused, or nil.
-func (c *Catalog) Apply(revision uint64, batch *pb.Batch) []error {
-	c.header.Revision, c.now = revision, batch.UnixMs
+func (c *Catalog) Apply(index uint64, batch *pb.Batch) []error {
+	c.header.Revision, c.now = c.header.Leap+index, batch.UnixMs
 	errs := make([]error, len(batch.Commands))
 	for i, command := range batch.Commands {
 		errs[i] = c.apply(command)
@@ -117,6 +117,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 		if c.header.Cluster == 0 {
 			c.header.Cluster = k.Found
 		}
+		return nil
+	case *pb.Command_Leap:
+		c.leap()
 		return nil
 	case *pb.Command_Register:
 		return c.register(k.Register)

@@ -5,41 +5,48 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 func newRecoverCommand(env *environment) *cobra.Command {
 	var (
-		gone        string
-		dryRun, yes bool
+		gone, survivor string
+		dryRun, yes    bool
 	)
 	command := &cobra.Command{
-		Use:   "recover --gone NAME",
+		Use:   "recover (--gone NAME | --catalog DIR)",
 		Short: "Go on without a node or coordinator that will never return",
 		Long: `Declare that a node or coordinator will never return, so that nothing waits for it any longer.
 
 The command first says what may be lost and, on a terminal, asks before it acts. Make sure that the
-process is stopped for good. To retire one that still works, use "longshore node remove".`,
-		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7",
+process is stopped for good. To retire one that still works, use "longshore node remove".
+
+If two of the three coordinators' disks are lost, stop every process of the cluster, pass the data
+folder of the coordinator that is left as --catalog, and start them all again.`,
+		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --catalog /var/lib/longshore",
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
-			if gone == "" {
-				return usagef("nobody is named: pass --gone NAME")
+			if (gone == "") == (survivor == "") {
+				return usagef("pass either --gone NAME or --catalog DIR")
 			}
 			return nil
 		},
 	}
 	command.Flags().StringVar(&gone, "gone", "", "`name` of the node or coordinator")
+	command.Flags().StringVar(&survivor, "catalog", "", "rebuild the catalog from the stopped coordinator in this data `folder`")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only say what may be lost")
 	command.Flags().BoolVar(&yes, "yes", false, "do not ask")
-	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+	giveUp := env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
 		risks, err := a.recoverEverywhere(ctx, &api.RecoverRequest{Gone: gone, DryRun: true})
 		if err != nil {
 			return err
@@ -55,16 +62,41 @@ process is stopped for good. To retire one that still works, use "longshore node
 		if dryRun {
 			return env.result(result, "%s", report)
 		}
-		env.logf("%s", report)
-		if !yes && isTerminal(env.stdin) && !env.confirm(ctx) {
-			return errors.New("not confirmed; nothing was changed")
+		if err := env.agree(ctx, report, yes); err != nil {
+			return err
 		}
 		if _, err := a.recoverEverywhere(ctx, &api.RecoverRequest{Gone: gone}); err != nil {
 			return err
 		}
 		return env.result(result, "The cluster goes on without %s.", printable(gone))
 	})
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if gone != "" {
+			return giveUp(command, args)
+		}
+		report := "Rebuilding the catalog from one coordinator may lose data:\n  " + strings.Join(coordinator.RebuildRisks, "\n  ")
+		result := object{{"catalog", survivor}, {"dry_run", dryRun}, {"risks", coordinator.RebuildRisks}}
+		if dryRun {
+			return env.result(result, "%s", report)
+		}
+		if err := env.agree(command.Context(), report, yes); err != nil {
+			return err
+		}
+		if err := coordinator.Rebuild(vfs.Default, survivor, slog.New(slog.DiscardHandler)); err != nil {
+			return err
+		}
+		return env.result(result, "The catalog is rebuilt. Start every process again; the other coordinators copy it.")
+	}
 	return command
+}
+
+// agree says what may be lost and, on a terminal, asks whether to go on.
+func (env *environment) agree(ctx context.Context, report string, yes bool) error {
+	env.logf("%s", report)
+	if !yes && isTerminal(env.stdin) && !env.confirm(ctx) {
+		return errors.New("not confirmed; nothing was changed")
+	}
+	return nil
 }
 
 func (env *environment) confirm(ctx context.Context) bool {

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -67,6 +66,10 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	defer l.resign()
 	// This entry also settles the fate of every proposal from an earlier spell.
 	if l.propose(&pb.Command{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}) != nil {
+		return
+	}
+	if err := l.leapIfRebuilt(); err != nil {
+		l.Log.Error("cannot finish rebuilding the catalog", "error", err)
 		return
 	}
 	l.clearSpools()
@@ -189,5 +192,3 @@ func sleep(ctx context.Context, d time.Duration) {
 	case <-ctx.Done():
 	}
 }
-
-var _ catalog.Watcher = (*leader)(nil)

@@ -35,6 +35,12 @@ func newSession(v *health.View, h *pb.Hello, end func()) *session {
 		shards: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
 	}
 	maps.Copy(s.shards, v.Holding(h.Name).Shards)
+	if v.Rebuilt() {
+		// A Raft group may have members that this catalog never heard of.
+		for _, n := range v.Nodes() {
+			s.peers[n.Name], s.stale = false, true
+		}
+	}
 	return s
 }
 

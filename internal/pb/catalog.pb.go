@@ -334,7 +334,7 @@ type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and set once.
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// The log index of the last batch applied.
+	// The log index of the last batch applied, plus `leap`.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The highest ids given out. None is ever reused.
 	LastTable   uint64 `protobuf:"varint,3,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
@@ -347,7 +347,9 @@ type Header struct {
 	// The revision at which a name was last claimed.
 	NamesRevision uint64 `protobuf:"varint,9,opt,name=names_revision,json=namesRevision,proto3" json:"names_revision,omitempty"`
 	// The latest table changes, oldest first, so that a repeat has no effect.
-	Changes       []*TableChange `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*TableChange `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Raised each time the catalog is rebuilt from one survivor.
+	Leap          uint64 `protobuf:"varint,11,opt,name=leap,proto3" json:"leap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *Header) GetChanges() []*TableChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *Header) GetLeap() uint64 {
+	if x != nil {
+		return x.Leap
+	}
+	return 0
 }
 
 type TableChange struct {
@@ -1162,6 +1171,7 @@ type Command struct {
 	//	*Command_Found
 	//	*Command_Register
 	//	*Command_SetNodeState
+	//	*Command_Leap
 	//	*Command_OpenJob
 	//	*Command_AddTables
 	//	*Command_AddShards
@@ -1250,6 +1260,15 @@ func (x *Command) GetSetNodeState() *SetNodeState {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetLeap() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Leap); ok {
+			return x.Leap
+		}
+	}
+	return false
 }
 
 func (x *Command) GetOpenJob() *OpenJob {
@@ -1457,6 +1476,10 @@ type Command_SetNodeState struct {
 	SetNodeState *SetNodeState `protobuf:"bytes,3,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
 }
 
+type Command_Leap struct {
+	Leap bool `protobuf:"varint,4,opt,name=leap,proto3,oneof"`
+}
+
 type Command_OpenJob struct {
 	OpenJob *OpenJob `protobuf:"bytes,10,opt,name=open_job,json=openJob,proto3,oneof"`
 }
@@ -1546,6 +1569,8 @@ func (*Command_Found) isCommand_Kind() {}
 func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_SetNodeState) isCommand_Kind() {}
+
+func (*Command_Leap) isCommand_Kind() {}
 
 func (*Command_OpenJob) isCommand_Kind() {}
 
@@ -2809,7 +2834,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x05table\x121\n" +
 	"\x05shard\x18\x05 \x01(\v2\x19.longshore.internal.ShardH\x00R\x05shard\x12\x12\n" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xdc\x02\n" +
+	"\x04kind\"\xf0\x02\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -2825,7 +2850,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"create_end\x18\b \x01(\x04R\tcreateEnd\x12%\n" +
 	"\x0enames_revision\x18\t \x01(\x04R\rnamesRevision\x129\n" +
 	"\achanges\x18\n" +
-	" \x03(\v2\x1f.longshore.internal.TableChangeR\achanges\"9\n" +
+	" \x03(\v2\x1f.longshore.internal.TableChangeR\achanges\x12\x12\n" +
+	"\x04leap\x18\v \x01(\x04R\x04leap\"9\n" +
 	"\vTableChange\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\"\xed\x01\n" +
@@ -2918,11 +2944,12 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"Y\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\x8d\v\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xa3\v\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
-	"\x0eset_node_state\x18\x03 \x01(\v2 .longshore.internal.SetNodeStateH\x00R\fsetNodeState\x128\n" +
+	"\x0eset_node_state\x18\x03 \x01(\v2 .longshore.internal.SetNodeStateH\x00R\fsetNodeState\x12\x14\n" +
+	"\x04leap\x18\x04 \x01(\bH\x00R\x04leap\x128\n" +
 	"\bopen_job\x18\n" +
 	" \x01(\v2\x1b.longshore.internal.OpenJobH\x00R\aopenJob\x12>\n" +
 	"\n" +
@@ -3181,6 +3208,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Found)(nil),
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
+		(*Command_Leap)(nil),
 		(*Command_OpenJob)(nil),
 		(*Command_AddTables)(nil),
 		(*Command_AddShards)(nil),
