@@ -21,6 +21,8 @@ const (
 	mergeRest = 15 * time.Second
 	// afterJob is how long the cluster is left as a job has left it.
 	afterJob = 10 * time.Second
+	// handover is how long a job waits for changes of leader that P5 does not need, so that it ends on a still cluster.
+	handover = 2 * time.Second
 )
 
 // Balancer remembers the little that the view does not.
@@ -29,7 +31,8 @@ type Balancer struct {
 	frozen  map[uint64]time.Time // since when, by shard
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
 
-	quietUntil time.Time
+	quietUntil time.Time // no spreading before then, unless a job needs it
+	evenSince  time.Time // when a settling job first found P5 to hold
 }
 
 // New returns a balancer for a new leader.

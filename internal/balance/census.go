@@ -169,11 +169,18 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		verdict.Pending = "merging small shards"
 		return verdict
 	}
-	// Within P5 there is no hurry: a job may end on this verdict, and its tables' first users come first.
-	if c.settling {
-		b.quietUntil = r.View.Now.Add(afterJob)
+	now := r.View.Now
+	if !c.settling || !even || now.After(b.quietUntil) {
+		b.evenSince = now
 	}
-	if c.settling && even || !c.settling && r.View.Now.Before(b.quietUntil) {
+	if c.settling {
+		b.quietUntil = now.Add(afterJob)
+	}
+	// Within P5 there is no hurry: a job may end on this verdict, and its tables' first users come first.
+	if c.settling && even || !c.settling && now.Before(b.quietUntil) {
+		if c.moving && now.Sub(b.evenSince) < handover {
+			verdict.Pending = "handing over leaders"
+		}
 		return verdict
 	}
 	before := len(r.Commands)

@@ -46,11 +46,22 @@ func measure(v *health.View) pace {
 	}
 	late := 1.5*median(etas) + 2*margin
 	for _, n := range nodes {
-		if _, current := v.Status(n.Name).Rate(); current && p.rate[n.Name] < slowShare*p.median && p.eta[n.Name] > late {
+		status := v.Status(n.Name)
+		if _, current := status.Rate(); current && !waiting(status) && p.rate[n.Name] < slowShare*p.median && p.eta[n.Name] > late {
 			p.slow = append(p.slow, n.Name)
 		}
 	}
 	return p
+}
+
+// waiting reports whether a node's rate is set by the peers that it copies from, and so says nothing about it.
+func waiting(status *health.Status) bool {
+	for _, job := range status.Jobs {
+		if job.Waiting {
+			return true
+		}
+	}
+	return false
 }
 
 func median(values []float64) float64 {
