@@ -68,3 +68,12 @@ loopback call in one request out of N, and leaves a single path to test.
 After a crash, a replica applies its log again over data that may be newer. If it summed at a replayed mark, `verify`
 would report a false mismatch. So each replica first says that it is watching for a random mark, and only then is the
 mark proposed: a watched mark is always applied for the first time. Marks that nobody watches cost nothing.
+
+## Many replicas on one node
+
+Each shard is reconciled on a goroutine of its own, which exists only while there is work. A pool of workers would bound
+how many replicas can wait for the same sync. Reports wait 2 ms to gather, and go out 256 to a message.
+
+One run with 6,000 one-table shards on three nodes, so 6,000 replicas on each, on a busy 32-core machine: the restore took
+4.3 s, and a node used 245 to 280 MB. After kill -9 of every process, the node whose log we read had reopened its replicas in 0.33 s, and all shards
+were healthy 3.6 s after `up` began.

@@ -55,3 +55,14 @@ shard. That is rationed. It reads at once after a drop, split or merge, and hold
 until it has. After writes it waits 2 s if they amount to a quarter of the shard, and otherwise a second for each MiB,
 with the node reading at most a fifth of the time. Counting bytes alone would not do: a delete does not know how much it
 removed. After a restart it skips a large shard whose disk usage is within an eighth of its record.
+
+## A run under faults
+
+One run, on five nodes and three coordinators as local processes, with a split size of 3 MiB. For 150 s, eight clients
+read and rewrote 320 keys, switching every 12 s between 64 KiB and 8-byte values, while a ninth scanned them. The table
+grew to eight or nine shards and shrank to one, over and over: 50 splits and 43 merges. Meanwhile 40 faults landed: kill -9 of a
+node, a coordinator or everything, and 4 s pauses of a node.
+
+Of 36,659 writes, 19 had an unknown outcome. Every read gave the key's last acknowledged value or one of those 19, all
+730 completed scans had every key, no replica broke, and `verify` agreed at the end. Each key had one writer, so this is weaker
+than a check of linearizability, and no disk lost unsynced writes.
