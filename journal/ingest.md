@@ -35,14 +35,14 @@ The pack is `Attach`. Rewriting stayed as `AttachCopy`, for shards of tiny files
 ## The engine as built
 
 `GOMAXPROCS=4 go test ./internal/engine -run '^$' -bench Load -benchtime 1x` writes the pack, attaches it and reads
-everything back. The figures are the range of three runs on a shared 32-core EPYC VM whose load average reached 67, so
+everything back. The figures are the range of three runs on a shared 32-core EPYC VM whose load average reached 72, so
 wall times are left out. The values do not compress, which flatters rewriting.
 
 | Shape | `Attach`: CPU-s | syncs per shard | `AttachCopy`: CPU-s | syncs per shard |
 |---|---|---|---|---|
-| 2,800 shards of 5 KB, 64 at a time | 0.89 to 0.95 | 0.18 to 0.20 | 7.3 to 7.9 | 1.1 |
-| 88 shards of 250 files of 5 KB, 4 at a time | 3.2 to 3.7 | 3.8 | 2.1 to 2.6 | 2.8 |
-| 16 files of 31 MB, 4 at a time | 2.0 to 2.7 | 3.8 to 4.1 | 3.0 to 4.4 | 2 to 3 |
+| 2,800 shards of 5 KB, 64 at a time | 1.1 to 1.2 | 0.18 to 0.19 | 5.5 to 8.1 | 1.1 |
+| 88 shards of 250 files of 5 KB, 4 at a time | 3.3 to 3.7 | 3.8 to 3.9 | 2.2 to 2.4 | 2.5 to 2.6 |
+| 16 files of 31 MB, 4 at a time | 1.2 to 1.9 | 2.7 to 3.8 | 3.1 to 3.2 | 2.0 |
 
 Single runs: an idle engine adds under 1 MB of heap and used 0.3 ms of CPU in 5 s. With 22,000 files attached and read
 back, the process peaked at 130 MB with 117 descriptors. It reopened in 0.24 s, then spent 1 CPU-s on table statistics.
@@ -56,7 +56,7 @@ excise, so loads into such leases go together in one `IngestExternalFiles`. Only
 That was expected to settle tiny shards, and did not: 2,800 of them, 64 at a time, took 18.7 and 35.6 CPU-s in two runs,
 with 2.4 and 3.4 syncs each. The profile had 89% of it in `openat`. Creating a file cost 1 ms on this file system, and 64
 threads at once multiplied the CPU, which we put down to spinning on the directory's lock. Now packs of up to 256 KiB
-share a file of up to 4 MiB and sync it together, and files are created one at a time: 0.9 CPU-s. One at a time, tiny
+share a file of up to 4 MiB and sync it together, and files are created one at a time, which gave 0.8 CPU-s before the checks below. One at a time, tiny
 shards still take three syncs each, so the loader has to run many at once.
 
 ### The block cache
@@ -81,6 +81,8 @@ took 42 ms. Up to half of a file can stay dead for good.
 | Failing each write of a start-up with a full disk | Spun on a failing flush (2.9 million goroutines in 80 s), and treats a failed MANIFEST write as fatal | Pauses 50 ms after a background error. Log and MANIFEST writes wait for room |
 | Removing a pack | Retries the file's statistics for ever, on 1.3 cores | The same pause: 1.4% of a core with 22,000 files missing. The retries are also how the owner hears of it |
 | Reading its source | Panics on a sound table with another key schema, on its own goroutine, so at every start | Opens each file before attaching it. Tiny files went from 2.6 to 2.8 CPU-s to the figure above, on a busier machine |
+| Reading its source, after 3 of 1,500 model seeds showed that `Excise` fails on a span that ends at an attached file's last key | Cuts a table that lies across an excised span by seeking to its edge, and takes a read error there for "no keys". In a test, one flipped byte made releasing one shard empty its neighbour | Always uses `IngestAndExcise`, which has no such failure, and first reads both edges itself. 2,500 seeds pass. The suite's 24 had never met the case |
+| Deleting a pack under a real node | Goes on reporting files after they are excised, which broke the replica's next two replacements | Tells only leases that still use the file |
 
 The first guard against lost writes compared sequence numbers, and was wrong: a later ingest raises the number past a
 lost log tail, and a lost MANIFEST record was not covered at all. The log database's own tail has no such guard. Losing

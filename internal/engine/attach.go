@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,23 +82,20 @@ func (l *Lease) replace(files []pebble.ExternalFile, ingest func(untouched bool)
 			return l.clear()
 		}
 		if span := l.Span(); !span.Contains(files[0].StartKey) || !span.Contains(files[len(files)-1].EndKey) {
-			return fmt.Errorf("attach files: %w %v", ErrOutside, span)
+			return fmt.Errorf("attach files: %w %x", ErrOutside, span)
 		}
-		if err := ingest(l.untouched.Swap(false)); err != nil {
-			return fmt.Errorf("attach files to %v: %w", l.Span(), err)
+		untouched := l.untouched.Load()
+		if untouched { // a neighbour's table may still have to be split
+			if err := l.engine.checkEdges(l.Span()); err != nil {
+				return err
+			}
+		}
+		l.untouched.Store(false)
+		if err := ingest(untouched); err != nil {
+			return fmt.Errorf("attach files to %x: %w", l.Span(), err)
 		}
 		return nil
 	})
-}
-
-// ingestOver atomically replaces span's data. The caller holds the lease that covers span.
-func (e *Engine) ingestOver(span keys.Span, local []string, external []pebble.ExternalFile) error {
-	if len(local)+len(external) == 0 {
-		return e.excise(span)
-	}
-	defer e.janitor.dataRemoved()
-	_, err := e.data.IngestAndExcise(context.Background(), local, nil, external, keyRange(span))
-	return err
 }
 
 // describe returns files in Pebble's terms and in key order. It refuses whatever Pebble would, so

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
@@ -43,7 +45,7 @@ func (e *Engine) readError(span keys.Span, err error) error {
 		return err
 	}
 	if pebble.ExtractDataCorruptionInfo(err) == nil { // or dataDamaged has been called
-		go e.reportDamage(span, err)
+		go e.reportDamage(span, "", err)
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
@@ -54,24 +56,52 @@ func (e *Engine) dataDamaged(info pebble.DataCorruptionInfo) {
 	if info.Bounds.End.IsUpperBoundFor(bytes.Compare, span.End) {
 		span.End = successor(span.End)
 	}
-	go e.reportDamage(span, fmt.Errorf("%s: %w", info.Path, info.Details))
+	go e.reportDamage(span, info.Path, info.Details)
 }
 
-// reportDamage tells the owners of the leases that overlap span. Pebble retries a file that it
+// reportDamage tells the owners of the leases that overlap span and, if path is given, still use
+// that file: Pebble goes on reading an excised file for a while. It also retries a file that it
 // cannot open, so a lease that is claimed later hears of it too.
-func (e *Engine) reportDamage(span keys.Span, cause error) {
-	err := fmt.Errorf("%w: %w", ErrDamaged, cause)
+func (e *Engine) reportDamage(span keys.Span, path string, cause error) {
 	for _, lease := range e.leases.overlapping(span) {
-		due := false
-		lease.damageReports.Do(func() { due = true })
-		if !due || e.ctx.Err() != nil {
-			continue
-		}
-		e.log.Error("stored data is damaged", "span", lease.Span(), "error", cause.Error())
-		if e.onDamage != nil {
-			e.onDamage(lease.Span(), err)
+		if lease.damageIsNews(path) {
+			e.log.Error("stored data is damaged", "span", fmt.Sprintf("%x", lease.Span()), "file", path, "error", cause.Error())
+			if e.onDamage != nil {
+				e.onDamage(lease.Span(), fmt.Errorf("%w: %s: %w", ErrDamaged, path, cause))
+			}
 		}
 	}
+}
+
+func (l *Lease) damageIsNews(path string) (news bool) {
+	l.reporting.Lock()
+	defer l.reporting.Unlock()
+	if time.Since(l.reported) < damageRepeat {
+		return false
+	}
+	_ = l.shared(func() error { // a released lease has no owner to tell
+		if news = path == "" || l.engine.usesFile(l.Span(), path); news {
+			l.reported = time.Now()
+		}
+		return nil
+	})
+	return news
+}
+
+// usesFile reports whether any of span's data may now be in the file that Pebble calls path.
+func (e *Engine) usesFile(span keys.Span, path string) bool {
+	tables, err := e.tablesIn(span)
+	if err != nil {
+		return true
+	}
+	backings := make(map[uint64]bool, len(tables))
+	for _, table := range tables {
+		backings[uint64(table.BackingSSTNum)] = true
+	}
+	files := e.data.ObjProvider()
+	return slices.ContainsFunc(files.List(), func(file objstorage.ObjectMetadata) bool {
+		return backings[uint64(file.DiskFileNum)] && files.Path(file) == path
+	})
 }
 
 // backgroundErrorHandler returns a hook that slows Pebble down, because Pebble retries a failed

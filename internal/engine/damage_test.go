@@ -106,6 +106,41 @@ func TestCorruptFileAcrossTwoLeases(t *testing.T) {
 	expect(t, must(e.Claim(keys.TablesSpan(1, 2))), contents{})
 }
 
+func TestCorruptBlockAtAnEdgeDoesNotEmptyTheNeighbour(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	e := openSwept(t, disk)
+	pack, files := newPack(e, randomTables(1, 1, 2, 101, 1000), 1000)
+	check(t, must(e.Claim(keys.TablesSpan(1, 2))).AttachCopy(pack, files))
+	check(t, e.Close())
+	editFile(disk, filesIn(disk, dataDir, ".sst")[0], flipAt(0.5))
+
+	e = open(t, testConfig(disk))
+	left, right := must(e.Claim(keys.TableSpan(1))), must(e.Claim(keys.TableSpan(2)))
+	check(t, errors.Join(e.Sweep(), left.Release()))
+	if pairs, err := scanAll(right); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the neighbour holds %d pairs, with the error %v", len(pairs), err)
+	}
+}
+
+func TestExcisedDamageIsNotBlamedOnTheNextOwner(t *testing.T) {
+	t.Parallel()
+	disk, span, data := vfs.NewMem(), keys.TableSpan(1), randomTables(1, 1, 1, 1, smallPack)
+	e := openSwept(t, disk)
+	load(t, e, span, data)
+	check(t, errors.Join(e.Close(), disk.Remove(filesIn(disk, packDir, packSuffix)[0])))
+
+	e = open(t, testConfig(disk))
+	old := must(e.Claim(span))
+	view := must(old.View())
+	check(t, errors.Join(e.Sweep(), old.Release()))
+	next := load(t, e, span, data)
+	_, err := view.Totals(t.Context(), span)
+	if info := pebble.ExtractDataCorruptionInfo(err); info == nil || next.damageIsNews(info.Path) {
+		t.Fatalf("the new lease is blamed for %v", err)
+	}
+}
+
 // usedDisk returns a closed disk with attached, flushed and merely synced data in tables 1 to 3.
 func usedDisk(t *testing.T) (disk *vfs.MemFS, id uint64, data contents) {
 	disk, data = vfs.NewCrashableMem(), randomTables(1, 1, 2, 20, 100)

@@ -239,6 +239,17 @@ func TestSpoiltStreamsAreRefused(t *testing.T) {
 	}
 }
 
+func TestReleaseUpToAFilesLastKey(t *testing.T) {
+	t.Parallel()
+	e := openSwept(t, vfs.NewMem())
+	data := randomTables(1, 1, 1, 10, 10)
+	left := load(t, e, keys.TableSpan(1), data)
+	right := must(left.Split(keys.Encode(1, userKey(9))))
+	check(t, left.Clear())
+	expect(t, left, contents{})
+	expect(t, right, data.within(right.Span()))
+}
+
 func TestMeasure(t *testing.T) {
 	t.Parallel()
 	e := openSwept(t, vfs.NewMem())

@@ -37,6 +37,15 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 }
 
+// Link is how a staged table is ingested.
+func (f databaseFS) Link(oldName, newName string) error {
+	for {
+		if err := f.FS.Link(oldName, newName); !f.disk.waitForRoom(err) {
+			return err
+		}
+	}
+}
+
 func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)
 	if err != nil {

@@ -17,7 +17,7 @@ type Pair struct{ Key, Value []byte }
 func (l *Lease) withKey(key []byte, use func() error) error {
 	return l.shared(func() error {
 		if !l.Span().Contains(key) {
-			return fmt.Errorf("%w %v", ErrOutside, l.Span())
+			return fmt.Errorf("%w %x", ErrOutside, l.Span())
 		}
 		return use()
 	})

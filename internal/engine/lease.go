@@ -6,8 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/keys"
 )
@@ -24,12 +23,14 @@ type Lease struct {
 	// span changes only with both mu and the lease map's lock held.
 	span atomic.Pointer[keys.Span]
 	// untouched means that the span holds nothing, not even after a power loss.
-	untouched     atomic.Bool
-	damageReports rate.Sometimes
+	untouched atomic.Bool
+
+	reporting sync.Mutex // taken before mu
+	reported  time.Time  // when the owner was last told of damage
 }
 
 func (e *Engine) newLease(span keys.Span) *Lease {
-	l := &Lease{engine: e, damageReports: rate.Sometimes{Interval: damageRepeat}}
+	l := &Lease{engine: e}
 	l.span.Store(&span)
 	return l
 }
@@ -100,7 +101,7 @@ func (l *Lease) Release() error {
 		l.released = true
 		e.leases.remove(l)
 		if err != nil && (!e.leases.swept || e.clearGap(l.Span()) != nil) {
-			e.log.Warn("released data stays until it can be removed", "span", l.Span(), "error", err.Error())
+			e.log.Warn("released data stays until it can be removed", "span", fmt.Sprintf("%x", l.Span()), "error", err.Error())
 			e.leases.litter = append(e.leases.litter, l.Span())
 		}
 		return nil
@@ -112,7 +113,7 @@ func (l *Lease) Split(key []byte) (right *Lease, err error) {
 	err = l.exclusively(func() error {
 		span, key := l.Span(), bytes.Clone(key)
 		if !span.Contains(key) || bytes.Equal(key, span.Start) {
-			return fmt.Errorf("split %v at %x: %w", span, key, ErrOutside)
+			return fmt.Errorf("split %x at %x: %w", span, key, ErrOutside)
 		}
 		right = l.engine.newLease(keys.Span{Start: key, End: span.End})
 		right.untouched.Store(l.untouched.Load())
@@ -131,7 +132,7 @@ func (l *Lease) Split(key []byte) (right *Lease, err error) {
 func (l *Lease) Join(right *Lease) error {
 	checkAdjacent := func() error {
 		if !bytes.Equal(l.Span().End, right.Span().Start) {
-			return fmt.Errorf("join %v and %v: they are not neighbours", l.Span(), right.Span())
+			return fmt.Errorf("join %x and %x: they are not neighbours", l.Span(), right.Span())
 		}
 		return nil
 	}

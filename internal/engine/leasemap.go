@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,7 +62,7 @@ func (m *leaseMap) remove(l *Lease) {
 // in the span; after Sweep it starts empty.
 func (e *Engine) Claim(span keys.Span) (*Lease, error) {
 	if isEmpty(span) {
-		return nil, fmt.Errorf("claim %v: the span is empty", span)
+		return nil, fmt.Errorf("claim %x: the span is empty", span)
 	}
 	if err := e.enter(); err != nil {
 		return nil, err
@@ -73,7 +72,7 @@ func (e *Engine) Claim(span keys.Span) (*Lease, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := e.checkFree(span, nil); err != nil {
-		return nil, fmt.Errorf("claim %v: %w", span, err)
+		return nil, fmt.Errorf("claim %x: %w", span, err)
 	}
 	lease := e.newLease(cloneSpan(span))
 	lease.untouched.Store(m.swept)
@@ -87,7 +86,7 @@ func (e *Engine) checkFree(span keys.Span, self *Lease) error {
 	from, to := e.leases.find(span)
 	for _, other := range e.leases.sorted[from:to] {
 		if other != self {
-			return fmt.Errorf("%w, %v", ErrOverlap, other.Span())
+			return fmt.Errorf("%w, %x", ErrOverlap, other.Span())
 		}
 	}
 	var failures error
@@ -122,7 +121,7 @@ func (e *Engine) Sweep() error {
 	for i := range len(m.sorted) + 1 {
 		if gap := m.gap(i); !isEmpty(gap) && e.mayHoldData(gap) {
 			if err := e.excise(gap); err != nil {
-				e.log.Warn("unowned data stays until it can be removed", "span", gap, "error", err.Error())
+				e.log.Warn("unowned data stays until it can be removed", "span", fmt.Sprintf("%x", gap), "error", err.Error())
 				m.litter = append(m.litter, gap)
 			}
 		}
@@ -139,13 +138,4 @@ func (e *Engine) mayHoldData(span keys.Span) bool {
 	}
 	found := iter.First()
 	return iter.Close() != nil || found
-}
-
-// excise durably removes all data in span. The caller holds the lock that makes the span its own.
-func (e *Engine) excise(span keys.Span) error {
-	if err := e.data.Excise(context.Background(), keyRange(span)); err != nil {
-		return fmt.Errorf("remove %v: %w", span, err)
-	}
-	e.janitor.dataRemoved()
-	return nil
 }

@@ -122,15 +122,15 @@ func (l *Lease) Install(staged *Staged) error {
 			return errors.New("install a snapshot: it was already installed or discarded")
 		}
 		if !old.Overlaps(staged.span) {
-			return fmt.Errorf("install a snapshot of %v: %w %v", staged.span, ErrOutside, old)
+			return fmt.Errorf("install a snapshot of %x: %w %x", staged.span, ErrOutside, old)
 		}
 		both := hull(old, staged.span)
 		if err := l.resize(both); err != nil {
-			return fmt.Errorf("install a snapshot of %v: %w", staged.span, err)
+			return fmt.Errorf("install a snapshot of %x: %w", staged.span, err)
 		}
 		l.untouched.Store(false)
 		if err := l.engine.ingestOver(both, staged.staging.paths, nil); err != nil {
-			return errors.Join(fmt.Errorf("install a snapshot of %v: %w", staged.span, err), l.resize(old))
+			return errors.Join(fmt.Errorf("install a snapshot of %x: %w", staged.span, err), l.resize(old))
 		}
 		staged.Discard()
 		return l.resize(staged.span)
