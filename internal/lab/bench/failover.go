@@ -34,6 +34,7 @@ func (r *run) idleAndFailOver() error {
 	if err := r.kill(victim); err != nil {
 		return err
 	}
+	r.degraded = true
 	start := time.Now()
 	clients := workload{client: r.Client, dataset: r.backup.Dataset}
 	var reads errgroup.Group

@@ -67,6 +67,7 @@ type run struct {
 	victims  []string // the nodes, in the order in which faults choose them
 	trouble  rig.Trouble
 	usage    usage
+	degraded bool // a node was killed after the restore, so some replicas cannot answer
 
 	stopWatchingDisk func()
 }
@@ -153,6 +154,9 @@ func (r *run) measure(request *api.RestoreRequest) error {
 	r.SetNodeRate(0)
 	r.options.Logf("Reading every key back.")
 	r.note(r.ReadBack(r.ctx, r.backup, ""))
+	if !r.degraded {
+		r.note(r.VerifyReplicas(r.ctx, r.backup, ""))
+	}
 	return nil
 }
 

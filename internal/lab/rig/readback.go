@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 )
@@ -18,6 +20,7 @@ import (
 const (
 	pairsPerScan = 50_000 // so that a huge table is read by many scans at once
 	scansPerCore = 4
+	tableGlob    = "table-*"
 )
 
 // ReadBack reads, through the client, every table of a backup that was restored with the prefix. It
@@ -25,7 +28,7 @@ const (
 func (r *Rig) ReadBack(ctx context.Context, b Backup, prefix string) error {
 	d := b.Dataset
 	var listed int
-	for table, err := range r.Client.Tables(ctx, prefix+"table-*") {
+	for table, err := range r.Client.Tables(ctx, prefix+tableGlob) {
 		if err != nil {
 			return fmt.Errorf("list the tables: %w", err)
 		}
@@ -52,6 +55,31 @@ func (r *Rig) ReadBack(ctx context.Context, b Backup, prefix string) error {
 		}
 	}
 	return cmp.Or(scans.Wait(), ctx.Err())
+}
+
+// VerifyReplicas has the cluster recompute the checksums of a restored backup on every replica, which
+// ReadBack, reading from leaders, does not reach.
+func (r *Rig) VerifyReplicas(ctx context.Context, b Backup, prefix string) error {
+	var sum backup.Totals
+	stream, err := r.Admin.Verify(ctx, &api.VerifyRequest{Tables: []string{prefix + tableGlob}})
+	if err == nil {
+		err = receive(stream, func(page *api.VerifyResponse) error {
+			for _, table := range page.Tables {
+				if table.Problem != "" || !table.MatchesBackup {
+					return fmt.Errorf("table %s: %s", table.Name, cmp.Or(table.Problem, "it differs from the backup"))
+				}
+				sum.Add(backup.Totals{Keys: table.Keys, Bytes: table.Bytes, Checksum: table.Checksum})
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("verify the replicas: %w", err)
+	}
+	if sum != b.Totals {
+		return fmt.Errorf("the replicas hold %+v, and the backup %+v", sum, b.Totals)
+	}
+	return nil
 }
 
 // span returns the keys from pair start up to pair end. A table's spans leave no key out, so a stray

@@ -130,7 +130,7 @@ func (r *Rig) generate(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(err, pack.Close())
 		}
-		r.config.Logf("Generating a backup of %s tables in %s files.", units.Count(config.Tables), units.Count(config.Files))
+		r.config.Logf("Generating a backup of %s.", units.Size(config.Bytes))
 		b, err := dataset.Write(ctx, pack.Bucket(bucketName(i)), gen.Whole, nil)
 		if err != nil {
 			return errors.Join(fmt.Errorf("generate the backup: %w", err), pack.Close())
