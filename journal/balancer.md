@@ -1,0 +1,38 @@
+# The balancer
+
+## Problem
+
+P4 and P5 must hold on real leaders when a job succeeds, after any faults, and again after drops, added nodes and small
+restores. The scatter alone cannot give that: with uneven zones about 1% of later small jobs find every fitting node at its
+cap, and a dead node's leaders fall where elections put them.
+
+## Decisions
+
+**No plans.** Every round recounts the cluster and orders the next step of everything. A merge takes up to three moves, a
+freeze and a commit, yet nothing records that it is under way: a small shard prefers the neighbour with which it already
+shares most nodes, so a pair that has begun to move stays a pair, across failovers too. The price is a scan of all shards
+per round. Rounds are spaced to take at most a tenth of the time, and are skipped while jobs load.
+
+**Leaders by augmenting paths.** The obvious rule hands a lead to a fellow replica that leads at least two fewer. It sticks
+on a slope (3, 2, 1 along a chain), and with about one shard per node P5 demands a perfect matching. A breadth-first search
+passes leadership along a chain of shards instead; when no chain is left, no assignment is more even. The obvious rule was
+rejected by that argument and not built.
+
+**Success does not wait for the impossible.** If a bound is broken but there is no move to make and none in flight, as when
+disks are full, the job ends. Likewise a small shard whose only neighbours belong to a job that is still loading does not
+hold up its own job, or a small job would wait for a huge one.
+
+**Moves need a quorum.** A sealed shard's members are changed only while it serves. Otherwise three nodes started with their
+disks unmounted would be given new replicas, and on remounting would delete the real ones to make way.
+
+**Freezes time out.** One replica cut off from its peers, but not from the coordinator, would keep a shard frozen for as long
+as the partition lasts. After 3 s the merge is called off, and the shard rests for 15 s. Only liveness depends on that clock.
+
+## Moving work from slow nodes
+
+A node is slow if it downloads at under half the median rate, and would finish well after the median node. Its unfinished
+replicas go, least begun first, to whichever node would finish them soonest, within P5's maximum. Comparing with the median
+and not with a target is what keeps a full store, behind which every node is slow, from causing moves.
+
+The first version was wrong under shared downloads: it moved 213 to 249 of about 300 replicas with no slow node at all,
+because a follower's rate is its leaders'. Nodes now say when they are waiting for others, and are not judged then.
