@@ -12,5 +12,6 @@ func newLabCommand(env *environment) *cobra.Command {
 	}
 	lab.AddCommand(newLabGenCommand(env))
 	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabRelayCommand(env))
+	lab.AddCommand(newLabChaosCommand(env), newLabServeCommand(env))
 	return lab
 }

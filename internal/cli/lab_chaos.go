@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/coordinator"
+	"github.com/longshore-db/longshore/internal/lab/chaos"
+	"github.com/longshore-db/longshore/internal/lab/powercut"
+	"github.com/longshore-db/longshore/internal/node"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/process"
+)
+
+func newLabChaosCommand(env *environment) *cobra.Command {
+	var options chaos.Options
+	var runs, parallel int
+	var external bool
+	command := &cobra.Command{
+		Use:   "chaos",
+		Short: "Restore and serve under faults, and check what clients saw",
+		Long: `Start a cluster of real processes and restore into it beside readers, writers and scanners, while
+processes are killed, paused and cut off, disks lose power or are wiped or rolled back, and the store
+fails. Then check all that the clients saw against the promises. It needs Linux.
+
+A failed run keeps its history and logs. The exit status is 0 if every run passed.
+
+With --external, only the clients and the checker run, against the cluster that --cluster names.
+Inject faults yourself, and end them all within --duration. The run leaves its tables behind.`,
+		Example: `  longshore lab chaos --seed 7
+  longshore lab chaos --runs 200 --parallel 8
+  longshore lab chaos --external --cluster /etc/longshore --store s3://scratch/chaos --duration 2m`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", 0, "the first run's seed; later runs count up from it (default: a new one)")
+	flags.IntVar(&runs, "runs", 1, "how many seeds to run")
+	flags.IntVar(&parallel, "parallel", 1, "how many runs at once")
+	flags.DurationVar(&options.Duration, "duration", chaos.DefaultDuration, "how long the faults last")
+	flags.Int64Var(&options.Scale, "scale", 1, "multiply the main restore's 20 MiB by this `factor`")
+	flags.StringSliceVar(&options.Faults, "faults", nil, "use only these `kinds`: "+strings.Join(chaos.FaultKinds(), ", "))
+	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
+	flags.BoolVar(&options.Keep, "keep", false, "keep the history and logs of runs that pass too")
+	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")
+	flags.StringVar(&options.Store, "store", "", "with --external, a `URL` for backups that the cluster can reach too")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if runs < 1 || parallel < 1 || options.Scale < 1 || options.Duration <= 0 {
+			return usagef("--runs, --parallel, --scale and --duration must be positive")
+		}
+		for _, name := range options.Faults {
+			if !slices.Contains(chaos.FaultKinds(), name) {
+				return usagef("unknown fault %q: use %s", name, strings.Join(chaos.FaultKinds(), ", "))
+			}
+		}
+		if external != (options.Store != "") || external && (parallel > 1 || len(options.Faults) > 0) {
+			return usagef("--external needs --store, which needs it too, and takes neither --parallel nor --faults")
+		}
+		if external {
+			if options.Store, err = objstore.Normalize(options.Store); err != nil {
+				return usageError{err}
+			}
+			if options.Cluster, err = env.clusterDir(); err != nil {
+				return err
+			}
+			options.Started = func() { env.logf("Inject faults now, and end them within %v.", options.Duration) }
+		}
+		if !flags.Changed("seed") {
+			options.Seed = rand.Uint64N(1e9)
+		}
+		return env.runChaos(command.Context(), options, runs, parallel)
+	}
+	return command
+}
+
+func (env *environment) runChaos(ctx context.Context, options chaos.Options, runs, parallel int) error {
+	env.logf("Running %s from --seed %d.", counted(runs, "seed"), options.Seed)
+	var mu sync.Mutex
+	var failed []uint64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallel)
+	for i := 0; i < runs && ctx.Err() == nil; i, options.Seed = i+1, options.Seed+1 {
+		options := options
+		group.Go(func() error {
+			result, err := chaos.Run(ctx, options)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if !result.Passed {
+				failed = append(failed, result.Seed)
+			}
+			return env.result(result, "%s", describeChaos(result))
+		})
+	}
+	if err := group.Wait(); err != nil || len(failed) == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %s failed, with the seeds %v; see the folders named above", len(failed), counted(runs, "run"), failed)
+}
+
+func describeChaos(r chaos.Result) string {
+	verdict := "passed"
+	if !r.Passed {
+		verdict = "FAILED"
+	}
+	text := fmt.Sprintf("seed %d %s in %.0f s: %d faults (%d mid-restore), %d reads, %d writes amid faults, %d of unknown outcome, %d unavailable",
+		r.Seed, verdict, r.Seconds, r.Faults, r.MidRestore, r.Reads, r.Writes, r.Unknown, r.Unavailable)
+	for _, v := range r.Violations {
+		text += "\n  " + printable(v.String())
+	}
+	if r.Dir != "" {
+		text += "\n  history and logs: " + r.Dir
+	}
+	return text
+}
+
+// newLabServeCommand is `serve` on a disk that can lose power. lab chaos starts its processes with it.
+func newLabServeCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "serve",
+		Short:   "Run a process whose unsynced writes can be lost; lab chaos starts these itself",
+		Example: "  longshore lab serve node --cluster credentials --data node-1 --advertise 127.0.0.1:7400",
+		Hidden:  true,
+	}
+	for role, run := range map[string]runner{"node": node.Run, "coordinator": coordinator.Run} {
+		command.AddCommand(newServeRoleCommand(env, role, "Run a "+role, func(ctx context.Context, config process.Config) (err error) {
+			if config.Data, err = filepath.Abs(config.Data); err != nil {
+				return err
+			}
+			if config.FS, err = powercut.Open(config.Data); err != nil {
+				return err
+			}
+			return run(ctx, config)
+		}))
+	}
+	return command
+}

@@ -1,0 +1,228 @@
+// Package chaos runs seeded fault tests on clusters of real processes.
+//
+// A run starts a cluster, lets package workload restore into it and use it, inflicts the faults that
+// the seed schedules, heals them, and has package history check what the clients saw. The seed fixes
+// the cluster, the data, the requests and the faults, but not how they interleave.
+package chaos
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
+)
+
+// DefaultDuration is how long the faults of a run last, at least.
+const DefaultDuration = 10 * time.Second
+
+// Options describes a run.
+type Options struct {
+	Seed     uint64
+	Duration time.Duration // of the faults
+	Scale    int64         // multiplies the size of the main restore
+	// Dir is where the run makes its folder. The default is the temporary folder.
+	Dir string
+	// Keep leaves the folder behind even if the run passes.
+	Keep bool
+	// Faults, if not empty, are the only kinds of fault, from FaultKinds.
+	Faults []string
+	// Binary is the longshore program to test. The default is this executable.
+	Binary string
+	// Cluster is the folder of a running cluster, whose faults someone else injects. Its backups go
+	// under the URL Store. Started, if set, is called when the faults should begin.
+	Cluster, Store string
+	Started        func()
+}
+
+// FaultKinds returns the names of the kinds of fault.
+func FaultKinds() (names []string) {
+	for _, k := range slices.Compact(slices.Clone(kinds)) {
+		names = append(names, string(k))
+	}
+	return names
+}
+
+// Result is what a run found.
+type Result struct {
+	Seed    uint64  `json:"seed"`
+	Passed  bool    `json:"passed"`
+	Seconds float64 `json:"seconds"`
+	history.Tally
+	Violations []history.Violation `json:"violations"`
+	// Dir holds the history and the logs, if they were kept.
+	Dir string `json:"dir,omitempty"`
+}
+
+// Run runs one seed. An error means that the run was interrupted or its record could not be kept.
+func Run(ctx context.Context, o Options) (Result, error) {
+	o.Duration = cmp.Or(o.Duration, DefaultDuration)
+	dir, err := os.MkdirTemp(o.Dir, fmt.Sprintf("longshore-chaos-%d-", o.Seed))
+	if err == nil {
+		dir, err = filepath.Abs(dir)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	record := workload.NewRecorder()
+	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))
+	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Record: record}
+	if o.Cluster != "" {
+		err = runExternal(ctx, o, config)
+	} else {
+		err = runLocal(ctx, o, config, dir)
+	}
+	if ctx.Err() != nil {
+		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(dir))
+	}
+	if err != nil {
+		record.Addf(history.Failed, "%v", err)
+	}
+	events := record.Events()
+	r := Result{Seed: o.Seed, Tally: history.Count(events), Violations: history.Check(events)}
+	if len(r.Violations) == 0 {
+		r.Violations = append([]history.Violation{}, r.Shortfalls()...)
+	}
+	if r.Passed, r.Seconds = len(r.Violations) == 0, record.Now().Seconds(); r.Passed && !o.Keep {
+		return r, os.RemoveAll(dir)
+	}
+	r.Dir = dir
+	return r, keep(dir, events)
+}
+
+func runExternal(ctx context.Context, o Options, config workload.Config) error {
+	config.Cluster, config.Store, config.LocalStore = o.Cluster, o.Store, o.Store
+	w, err := workload.Prepare(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	w.Start(ctx)
+	config.Record.Addf(history.Fault, "someone else's, for %v", o.Duration)
+	if o.Started != nil {
+		o.Started()
+	}
+	workload.Sleep(ctx, o.Duration)
+	w.Finish(ctx)
+	return nil
+}
+
+func runLocal(ctx context.Context, o Options, config workload.Config, dir string) (err error) {
+	var only []kind
+	for _, name := range o.Faults {
+		only = append(only, kind(name))
+	}
+	s := newSchedule(o.Seed, o.Duration, only)
+	c, err := startCluster(ctx, dir, o.Binary, s.nodes, o.Seed)
+	if err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
+	}
+	defer func() { err = errors.Join(err, c.close()) }()
+	config.Cluster, config.Store, config.LocalStore, config.Duration = c.Dir(), c.storeURL, "file://"+c.storeDir, s.length
+	w, err := workload.Prepare(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+
+	n := &nemesis{
+		cluster: c, schedule: s, admin: w.Admin, record: config.Record,
+		members: c.started, held: map[string]bool{}, cuts: map[*fault][]link{},
+	}
+	running, stop := context.WithCancel(ctx)
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		n.watch(running)
+		stop()
+	}()
+	w.Start(running)
+	if s.add {
+		w.Go(running, "adding a node", func(ctx context.Context, random *rand.Rand) error { return n.addNode(ctx, random, w) })
+	}
+	if s.drain {
+		w.Go(running, "removing a node", n.removeNode)
+	}
+	n.run(running)
+	w.Finish(running)
+	stop()
+	<-watched
+	return nil
+}
+
+func (n *nemesis) addNode(ctx context.Context, random *rand.Rand, w *workload.Workload) error {
+	workload.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
+	spare := n.Nodes()[n.nodes]
+	n.record.Addf(history.Note, "add %s", spare.Name)
+	if err := n.Start(spare.Name); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	n.members = append(n.members, spare)
+	n.mu.Unlock()
+	return workload.Retry(ctx, func() error { return w.FindNodes(ctx, spare.Name) })
+}
+
+// removeNode drains the last of the first nodes, and retires it.
+func (n *nemesis) removeNode(ctx context.Context, random *rand.Rand) error {
+	workload.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
+	name := n.Nodes()[n.nodes-1].Name
+	n.record.Addf(history.Note, "drain %s", name)
+	change := func(action api.ChangeNodeRequest_Action) error {
+		return workload.Retry(ctx, func() error {
+			reply, err := n.admin.ChangeNode(ctx, &api.ChangeNodeRequest{Action: action, Name: name})
+			if reply.GetReplicasLeft() > 0 {
+				return fmt.Errorf("%s still holds %d replicas", name, reply.ReplicasLeft)
+			}
+			return err
+		})
+	}
+	if err := change(api.ChangeNodeRequest_ACTION_DRAIN); err != nil {
+		return err
+	}
+	// A retired node may exit, so no fault and no watch applies to it from here on.
+	for len(n.hold([]string{name})) == 0 && ctx.Err() == nil {
+		workload.Sleep(ctx, 50*time.Millisecond)
+	}
+	defer n.record.Addf(history.Note, "removed %s", name)
+	return errors.Join(change(api.ChangeNodeRequest_ACTION_REMOVE), n.Kill(name))
+}
+
+// keep writes a run's history, and removes what is large and says little.
+func keep(dir string, events []history.Event) error {
+	file, err := os.Create(filepath.Join(dir, "history.jsonl"))
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(file)
+	for _, e := range events {
+		err = cmp.Or(err, json.NewEncoder(out).Encode(e))
+	}
+	copies, _ := filepath.Glob(filepath.Join(dir, "cluster", "*-[0-9].[di]*")) // .durable and .image
+	for _, path := range append(copies, filepath.Join(dir, "store"), filepath.Join(dir, "network")) {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return errors.Join(err, out.Flush(), file.Close())
+}
+
+var crashLine = regexp.MustCompile(`(?m)^(panic|fatal error|longshore|Error).*$`)
+
+// lastWords returns what a log says about why its process ended.
+func lastWords(path string) string {
+	log, _ := os.ReadFile(path)
+	if found := crashLine.FindAll(log, -1); len(found) > 0 {
+		return string(found[len(found)-1])
+	}
+	return string(log[max(0, len(log)-300):])
+}

@@ -1,0 +1,275 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/links"
+	"github.com/longshore-db/longshore/internal/lab/powercut"
+	"github.com/longshore-db/longshore/internal/local"
+)
+
+const ambushTime = 7500 * time.Millisecond
+
+// A nemesis carries out a schedule, and notices processes that die without its help.
+type nemesis struct {
+	*cluster
+	schedule
+	admin  api.AdminClient
+	record *workload.Recorder
+
+	mu      sync.Mutex
+	members []local.Process   // that should be running
+	held    map[string]bool   // by a fault, which alone may stop or start them
+	cuts    map[*fault][]link // in force
+}
+
+type link struct{ from, to []string }
+
+func (n *nemesis) run(ctx context.Context) {
+	workload.Sleep(ctx, n.lead)
+	for _, r := range n.rounds {
+		var faults sync.WaitGroup
+		for _, f := range r.faults {
+			faults.Go(func() {
+				if !workload.Sleep(ctx, f.after) {
+					return
+				}
+				if err := n.inflict(ctx, &f); err != nil {
+					n.record.Addf(history.Failed, "the lab could not %s %s: %v", f.kind, f.aim, err)
+				}
+			})
+		}
+		faults.Wait()
+		n.record.Addf(history.Note, "calm")
+		workload.Sleep(ctx, r.calm)
+	}
+}
+
+func (n *nemesis) inflict(ctx context.Context, f *fault) error {
+	if f.kind == storeFault {
+		n.store.SetFaults(f.store)
+		n.record.Addf(history.Fault, "store %+v for %v", f.store, f.lasts)
+		workload.Sleep(ctx, f.lasts)
+		n.store.SetFaults(emulator.Faults{})
+		return nil
+	}
+	targets := n.choose(ctx, f)
+	began := func() { n.record.Addf(history.Fault, "%s %v (%s) for %v", f.kind, targets, f.aim, f.lasts) }
+	wait := func() error {
+		began()
+		workload.Sleep(ctx, f.lasts)
+		return nil
+	}
+	if cuts := n.cutsFor(f, targets); cuts != nil {
+		n.setCuts(f, cuts...)
+		defer n.setCuts(f)
+		return wait()
+	}
+	targets = n.hold(targets)
+	defer n.release(targets)
+	switch {
+	case len(targets) == 0:
+		return nil
+	case f.kind == pause:
+		return errors.Join(each(targets, n.Pause), wait(), each(targets, n.Resume))
+	case f.kind == kill:
+		return n.crash(targets, func(string) error { return nil }, wait)
+	case f.kind == powerCut:
+		return n.crash(targets, powercut.Cut, wait)
+	case f.kind == wipe:
+		return n.crash(targets, func(dir string) error { return errors.Join(os.RemoveAll(dir), powercut.Settle(dir)) }, wait)
+	case f.kind == rollBack:
+		return errors.Join(n.crash(targets, saveImage, nil), wait(), n.crash(targets, restoreImage, nil))
+	default:
+		began()
+		return n.ambush(ctx, f, targets[0])
+	}
+}
+
+func (n *nemesis) ambush(ctx context.Context, f *fault, victim string) error {
+	self := n.Processes()[slices.IndexFunc(n.Processes(), func(p local.Process) bool { return p.Name == victim })]
+	var others []string
+	for zone := range zones {
+		if name := fmt.Sprint("zone-", zone+1); name != self.Zone {
+			others = append(others, name)
+		}
+	}
+	peers := func(zone string) []string {
+		return n.hold(n.matching(func(p local.Process) bool { return p.Role == self.Role && p.Zone == zone }))
+	}
+	ahead, behind := peers(others[f.choice%2]), peers(others[1-f.choice%2])
+	defer n.release(slices.Concat(ahead, behind))
+	pause := func(share int) func() error {
+		return func() error { workload.Sleep(ctx, ambushTime*time.Duration(share)/100); return nil }
+	}
+	return errors.Join(
+		n.crash([]string{victim}, saveImage, nil), pause(15)(),
+		n.crash(behind, nil, func() error {
+			return errors.Join(pause(35)(), each(ahead, n.Kill), n.crash([]string{victim}, restoreImage, nil))
+		}),
+		pause(50)(), each(ahead, n.Start))
+}
+
+// crash kills processes at once, changes their data folders, waits, and starts them again.
+func (n *nemesis) crash(names []string, change func(dir string) error, wait func() error) error {
+	n.noticeCrashes(names)
+	err := each(names, n.Kill)
+	if change != nil {
+		err = errors.Join(err, each(names, func(name string) error { return change(n.DataDir(name)) }))
+	}
+	if wait != nil {
+		err = errors.Join(err, wait())
+	}
+	time.Sleep(50 * time.Millisecond) // A killed process gives up its lock just before its port.
+	return errors.Join(err, each(names, n.Start))
+}
+
+// saveImage copies a disk as it is. An image from earlier in the run is kept half the time.
+func saveImage(dir string) error {
+	if _, err := os.Stat(dir + ".image"); err == nil && rand.N(2) == 0 {
+		return nil
+	}
+	return errors.Join(os.RemoveAll(dir+".image"), os.CopyFS(dir+".image", os.DirFS(dir)))
+}
+
+func restoreImage(dir string) error {
+	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(dir+".image")), powercut.Settle(dir))
+}
+
+func each(names []string, do func(string) error) error {
+	errs := make([]error, len(names))
+	var group sync.WaitGroup
+	for i, name := range names {
+		group.Go(func() { errs[i] = do(name) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+func (n *nemesis) matching(match func(local.Process) bool) (names []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, p := range n.members {
+		if match(p) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+func (n *nemesis) choose(ctx context.Context, f *fault) []string {
+	role := local.Node
+	if f.aim == oneCoordinator || f.aim == leader || f.aim == allCoordinators {
+		role = local.Coordinator
+	}
+	ofRole := n.matching(func(p local.Process) bool { return p.Role == role })
+	if f.kind == wipe || f.kind == rollBack || f.kind == ambush {
+		return []string{ofRole[n.victim%zones]}
+	}
+	switch f.aim {
+	case allNodes, allCoordinators:
+		return ofRole
+	case everything:
+		return n.matching(func(local.Process) bool { return true })
+	case oneZone:
+		return n.matching(func(p local.Process) bool { return p.Zone == fmt.Sprint("zone-", f.choice%zones+1) })
+	case several:
+		random := rand.New(rand.NewPCG(f.choice, 0))
+		return n.matching(func(local.Process) bool { return random.IntN(5) < 2 })
+	case leader:
+		ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+		defer cancel()
+		reply, _ := n.admin.ListNodes(ctx, &api.ListNodesRequest{}) // With no leader, any will do.
+		if i := slices.IndexFunc(reply.GetNodes(), (*api.Node).GetLeader); i >= 0 {
+			return []string{reply.Nodes[i].Name}
+		}
+	case oneNode, oneCoordinator:
+	}
+	return []string{ofRole[f.choice%uint64(len(ofRole))]}
+}
+
+// cutsFor returns the links that a fault cuts, or nil if it is not the network's.
+func (n *nemesis) cutsFor(f *fault, targets []string) []link {
+	random := rand.New(rand.NewPCG(f.choice, 1))
+	rest := n.matching(func(p local.Process) bool {
+		whole := f.aim == allNodes || f.aim == allCoordinators || f.aim == everything // cut off from each other too
+		return (whole || !slices.Contains(targets, p.Name)) && (f.kind != bridge || random.IntN(2) == 0)
+	})
+	return map[kind][]link{
+		partition: {{targets, rest}, {rest, targets}},
+		bridge:    {{targets, rest}, {rest, targets}},
+		deaf:      {{rest, targets}},
+		mute:      {{targets, rest}},
+	}[f.kind]
+}
+
+func (n *nemesis) setCuts(f *fault, cuts ...link) {
+	hosts := func(names []string) (list []links.Host) {
+		for _, name := range names {
+			list = append(list, n.hosts[name])
+		}
+		return list
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cuts[f] = cuts
+	n.network.Heal()
+	for _, cuts := range n.cuts {
+		for _, l := range cuts {
+			n.network.Cut(hosts(l.from), hosts(l.to))
+		}
+	}
+}
+
+// hold returns those of the processes that no other fault holds.
+func (n *nemesis) hold(names []string) (got []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, name := range names {
+		if !n.held[name] {
+			n.held[name], got = true, append(got, name)
+		}
+	}
+	return got
+}
+
+func (n *nemesis) release(names []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, name := range names {
+		delete(n.held, name)
+	}
+}
+
+// noticeCrashes records which of the processes are not running, and reports whether any is.
+func (n *nemesis) noticeCrashes(names []string) (any bool) {
+	for _, name := range names {
+		if pid, err := n.Pid(name); err == nil && pid == 0 {
+			n.record.Addf(history.Failed, "%s exited by itself: %s", name, lastWords(n.LogFile(name)))
+			any = true
+		}
+	}
+	return any
+}
+
+// watch returns when a process has crashed, or ctx ends.
+func (n *nemesis) watch(ctx context.Context) {
+	for crashed := false; !crashed && workload.Sleep(ctx, 250*time.Millisecond); {
+		n.mu.Lock()
+		for _, p := range n.members {
+			crashed = crashed || !n.held[p.Name] && n.noticeCrashes([]string{p.Name})
+		}
+		n.mu.Unlock()
+	}
+}

@@ -1,0 +1,180 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/lab/rig"
+)
+
+const (
+	// serveTime is how soon after the healing every reported table must serve.
+	serveTime = 60 * time.Second
+	// jobTime is how long after that jobs may take, and then the cluster to become compact and balanced.
+	jobTime = 60 * time.Second
+)
+
+// Finish is called once every fault has ended. It sees the jobs through, stops the clients, and
+// records all that the cluster then holds. What does not happen in time is recorded as a failure.
+func (w *Workload) Finish(ctx context.Context) {
+	w.record.Add(history.Event{Op: history.Heal})
+	w.stopChurn()
+	w.Go(ctx, "lifting the rate limit", func(ctx context.Context, _ *rand.Rand) error {
+		select {
+		case <-w.main.submitted:
+		case <-ctx.Done():
+		}
+		return w.control(ctx, w.main, api.ControlJobRequest_ACTION_LIMIT)
+	})
+	if !w.step(ctx, serveTime, "serving every reported table", w.useAll) {
+		return
+	}
+	w.actorsDone.Wait()
+	w.stopClients()
+	w.clientsDone.Wait()
+	_ = w.step(ctx, jobTime, "listing the tables and jobs", w.listAll) &&
+		w.step(ctx, jobTime, "becoming compact and balanced", w.layOut) &&
+		w.step(ctx, jobTime, "verifying the replicas", w.verify) &&
+		w.step(ctx, jobTime, "reading every table", w.useAll)
+}
+
+func (w *Workload) step(ctx context.Context, limit time.Duration, what string, do func(context.Context) error) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	err := do(ctx)
+	if err != nil {
+		w.record.Addf(history.Failed, "%s, within %v: %v", what, limit, err)
+	} else {
+		w.record.Addf(history.Note, "done %s", what)
+	}
+	return err == nil
+}
+
+// useAll reads each reported table whole, and writes to it.
+func (w *Workload) useAll(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, t := range w.where(true) {
+		group.Go(func() error {
+			return Retry(ctx, func() error {
+				got := w.scan(ctx, w.clients[2], t, "", "")
+				if got == history.OK && !t.readOnly {
+					got = w.put(ctx, w.clients[2], t, t.key(t.size()/2), 0)
+				}
+				if got == history.Unavailable || got == history.Unknown {
+					return fmt.Errorf("%s is unavailable", t.name)
+				}
+				return nil // The checker judges any other answer.
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (w *Workload) listAll(ctx context.Context) error {
+	defer w.clientsDone.Wait() // for those that greet new tables
+	return Retry(ctx, func() error {
+		states := w.list(ctx)
+		if states == nil {
+			return errors.New("the tables cannot be listed")
+		}
+		for name, state := range states {
+			if state != client.StateReady && state != history.WrongTotals {
+				return fmt.Errorf("%s is %s", name, state)
+			}
+		}
+		reply, err := w.Admin.ListJobs(ctx, &api.ListJobsRequest{})
+		if err != nil {
+			return err
+		}
+		e := history.Event{Op: history.Jobs}
+		for _, job := range reply.Jobs {
+			if strings.HasPrefix(job.Id, w.prefix) {
+				e.Tables = append(e.Tables, job.Id)
+			}
+		}
+		w.record.Add(e)
+		return nil
+	})
+}
+
+// layOut waits for P4 and P5 to hold, and records the last layout that it saw.
+func (w *Workload) layOut(ctx context.Context) error {
+	var last history.Event
+	err := Retry(ctx, func() error {
+		e, err := w.Layout(ctx)
+		if err != nil {
+			return err
+		}
+		last = e
+		return cmp.Or(e.Shape.CheckCompact(e.Count), e.Shape.CheckBalanced(rig.Trouble{Any: true}))
+	})
+	if last.Shape != nil {
+		w.record.Add(last)
+	}
+	return err
+}
+
+// Layout asks where the shards are. Every node that has not been retired counts as live.
+func (w *Workload) Layout(ctx context.Context) (history.Event, error) {
+	e := history.Event{Op: history.Layout, Shape: &rig.Shape{}}
+	for _, err := range w.clients[1].Tables(ctx) {
+		if err != nil {
+			return e, err
+		}
+		e.Count++
+	}
+	nodes, err := w.Admin.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil {
+		return e, err
+	}
+	for _, n := range nodes.Nodes {
+		if n.Role == "node" && n.State != "gone" {
+			e.Shape.Live = append(e.Shape.Live, n.Name)
+		}
+	}
+	stream, err := w.Admin.ListShards(ctx, &api.ListShardsRequest{})
+	return e, receive(stream, err, func(page *api.ListShardsResponse) { e.Shape.Shards = append(e.Shape.Shards, page.Shards...) })
+}
+
+// verify has every replica sum its data. It is asked again only if the call breaks.
+func (w *Workload) verify(ctx context.Context) error {
+	return Retry(ctx, func() error {
+		call := w.record.Now()
+		stream, err := w.Admin.Verify(ctx, &api.VerifyRequest{Tables: []string{w.prefix + "*"}})
+		return receive(stream, err, func(page *api.VerifyResponse) {
+			for _, t := range page.Tables {
+				e := history.Event{Op: history.Verify, Call: call, Table: t.Name, Detail: t.Problem}
+				if t.MatchesBackup {
+					e.Value = history.Original
+				}
+				w.record.Add(e)
+			}
+		})
+	})
+}
+
+func receive[Page any](stream grpc.ServerStreamingClient[Page], err error, each func(*Page)) error {
+	for err == nil {
+		var page *Page
+		if page, err = stream.Recv(); err == nil {
+			each(page)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

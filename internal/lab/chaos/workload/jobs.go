@@ -1,0 +1,308 @@
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/objstore"
+)
+
+// shardSize is the least that restores take, so that little data makes many shards.
+const shardSize = 1 << 20
+
+// A job is one restore of a generated backup.
+type job struct {
+	request *api.RestoreRequest
+	backup  *backup.Backup
+	tables  []*table // largest first
+	// submitted is closed once the job exists.
+	submitted chan struct{}
+}
+
+// under returns the URL of a folder of the run's in a store.
+func (w *Workload) under(store, name string) string {
+	u, _ := url.Parse(store) // Store URLs have been normalized.
+	return u.JoinPath(w.prefix + name).String()
+}
+
+func (w *Workload) withStore(ctx context.Context, name string, use func(objstore.PatientStore) error) error {
+	store, err := objstore.Open(ctx, w.under(w.config.LocalStore, name), objstore.Options{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(objstore.Patient(store)), store.Close())
+}
+
+func (w *Workload) generate(ctx context.Context) (err error) {
+	scale := max(w.config.Scale, 1)
+	if w.live, err = w.newJob(ctx, "live", gen.Config{Tables: 8, Files: 16, Bytes: 6 << 20}, 0); err != nil {
+		return err
+	}
+	tables := 10 + w.random.IntN(60)
+	main := gen.Config{Tables: tables, Files: int64(tables) + 40*scale, Bytes: 20 << 20 * scale, UniformTables: w.random.IntN(3) == 0}
+	if w.main, err = w.newJob(ctx, "main", main, w.config.Duration*3/4); err != nil {
+		return err
+	}
+	if w.plan.Churn {
+		// A large table and a small one, which share their shards' fate with others.
+		chosen := []*table{w.live.tables[1], w.live.tables[6]}
+		w.live.tables = slices.DeleteFunc(w.live.tables, func(t *table) bool { return slices.Contains(chosen, t) })
+		w.churned = []*table{{name: chosen[0].name}, {name: chosen[1].name}, {name: w.prefix + "created"}}
+		w.record.Add(history.Event{Op: history.Churn, Tables: names(w.churned), Count: int64(len(chosen))})
+	}
+	w.tables = slices.Concat(w.live.tables, w.main.tables)
+	if w.plan.Cancel {
+		w.doomed, err = w.newJob(ctx, "doomed", gen.Config{Tables: 12, Files: 24, Bytes: 6 << 20, UniformTables: true}, w.config.Duration/2)
+		if err != nil {
+			return err
+		}
+		w.tables = append(w.tables, w.doomed.tables...)
+	}
+	return nil
+}
+
+// newJob writes a backup. Its restore is paced to last about as long as given, if that is not zero.
+func (w *Workload) newJob(ctx context.Context, name string, config gen.Config, lasts time.Duration) (*job, error) {
+	config.Seed = w.random.Uint64()
+	data, err := gen.New(config)
+	if err != nil {
+		return nil, err
+	}
+	j := &job{submitted: make(chan struct{}), request: &api.RestoreRequest{
+		Url: w.under(w.config.Store, name), Id: w.prefix + name, Prefix: w.prefix + name + "/",
+		ShardSize: shardSize, Source: w.plan.Source, Token: rand.Uint64(),
+	}}
+	if copies := 3.0; lasts > 0 {
+		if w.plan.Source != api.Source_SOURCE_STORE {
+			copies = 1
+		}
+		j.request.RateLimit = int64(copies * float64(config.Bytes) / lasts.Seconds())
+	}
+	for i := range config.Tables {
+		t := &table{name: j.request.Prefix + data.TableName(i), data: data, index: i}
+		for key, value := range data.Pairs(i) {
+			t.totals.AddPair(key, value)
+		}
+		j.tables = append(j.tables, t)
+	}
+	slices.SortStableFunc(j.tables, func(a, b *table) int { return cmp.Compare(b.size(), a.size()) })
+	for i, t := range j.tables {
+		t.readOnly = i%4 == 3
+	}
+	return j, w.withStore(ctx, name, func(store objstore.PatientStore) (err error) {
+		j.backup, err = data.Write(ctx, store, gen.Whole, nil)
+		return err
+	})
+}
+
+func names(tables []*table) (list []string) {
+	for _, t := range tables {
+		list = append(list, t.name)
+	}
+	return list
+}
+
+// submit repeats a restore until it is accepted. A fault may get it refused, which changes nothing.
+func (w *Workload) submit(ctx context.Context, j *job) error {
+	e := history.Event{Op: history.Submit, Call: w.record.Now(), Job: j.request.Id, Tables: names(j.tables), Outcome: history.OK}
+	err := Retry(ctx, func() error {
+		reply, err := w.Admin.Restore(ctx, j.request)
+		if e.Value = reply.GetJob().GetId(); err != nil {
+			w.record.Addf(history.Note, "submit %s: %v", e.Job, err)
+		}
+		return err
+	})
+	if err == nil {
+		w.record.Add(e)
+		close(j.submitted)
+	}
+	return err
+}
+
+// await records a job's status until it has ended in one of the given states.
+func (w *Workload) await(ctx context.Context, j *job, states ...string) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var ended error
+	err := Retry(ctx, func() error {
+		e := history.Event{Op: history.Status, Call: w.record.Now(), Job: j.request.Id, Outcome: history.OK}
+		status, err := w.Admin.GetJob(ctx, &api.GetJobRequest{Id: e.Job, WaitMs: 100})
+		if err != nil {
+			w.record.Add(history.Event{Op: e.Op, Call: e.Call, Job: e.Job, Outcome: outcome(err, false), Detail: err.Error()})
+			return err
+		}
+		e.Value, e.Count, e.Detail = status.State, status.TablesDone, cmp.Or(status.Reason, status.Bottleneck)
+		if w.record.Add(e); slices.Contains(states, status.State) {
+			return nil
+		}
+		err = fmt.Errorf("job %s is %s in phase %s, with %d of %d tables done: %s", e.Job, e.Value, status.Phase, e.Count, status.Tables, e.Detail)
+		if status.State != "running" && status.State != "paused" {
+			ended = err
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(ended, err)
+}
+
+func (w *Workload) control(ctx context.Context, j *job, action api.ControlJobRequest_Action) error {
+	defer w.record.Addf(history.Note, "%v %s", action, j.request.Id)
+	return Retry(ctx, func() error {
+		_, err := w.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: j.request.Id, Action: action})
+		if api.ReasonOf(err) == api.Reason_REASON_REFUSED {
+			status, _ := w.Admin.GetJob(ctx, &api.GetJobRequest{Id: j.request.Id})
+			if status.GetState() == "succeeded" || status.GetState() == "failed" && action != api.ControlJobRequest_ACTION_RESUME {
+				return nil // It ended first.
+			}
+		}
+		return err
+	})
+}
+
+func (w *Workload) runMain(ctx context.Context, random *rand.Rand) error {
+	var repair func() error
+	if w.plan.Damage {
+		var err error
+		if repair, err = w.damage(ctx, random); err != nil {
+			return err
+		}
+	}
+	if err := w.submit(ctx, w.main); err != nil {
+		return err
+	}
+	// The same command once more, as from an operator whose terminal was lost.
+	w.main.request.Token++
+	if reply, err := w.Admin.Restore(ctx, w.main.request); err == nil && !reply.Attached {
+		return errors.New("a repeated submit did not attach to its job")
+	}
+	if repair != nil {
+		if err := w.await(ctx, w.main, "failed"); err != nil {
+			return err
+		}
+		w.list(ctx)
+		if err := cmp.Or(repair(), w.control(ctx, w.main, api.ControlJobRequest_ACTION_RESUME)); err != nil {
+			return err
+		}
+	}
+	return w.await(ctx, w.main, "succeeded")
+}
+
+// damage flips a bit in one of the main backup's files.
+func (w *Workload) damage(ctx context.Context, random *rand.Rand) (repair func() error, _ error) {
+	t := pick(random, slices.DeleteFunc(slices.Clone(w.main.tables), func(t *table) bool { return t.size() == 0 }))
+	var name string
+	var data []byte
+	err := w.withStore(ctx, "main", func(store objstore.PatientStore) error {
+		var files []string
+		err := eachFile(ctx, store, []string{t.data.TableName(t.index)}, func(_ string, f backup.File) error {
+			files = append(files, f.Name)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		name = pick(random, files)
+		body, err := store.Get(ctx, name)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data, err = io.ReadAll(body)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	at := random.IntN(len(data))
+	flip := func(op history.Op) error {
+		w.record.Add(history.Event{Op: op, Job: w.main.request.Id, Table: t.name, Key: name})
+		data[at] ^= 1
+		return w.withStore(ctx, "main", func(store objstore.PatientStore) error { return store.Put(ctx, name, bytes.NewReader(data)) })
+	}
+	return func() error { return flip(history.Repair) }, flip(history.Damage)
+}
+
+// eachFile visits the files of some tables of a backup, in order.
+func eachFile(ctx context.Context, source backup.Source, include []string, visit func(table string, f backup.File) error) error {
+	b, err := backup.Open(ctx, source)
+	if err != nil {
+		return err
+	}
+	tables, err := b.Tables(ctx, backup.Selection{Include: include})
+	if err != nil {
+		return err
+	}
+	return b.Files(ctx, tables, func(i int, f backup.File) error { return visit(tables[i].Name, f) })
+}
+
+// sometime waits for up to a share of the faults' duration.
+func (w *Workload) sometime(ctx context.Context, random *rand.Rand, share float64) {
+	Sleep(ctx, time.Duration(random.Float64()*share*float64(w.config.Duration)))
+}
+
+func (w *Workload) pauseMain(ctx context.Context, random *rand.Rand) error {
+	select {
+	case <-w.main.submitted:
+	case <-ctx.Done():
+	}
+	w.sometime(ctx, random, 0.5)
+	if err := w.control(ctx, w.main, api.ControlJobRequest_ACTION_PAUSE); err != nil {
+		return err
+	}
+	w.sometime(ctx, random, 0.2)
+	return w.control(ctx, w.main, api.ControlJobRequest_ACTION_RESUME)
+}
+
+func (w *Workload) runDoomed(ctx context.Context, random *rand.Rand) error {
+	w.sometime(ctx, random, 0.3)
+	if err := w.submit(ctx, w.doomed); err != nil {
+		return err
+	}
+	w.sometime(ctx, random, 0.5)
+	e := history.Event{Op: history.Cancel, Call: w.record.Now(), Job: w.doomed.request.Id}
+	err := w.control(ctx, w.doomed, api.ControlJobRequest_ACTION_CANCEL)
+	w.record.Add(e)
+	return cmp.Or(err, w.await(ctx, w.doomed, "cancelled", "succeeded"))
+}
+
+// churn creates, drops and renames tables, each change repeated until it is answered.
+func (w *Workload) churn(ctx, stop context.Context, random *rand.Rand) error {
+	exists := [history.ChurnedNames]bool{true, true}
+	for Sleep(stop, time.Duration(100+random.IntN(900))*time.Millisecond) {
+		i, free := random.IntN(len(exists)), slices.Index(exists[:], false)
+		request := &api.ChangeTableRequest{Name: w.churned[i].name, Token: rand.Uint64()}
+		e := history.Event{Table: request.Name, Call: w.record.Now(), Outcome: history.OK}
+		switch {
+		case !exists[i]:
+			e.Op, request.Action = history.Create, api.ChangeTableRequest_ACTION_CREATE
+		case free >= 0 && random.IntN(3) > 0:
+			e.Op, request.Action, exists[free] = history.Rename, api.ChangeTableRequest_ACTION_RENAME, true
+			e.Value, request.NewName = w.churned[free].name, w.churned[free].name
+		default:
+			e.Op, request.Action = history.Drop, api.ChangeTableRequest_ACTION_DROP
+		}
+		exists[i] = !exists[i]
+		err := Retry(ctx, func() error {
+			_, err := w.Admin.ChangeTable(ctx, request)
+			return err
+		})
+		if err != nil {
+			e.Outcome = history.Unknown
+			return fmt.Errorf("%s: %w", w.record.Add(e), err)
+		}
+		w.record.Add(e)
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+// Package workload is the client side of a fault test: restores, an operator who meddles with them,
+// and readers, writers and scanners, all recorded. It needs only a cluster folder and a place for
+// backups, and neither knows nor causes the cluster's faults.
+//
+// Call Prepare, then Start as the faults begin, and Finish once they have all ended.
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+// Config says where a workload runs.
+type Config struct {
+	Cluster string // an operator's cluster folder
+	// Store is the URL under which backups go, as the cluster reaches it. LocalStore is the same
+	// place as this process does.
+	Store, LocalStore string
+	Seed              uint64
+	// Duration is how long the faults will last. The main restore is paced to take most of it.
+	Duration time.Duration
+	// Scale multiplies the size of the main restore.
+	Scale  int64
+	Record *Recorder
+}
+
+// plan is what a seed chooses to do besides the main restore.
+type plan struct {
+	Source                                     api.Source
+	Grow, Churn, Pause, Cancel, Damage, Backup bool
+}
+
+// A Workload runs once.
+type Workload struct {
+	Admin api.AdminClient
+
+	config Config
+	record *Recorder
+	random *rand.Rand // for the goroutine that calls the exported methods
+	plan   plan
+	prefix string // of every table's name and job's id
+
+	pool    *rpc.Pool
+	clients []*client.Client
+	nodes   atomic.Pointer[[]nodeKV]
+
+	live, main, doomed *job     // restored before the faults; under them; and cancelled
+	tables             []*table // of all three, largest first, but for the churned
+	churned            []*table
+	writes             atomic.Int64
+	grown              int
+
+	stopClients, stopChurn  context.CancelFunc
+	abort                   context.CancelFunc
+	clientsDone, actorsDone sync.WaitGroup
+}
+
+// Prepare writes the backups, and restores the tables that are live from the start. The caller
+// closes the workload.
+func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
+	folder, err := trust.Load(c.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(c.Seed, 1))
+	chance := func(percent int) bool { return random.IntN(100) < percent }
+	w := &Workload{
+		config: c, record: c.Record, random: random, pool: rpc.NewPool(folder, nil), abort: func() {},
+		prefix: fmt.Sprintf("c%04x-", rand.N(1<<16)), // so that a seed can run again on one cluster
+		plan: plan{
+			Source: pick(random, []api.Source{api.Source_SOURCE_AUTO, api.Source_SOURCE_STORE, api.Source_SOURCE_PEERS}),
+			Grow:   chance(50), Churn: chance(60), Pause: chance(30), Cancel: chance(40), Damage: chance(20), Backup: chance(50),
+		},
+	}
+	defer func() {
+		if err != nil {
+			w.Close()
+		}
+	}()
+	w.record.Addf(history.Note, "workload %s %+v", w.prefix, w.plan)
+	w.Admin = api.NewAdminClient(rpc.NewLeader(w.pool, folder.Coordinators))
+	for range 3 {
+		opened, err := client.Open(c.Cluster, client.WithTimeout(2*requestTime))
+		if err != nil {
+			return nil, err
+		}
+		w.clients = append(w.clients, opened)
+	}
+	if err := w.generate(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, jobTime)
+	defer cancel()
+	if err := w.FindNodes(ctx); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(w.submit(ctx, w.live), w.await(ctx, w.live, "succeeded")); err != nil {
+		return nil, fmt.Errorf("restore the live tables: %w", err)
+	}
+	for _, t := range w.live.tables {
+		t.reported.Store(true)
+	}
+	slices.SortStableFunc(w.tables, func(a, b *table) int { return cmp.Compare(b.size(), a.size()) })
+	return w, nil
+}
+
+// Start starts the clients and the operator. It returns as the main restore is being submitted.
+func (w *Workload) Start(ctx context.Context) {
+	ctx, w.abort = context.WithCancel(ctx)
+	var clients, churn context.Context
+	clients, w.stopClients = context.WithCancel(ctx)
+	churn, w.stopChurn = context.WithCancel(ctx)
+	w.startClients(ctx, clients)
+	w.Go(ctx, "the main restore", w.runMain)
+	if w.plan.Pause {
+		w.Go(ctx, "pausing and resuming", w.pauseMain)
+	}
+	if w.plan.Cancel {
+		w.Go(ctx, "the cancelled restore", w.runDoomed)
+	}
+	if w.plan.Churn {
+		w.Go(ctx, "changing tables", func(ctx context.Context, random *rand.Rand) error { return w.churn(ctx, churn, random) })
+	}
+}
+
+// Go runs an operator's errand, for which Finish waits. If it fails, so does the run.
+func (w *Workload) Go(ctx context.Context, what string, errand func(context.Context, *rand.Rand) error) {
+	random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
+	w.actorsDone.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, w.config.Duration+serveTime+jobTime)
+		defer cancel()
+		if err := errand(ctx, random); err != nil {
+			w.record.Addf(history.Failed, "%s: %v", what, err)
+		}
+	})
+}
+
+// Close stops whatever still runs.
+func (w *Workload) Close() {
+	w.abort()
+	w.actorsDone.Wait()
+	w.clientsDone.Wait()
+	for _, c := range w.clients {
+		_ = c.Close()
+	}
+	w.pool.Close()
+}
+
+// Sleep reports whether ctx outlasted the pause.
+func Sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Retry calls try until it works or ctx ends. Its error is the last that ctx did not cause.
+func Retry(ctx context.Context, try func() error) (err error) {
+	for {
+		latest := try()
+		if latest == nil || err == nil || ctx.Err() == nil {
+			err = latest
+		}
+		if err == nil || !Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package powercut
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Cut leaves only what was synced in the data folder of a process that is not running.
+func Cut(dir string) error {
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	if err := disk(dir).rebuild(dir); err != nil {
+		return err
+	}
+	return Settle(dir)
+}
+
+func (d disk) rebuild(dir string) error {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	data, err := os.ReadFile(d.list(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var list entries
+	if err := errors.Join(err, json.Unmarshal(data, &list)); err != nil {
+		return err
+	}
+	for name, inode := range list {
+		path := filepath.Join(dir, name)
+		if inode == "" {
+			err = d.rebuild(path)
+		} else if err = os.Link(d.shadow("synced", inode), path); errors.Is(err, fs.ErrNotExist) {
+			err = os.WriteFile(path, nil, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Settle counts all that is in a data folder as synced. Call it after changing the folder by hand.
+func Settle(dir string) error {
+	d := disk(dir)
+	if err := errors.Join(os.RemoveAll(d.shadow()), d.prepare(), os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	return d.settle(dir)
+}
+
+func (d disk) settle(dir string) error {
+	list, err := d.syncDir(dir)
+	for name, inode := range list {
+		if inode == "" {
+			err = errors.Join(err, d.settle(filepath.Join(dir, name)))
+		} else {
+			err = errors.Join(err, d.syncFile(inode, wholeFile))
+		}
+	}
+	return err
+}
