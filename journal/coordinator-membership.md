@@ -29,6 +29,19 @@ With 16 MB of commands that all stay in the state, the test allows five checkpoi
 The first version looked its own address up in the roster. A disk that was moved to a new address then sent clients to
 the old one whenever it led.
 
+## Failover
+
+Time for `longshore table create`, started as the leading coordinator is killed or paused, on a local cluster of three
+nodes. Three runs each, on a shared 32-core VM that was heavily overloaded.
+
+| Beat | Killed | Paused |
+|---|---|---|
+| 500 ms, as on nodes | 3.2 to 4.3 s | 5.2 to 5.6 s |
+| 300 ms, and no hint from old greetings | 2.2 to 2.8 s | 2.7 to 3.1 s |
+
+A caller leaves a silent coordinator after about 2.5 s. Our reading of the first row is that the followers then still
+named the paused leader, and the caller waited for it a second time.
+
 ## The price
 
 A restarted coordinator waits until it has heard from every other member, or is told that one is gone. If most disks are

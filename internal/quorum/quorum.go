@@ -26,6 +26,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/process"
@@ -33,6 +34,10 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
+
+// beat is shorter than the nodes', so that a new leader is there by the time callers give up on a
+// silent one. Only a few hosts pay for it.
+const beat = 300 * time.Millisecond
 
 // State is what the group replicates. Its methods are called one at a time.
 type State interface {
@@ -99,7 +104,7 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 		return err
 	}
 	q.host, err = replication.Open(replication.Config{
-		Name: cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log,
+		Name: cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
 		Resolve:  q.addressOf,
 		OnChange: func(*replication.Group) { q.changes.raise() },
 	})
@@ -225,10 +230,14 @@ func (q *Quorum) status() replication.Status {
 
 // Leader returns the address of the coordinator that is thought to lead, or "".
 func (q *Quorum) Leader() string {
-	if leader := q.status().Leader; leader.ID != 0 {
-		return q.addressOf(leader.Node)
+	switch status := q.status(); {
+	case status.Leader.ID != 0:
+		return q.addressOf(status.Leader.Node)
+	case status.Phase == replication.Running:
+		return "" // it has given up on the leader that last answered a greeting
+	default:
+		return q.peers.leader()
 	}
-	return q.peers.leader()
 }
 
 // BytesWritten returns the bytes of commands applied and of checkpoints written since Open.
