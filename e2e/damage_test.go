@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// TestDamagedFiles checks P6 for each kind of damage, in a table that shares a shard and in one that spans several.
+func TestDamagedFiles(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	o.up(4)
+	small := s.names()[slices.IndexFunc(s.names(), func(name string) bool { return len(s.files[name]) == 1 })]
+	another, err := os.ReadFile(s.path(s.files[s.largest()][0]))
+	o.must(err)
+	want := contents{}
+	for _, c := range []struct {
+		id, table string
+		damage    func([]byte) []byte
+	}{
+		{"missing", small, remove}, {"missing-last", s.largest(), remove},
+		{"cut", s.largest(), cutInHalf}, {"emptied", small, leaveEmpty}, {"grown", small, addAByte},
+		{"altered", small, flipABit}, {"altered-last", s.largest(), flipABit},
+		{"swapped", small, func([]byte) []byte { return another }},
+	} {
+		file, prefix := s.files[c.table][len(s.files[c.table])-1], c.id+"/"
+		// A selection keeps the test quick. It has the damaged table's neighbours.
+		selection := []string{c.table}
+		flags := []string{"--id", c.id, "--prefix", prefix, "--tables", c.table}
+		for _, name := range s.names() {
+			if name != c.table && len(s.files[name]) <= 2 {
+				selection, flags = append(selection, name), append(flags, "--tables", name)
+			}
+		}
+		repair := o.edit(s.path(file), c.damage)
+		o.fail("inspect", s.url, "--check")
+		j := decodeOne[job](o.startRestore(s.url, flags...).exits(1).says(file, "job resume"))
+		if j.State != "failed" || !strings.Contains(j.Reason, file) || j.Tables != len(selection) || j.TablesDone != j.Tables-1 {
+			t.Fatalf("%s is %s, and the job is %+v", file, c.id, j)
+		}
+		if failed := o.tablesIn("failed"); !slices.Equal(failed, []string{prefix + c.table}) {
+			t.Fatalf("the failed tables are %v, want %s", failed, prefix+c.table)
+		}
+		o.fail("scan", prefix+c.table).says("being restored").prints("")
+		o.checkExport(contents{}.add(prefix, s.only(selection[1:]...)), "--tables", prefix+"*")
+
+		want.add(prefix, s.only(selection...))
+		o.run("put", prefix+selection[1], "written", "before the resume")
+		want[prefix+selection[1]]["written"] = "before the resume"
+		if strings.HasPrefix(c.id, "missing") {
+			o.run("job", "resume", c.id)
+			o.fail("job", "wait", c.id).says(file)
+		}
+		repair()
+		o.run("job", "resume", c.id)
+		o.wait(c.id)
+		o.must(o.inShape(faults))
+	}
+	o.checkData(want)
+}
