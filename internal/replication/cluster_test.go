@@ -30,7 +30,8 @@ type cluster struct {
 	dir      string
 	beat     time.Duration
 	syncTime time.Duration
-	manual   bool // the test starts replicas and gives orders itself
+	byteTime time.Duration // on each link
+	manual   bool          // the test starts replicas and gives orders itself
 
 	sent, installs, replaced atomic.Int64
 	onInstall                atomic.Pointer[func(*process)]

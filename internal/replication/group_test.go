@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -47,6 +48,31 @@ func TestCommandLimits(t *testing.T) {
 	largest := strings.Repeat("x", MaxCommand-2)
 	c.put(2, largest)
 	c.awaitValue("c", 1, 2, largest)
+}
+
+// The entry takes twice as long to send as a peer may be silent.
+func TestALongEntryCrossesASlowLink(t *testing.T) {
+	const size = 1 << 20
+	c := three(t, 3, realDisk, func(c *cluster) {
+		c.beat *= 4
+		c.byteTime = 2 * (deadAfter + 1) * c.beat / size
+	})
+	value := strings.Repeat("x", size)
+	c.put(2, value)
+	c.awaitValue("c", 1, 2, value)
+}
+
+func TestDamageToAStoredLogBreaksOnlyItsReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.found(1, keyRange{0, 10}, "a")
+	c.found(2, keyRange{10, 20}, "a")
+	c.put(1, "first")
+	c.put(11, "second")
+	c.check(c.process("a").logs.Set(name{1, 1}.entryKey(1000), []byte("out of place"), pebble.Sync))
+	c.restart("a")
+	c.awaitPhase("a", 1, Broken)
+	c.expect(11, "second")
 }
 
 func TestBadStartsAreRefused(t *testing.T) {

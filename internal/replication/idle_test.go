@@ -79,6 +79,15 @@ func (c *cluster) countLeaders() (leaders int) {
 	return leaders
 }
 
+func (p *process) countReelected() (groups int) {
+	for _, m := range p.started() {
+		if m.handle.Status().Term > origin.term+1 {
+			groups++
+		}
+	}
+	return groups
+}
+
 func (c *cluster) idleCPU() float64 {
 	const span = 10 * time.Second
 	before := cpuTime()
@@ -107,6 +116,7 @@ func BenchmarkManyGroups(b *testing.B) {
 			b.ReportMetric(awaitLeaders(began), "elect-s")
 			b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(groups), "elect-cpu-µs/group")
 			b.ReportMetric(float64(c.process("a").syncs.Load()-syncs), "syncs/host")
+			b.ReportMetric(float64(c.process("a").countReelected()), "reelected/host")
 			c.eventually("all sleep", c.asleep)
 			b.ReportMetric((heapBytes()-heap)/float64(3*groups), "heap-B/replica")
 			sent := c.sent.Load()

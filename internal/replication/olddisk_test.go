@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -142,4 +144,63 @@ func TestARespawnedChildMustRecover(t *testing.T) {
 			t.Errorf("with the split heard of = %v, the child is %v", heard, got)
 		}
 	}
+}
+
+// deposeQuietly stops a's clock and cuts it off, so that it still believes that it leads
+// once the others have overwritten key 1. It returns b's disk from before that.
+func deposeQuietly(c *cluster) *vfs.MemFS {
+	clock := &c.process("a").host.applies.mu // each beat takes this lock
+	c.eventually("a's clock stops while it leads", func() bool {
+		c.heal()
+		c.awaitLeader(1, "a")
+		clock.Lock()
+		c.isolate("a")
+		if !c.status("a", 1).Leading {
+			clock.Unlock()
+			return false
+		}
+		return true
+	})
+	c.t.Cleanup(clock.Unlock)
+	disk := c.copyDisk("b")
+	c.retry("the others write", func(ctx context.Context) bool {
+		_, err := c.replica(c.awaitLeader(1, "bc"), 1).handle.Propose(ctx, putCommand(1, "second"))
+		return err == nil
+	})
+	return disk
+}
+
+func (c *cluster) expectNoReadFrom(node string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 25*c.beat)
+	defer cancel()
+	if c.replica(node, 1).handle.Read(ctx) == nil {
+		c.t.Errorf("%s served a stale read%s", node, c.describe())
+	}
+}
+
+func TestADeposedLeaderCannotRead(t *testing.T) {
+	c := three(t, 3)
+	deposeQuietly(c)
+	c.expectNoReadFrom("a")
+}
+
+// Only c remembers the newer term, and it is broken, so it answers and does nothing else.
+func TestAnOldDiskDoesNotUpholdADeposedLeader(t *testing.T) {
+	c := three(t, 3)
+	disk := deposeQuietly(c)
+	c.replica("c", 1).handle.Break(errors.New("bad file"))
+	c.awaitPhase("c", 1, Broken)
+	c.powerOff("b")
+	c.boot("b", disk)
+	c.mu.Lock()
+	delete(c.cuts, [2]string{"a", "b"})
+	delete(c.cuts, [2]string{"b", "a"})
+	c.mu.Unlock()
+	c.eventually("b has its answers", func() (answered bool) {
+		c.process("a").host.peer("b", nil).beat(0)
+		g := c.replica("b", 1).handle
+		g.call(func() { answered = g.replica.standing != asking })
+		return answered || !c.process("a").host.sleep(t.Context(), 1)
+	})
+	c.expectNoReadFrom("a")
 }

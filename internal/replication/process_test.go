@@ -220,6 +220,7 @@ func (c *cutConn) Write(p []byte) (int, error) {
 	if err := c.wait(); err != nil {
 		return 0, err
 	}
+	time.Sleep(time.Duration(len(p)) * c.from.cluster.byteTime)
 	c.from.cluster.sent.Add(int64(len(p)))
 	return c.Conn.Write(p)
 }

@@ -370,7 +370,9 @@ func (r *replica) breakForGood(cause error) {
 }
 
 func (r *replica) breakDown(cause error) {
-	if r.standing != halted {
+	if errors.Is(cause, ErrClosed) {
+		r.stop()
+	} else if r.standing != halted {
 		r.logger().Error("the replica is broken and must be replaced", "error", cause)
 		r.broken = cause
 		r.halt()

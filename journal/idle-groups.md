@@ -1,0 +1,74 @@
+# Idle groups
+
+## The problem
+
+The target has 140,000 Raft groups, about 3,000 replicas on each node, nearly all idle. A spike that ticked 3,000 groups at
+10 Hz used 0.33 to 0.51 cores, which projects to 15 to 24 cores for the cluster. The goal is 1% of a core for an idle node,
+with a dead node's shards serving again in 5 s and no coordinator involved.
+
+## What others do
+
+CockroachDB stops ticking a group after six quiet ticks, and has since moved to liveness between pairs of stores. Its bug
+reports were our checklist: a dead node kept its groups awake, a liveness blip woke every replica, and a lost last append
+left a follower's commit index stale. ScyllaDB has one failure detector for each pair of nodes. YugabyteDB heartbeats each
+tablet, at about 0.4 cores for 1,000.
+
+## The design
+
+Groups never tick, busy or idle, so there is no going to sleep to get wrong.
+
+- **Liveness is per pair of hosts.** A frame goes each way every second, saying whether the sender hears the receiver and
+  whether its disk is stuck. A peer is live if each hears the other, so a one-way cut looks the same from both ends.
+- **Silence is counted in the host's own beats,** not in time. A host that was paused or starved does not wake to find
+  everyone dead.
+- **The link reports every possible loss.** Messages arrive in order, and a new stream or a dropped queue makes the groups
+  that share the link check on each other once. That is what makes timers unnecessary: a sleeping follower can trust that it
+  would have heard of its leader's resignation, or of the loss of that message.
+- **A replica has an alarm only while it waits for a live host:** a leader for a lagging follower, a leaderless voter with
+  a live quorum, or a recovering one for its answers. Alarms back off to 8 to 12 s.
+- **Elections are ordered.** Voters campaign 300 ms apart, the wanted leader first, with a pre-vote that others ignore
+  while their leader is live.
+- **Frames hold 16 KiB at most,** and each counts as a sign of life. As one message, a 17 MiB entry at 0.2 MB/s would be
+  85 s of silence.
+- **A goroutine exists only while a replica has work.** It blocks on its own sync, and Pebble shares one sync among all that
+  wait. We considered a fixed pool of workers that batch across groups, and did not build it: one slow apply would hold up
+  the worker's other groups, and the syncs are shared anyway.
+
+## Measurements
+
+    go test ./internal/replication -run '^$' -bench ManyGroups -benchtime 1x
+
+Real hosts with TLS on loopback, all in one process, on in-memory disks with 5 ms syncs. Each has 3,000 replicas. The
+machine has 32 cores and was shared, so wall times vary with its load average.
+
+| | 3 hosts, 3,000 groups | 25 hosts, 25,000 groups |
+|---|---|---|
+| Found and elect, load about 15 | 0.46 s | 3.1 s |
+| The same, load 90 to 350 | 2.5 to 5.3 s | 6.0 to 7.8 s |
+| CPU for that, per group | 1.3 to 2.2 ms | 2.5 to 2.7 ms |
+| Syncs for that, per host | 75 to 211 | 505 to 745 |
+| Heap per replica, with its in-memory disk | 6.3 to 6.5 KB | 5.8 to 6.4 KB |
+| A dead host's groups all led again | 2.4 to 2.8 s; once 7.5 s, at load 350 | 2.4 to 4.2 s |
+
+| Idle CPU per host, % of a core | 2 peers | 24 peers | Bytes/s per peer |
+|---|---|---|---|
+| No groups (two Pebble DBs and a server) | 0.30 to 0.62 | 0.24 to 0.34 | 0 |
+| A frame every 500 ms, dead after 2 to 2.5 s (one run) | 2.4 | 1.7 | 80 |
+| A frame every second, dead after 2.5 to 3 s | 0.75 to 0.99 | 0.84 to 0.96 | 42 |
+| The same, later, with one host dead | 0.54 to 0.75 | 0.57 to 0.61 | not measured |
+
+The first version sent a frame every 500 ms and missed the goal. Halving the rate leaves a late frame the same 1.5 s of
+slack, and adds up to half a second to failover. Idle CPU is measured just after a forced garbage collection, and the
+2-peer figures are no lower than the 24-peer ones, so frames are not the whole cost; we did not profile the rest.
+
+One group with 64 clients and 5 ms syncs (`-bench OneGroup`) takes 2,300 to 2,400 writes or 88,000 to 127,000 confirmed
+reads a second.
+
+## Wrong guesses
+
+- A slow `Apply` first counted as a stalled disk, which gives up every leadership on the host. But an apply may be waiting
+  for a lock. Now it only prompts a test write, and a log write stuck for 4 s is what counts.
+- A leader first stepped down only when its followers' hosts were dead. With both followers recovering on live hosts, it
+  would have held proposals that could not commit against the host's shared budget. Hosts now say that a replica is absent.
+- The stall rule has a floor of its own: a disk that cannot sync an entry in 4 s never commits it. A test with a scaled-down
+  beat and a 17 MiB entry showed that, by electing 26 leaders in a minute.
