@@ -49,6 +49,9 @@ echoes 200 bytes. CPU includes the senders and receivers.
 CPU follows chunks, not bytes. A chunk is 4 ms of the slowest link on its path, from 4 to 64 KiB; the lower
 bound is what keeps 1,000 slow links affordable.
 
+With the real cluster of `thousand`, 16 relay processes carried the links and the store on 3.4 cores. The
+fullest held 5,703 descriptors, sampled every 12 s, so one process could not have done it.
+
 ## What it gets wrong
 
 - TCP and IP headers are free, and there is no delay, loss or congestion control.

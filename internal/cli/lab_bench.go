@@ -45,7 +45,7 @@ Scenarios:` + catalogue.String(),
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Policies, "policy", nil, "`designs` to use in place of the product's: "+strings.Join(bench.Policies(), ", "))
-	flags.IntVar(&options.Tokens, "tokens", 0, "requests in flight per node, for classic and fixed-tokens (default: the scenario's best)")
+	flags.IntVar(&options.Tokens, "tokens", 0, "requests in flight per node, for classic and fixed-tokens (default 64)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "chooses the data, latencies and faults (default: a new one)")
 	flags.Float64Var(&options.Scale, "scale", 1, "shrink the nodes, data and store caps by this `factor`")
 	flags.DurationVar(&options.Timeout, "timeout", 0, "give the restore up after this long (default: 15 floors and 10m)")

@@ -37,7 +37,7 @@ func Policies() []string { return slices.Sorted(maps.Keys(policies)) }
 func restoreRequest(s Scenario, o Options) *api.RestoreRequest {
 	request := &api.RestoreRequest{Id: "bench", Policy: &api.Policy{}}
 	for _, name := range o.Policies {
-		policies[name](request, uint32(cmp.Or(o.Tokens, s.Tokens, defaultTokens)))
+		policies[name](request, uint32(cmp.Or(o.Tokens, defaultTokens)))
 	}
 	if s.TinyShards {
 		request.ShardSize, request.Policy.AllowSmallShards = 1, true

@@ -29,7 +29,7 @@ type Options struct {
 	Seed     uint64
 	Scale    float64 // above 0, and 1 at most
 	Policies []string
-	Tokens   int           // overrides Scenario.Tokens
+	Tokens   int           // requests in flight per node, for policies that fix them; zero is 64
 	Timeout  time.Duration // for the restore; zero chooses one
 	Dir      string        // where to keep data; empty is the temporary folder
 	Keep     bool          // leave the data and logs behind

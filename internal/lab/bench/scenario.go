@@ -33,7 +33,6 @@ type Scenario struct {
 	InRAM      bool // keep all data in /dev/shm
 	TinyShards bool // make a shard of every file, giving up P4
 	Clients    int  // operations a second on other, live tables during the restore
-	Tokens     int  // the classic policy's best count of requests per node; zero is 64
 	PlanOnly   bool // only plan the restore, with no data and no cluster
 	WatchDisk  bool // sample the size of the nodes' folders
 
