@@ -66,3 +66,7 @@ node, a coordinator or everything, and 4 s pauses of a node.
 Of 36,659 writes, 19 had an unknown outcome. Every read gave the key's last acknowledged value or one of those 19, all
 730 completed scans had every key, no replica broke, and `verify` agreed at the end. Each key had one writer, so this is weaker
 than a check of linearizability, and no disk lost unsynced writes.
+
+Unsynced writes are lost in `TestPowerCutsDuringSplitsAndMerges`. The first form of its power cut copied a node's disk and
+then stopped the node. On a loaded machine a follower acknowledged an entry in between, and was rightly broken as rolled
+back. The cut now silences the node's connections first.

@@ -36,6 +36,7 @@ type cluster struct {
 	pool     *rpc.Pool
 	router   *route.Router
 	machines map[string]*machine
+	ports    sync.Map // from a node's lasting address to where it listens now
 	lastID   uint64
 }
 
@@ -43,6 +44,7 @@ type machine struct {
 	address string
 	disk    *vfs.MemFS
 	faults  errorfs.Injector // may be nil
+	power   *power
 	stop    func()
 }
 
@@ -67,26 +69,35 @@ func newCluster(t *testing.T, names ...string) *cluster {
 	api.RegisterDirectoryServer(server, c.fakeCatalog)
 	go server.Serve(listener) //nolint:errcheck // it ends with Close
 	t.Cleanup(server.Close)
-	c.pool = rpc.NewPool(c.folders.Node, nil)
+	c.pool = rpc.NewPool(c.folders.Node, c.dial)
 	t.Cleanup(c.pool.Close)
 	c.router = route.New(c.pool, rpc.NewLeader(c.pool, c.folders.Node.Coordinators))
-	for _, name := range names {
-		c.machines[name] = &machine{disk: vfs.NewCrashableMem()}
+	for i, name := range names {
+		c.machines[name] = &machine{address: fmt.Sprint("127.0.0.1:", i+1), disk: vfs.NewCrashableMem()}
 		c.start(name)
 	}
 	return c
 }
 
-// start runs a node at a new address, and waits for its hello.
+func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if port, ok := c.ports.Load(address); ok {
+		address = port.(string)
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+// start runs a node, and waits for its hello.
 func (c *cluster) start(name string) {
 	m, listener := c.machines[name], must(net.Listen("tcp", "127.0.0.1:0"))
-	m.address = listener.Addr().String()
-	c.change(func() { delete(c.reports, name) })
+	m.power = &power{Listener: listener, next: c.dial}
+	c.ports.Store(m.address, listener.Addr().String())
+	var earlier *pb.Hello
+	c.change(func() { earlier = c.hellos[name] })
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	cfg := process.Config{
-		Name: name, Data: "/data", Advertise: m.address, Listener: listener, Folder: c.folders.Node,
-		Dial: new(net.Dialer).DialContext, FS: m.disk, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		Name: name, Data: "/data", Advertise: m.address, Listener: m.power, Folder: c.folders.Node,
+		Dial: m.power.dial, FS: m.disk, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	}
 	if m.faults != nil {
 		cfg.FS = errorfs.Wrap(m.disk, m.faults)
@@ -98,7 +109,7 @@ func (c *cluster) start(name string) {
 	})
 	m.stop = func() { cancel(); running.Wait() }
 	c.Cleanup(m.stop)
-	c.await(name+" says hello", func() bool { return c.hellos[name].GetAddress() == m.address })
+	c.await(name+" says hello", func() bool { return c.hellos[name].GetIncarnation() != earlier.GetIncarnation() })
 }
 
 // image returns what a power cut would leave of a node's disk.
@@ -106,8 +117,12 @@ func (c *cluster) image(name string) *vfs.MemFS {
 	return c.machines[name].disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
-// cut stops nodes and drops what they had not synced. No write may be in flight.
+// cut stops nodes and drops what they had not synced. They fall silent first, since a
+// node that acknowledged anything after its image was taken would have been rolled back.
 func (c *cluster) cut(names ...string) {
+	for _, name := range names {
+		c.machines[name].power.off.Store(true)
+	}
 	for _, name := range names {
 		m, image := c.machines[name], c.image(name)
 		m.stop()
@@ -234,11 +249,15 @@ func (c *cluster) freeze(left, right uint64) {
 	})
 }
 
-func (c *cluster) absorb(left, right uint64) *pb.ReplicaReport {
-	c.Helper()
+func (c *cluster) orderAbsorb(left, right uint64) {
 	c.order(left, func(s *pb.Shard) {
 		s.Absorb = &pb.Absorb{Right: right, FrozenGen: c.shards[right].Gen, End: c.shards[right].End}
 	})
+}
+
+func (c *cluster) absorb(left, right uint64) *pb.ReplicaReport {
+	c.Helper()
+	c.orderAbsorb(left, right)
 	return c.settle(left)
 }
 
@@ -258,7 +277,7 @@ func (c *cluster) move(id uint64, from, to string) {
 // call makes an operator's HTTP request of a node, and returns the page.
 func (c *cluster) call(name, method, path string) string {
 	c.Helper()
-	operator := rpc.NewPool(c.folders.Operator, nil)
+	operator := rpc.NewPool(c.folders.Operator, c.dial)
 	defer operator.Close()
 	response, err := operator.HTTP().Do(must(http.NewRequest(method, "https://"+c.machines[name].address+path, nil)))
 	if err != nil {

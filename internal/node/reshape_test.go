@@ -203,3 +203,32 @@ func TestAMergeWithoutTheRightReplicaBreaksTheLeft(t *testing.T) {
 	c.expect("t2", want)
 	c.agree(1, 5)
 }
+
+func TestPowerCutsDuringSplitsAndMerges(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	// Nodes hear of an order within 10 ms, so the cuts fall before, in and after their work.
+	random := rand.New(rand.NewPCG(1, 3))
+	blackout := func() {
+		time.Sleep(time.Duration(random.IntN(15_000)) * time.Microsecond)
+		c.cut("a", "b", "c")
+		for name := range c.machines {
+			c.start(name)
+		}
+	}
+	for right := uint64(2); right < 6; right++ {
+		want := c.fill("t1", 10, fmt.Sprint(right))
+		c.order(1, func(s *pb.Shard) { s.Split = &pb.Split{Key: keys.Encode(1, []byte("k04")), Right: right} })
+		blackout()
+		c.settle(1)
+		c.expect("t1", want)
+
+		want = c.fill("t1", 10, fmt.Sprint("split", right))
+		c.freeze(1, right)
+		c.orderAbsorb(1, right)
+		blackout()
+		c.settle(1)
+		c.expect("t1", want)
+		c.agree(1, 10)
+	}
+}
