@@ -25,7 +25,7 @@ import (
 )
 
 // DefaultDuration is how long the faults of a run last, at least.
-const DefaultDuration = 10 * time.Second
+const DefaultDuration = 12 * time.Second
 
 // Options describes a run.
 type Options struct {

@@ -86,17 +86,17 @@ func newSchedule(seed uint64, length time.Duration, only []kind) schedule {
 	s := schedule{nodes: 3 + random.IntN(4), add: random.IntN(3) == 0, lead: between(0, 1200), victim: random.Uint64()}
 	s.drain = s.nodes > 3 && random.IntN(3) == 0
 	for s.length = s.lead; s.length < length; {
-		r := round{calm: between(100, 1200)}
+		r := round{calm: between(100, 900)}
 		if len(s.rounds) == 0 {
-			r.calm += 2 * time.Second // so that writes can be acknowledged amid even the worst faults
+			r.calm += time.Second // so that writes can be acknowledged amid even the worst faults
 		}
 		var lasts time.Duration
-		for range 1 + random.IntN(3) {
+		for range 1 + random.IntN(4) {
 			f := fault{
 				kind: only[random.IntN(len(only))], aim: aims[random.IntN(len(aims))], choice: random.Uint64(),
 				after: between(0, 1000), lasts: between(100, 1500), store: storeFaults[random.IntN(len(storeFaults))],
 			}
-			if random.IntN(4) == 0 { // long enough for a node to count as dead
+			if random.IntN(6) == 0 { // long enough for a node to count as dead
 				f.lasts = between(3000, 7000)
 			}
 			if len(r.faults) == 0 {

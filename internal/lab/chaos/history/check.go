@@ -56,6 +56,13 @@ func Check(events []Event) []Violation {
 	c.checkReports()
 	c.checkJobs()
 	c.checkVerified(churn.Tables)
+	for _, e := range c.find(Pieces, "") {
+		for shard, state := range e.Diff {
+			if state == "loading" || state == "damaged" {
+				c.fail("P1", "shard %s of a reported table is %s: %s", shard, state, e)
+			}
+		}
+	}
 	for _, e := range c.find(Layout, "") {
 		if err := e.Shape.CheckCompact(e.Count); err != nil {
 			c.fail("P4", "%v", err)

@@ -32,6 +32,7 @@ const (
 	Create Op = "create" // Table
 	Drop   Op = "drop"   // Table
 	Rename Op = "rename" // Table, the new name as Value
+	Pieces Op = "pieces" // Table, which has been reported, and the states of its shards as Diff
 	Layout Op = "layout" // Shape, Count of the cluster's tables
 )
 

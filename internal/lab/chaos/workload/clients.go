@@ -113,6 +113,7 @@ func (w *Workload) poll(ctx context.Context, random *rand.Rand) {
 // greet uses a table that has just been reported, through every node, which is when an early report
 // or a late load would show.
 func (w *Workload) greet(ctx context.Context, t *table) {
+	w.clientsDone.Go(func() { w.inspect(ctx, t) })
 	nodes := *w.nodes.Load()
 	for i, node := range nodes {
 		key := t.key(t.size() * int64(i) / int64(len(nodes)))
@@ -122,6 +123,26 @@ func (w *Workload) greet(ctx context.Context, t *table) {
 			}
 		})
 	}
+}
+
+// inspect records the states of a reported table's shards, if the catalog answers soon.
+func (w *Workload) inspect(ctx context.Context, t *table) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	e := history.Event{Op: history.Pieces, Call: w.record.Now(), Table: t.name, Diff: map[string]string{}}
+	located, err := w.directory.Locate(ctx, &api.LocateRequest{Table: t.name, Limit: 1000})
+	if err != nil {
+		return
+	}
+	stream, err := w.Admin.ListShards(ctx, &api.ListShardsRequest{})
+	_ = receive(stream, err, func(page *api.ListShardsResponse) {
+		for _, s := range page.Shards {
+			if slices.ContainsFunc(located.Routes, func(r *api.Route) bool { return r.Shard == s.Id }) {
+				e.Diff[fmt.Sprint(s.Id)] = s.State
+			}
+		}
+	})
+	w.record.Add(e)
 }
 
 func (w *Workload) scanSome(ctx context.Context, random *rand.Rand) {
@@ -177,8 +198,8 @@ func (w *Workload) list(ctx context.Context) map[string]string {
 			if got.Keys != t.totals.Keys || got.Bytes != t.totals.Bytes || got.Checksum != t.totals.Checksum {
 				e.Diff[t.name] = history.WrongTotals
 			}
-			if !t.reported.Swap(true) {
-				w.greet(ctx, t)
+			if t.reported.Store(true); !t.greeted.Swap(true) {
+				defer w.greet(ctx, t)
 			}
 		}
 	}

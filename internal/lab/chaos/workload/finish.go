@@ -30,6 +30,7 @@ const (
 // records all that the cluster then holds. What does not happen in time is recorded as a failure.
 func (w *Workload) Finish(ctx context.Context) {
 	w.record.Add(history.Event{Op: history.Heal})
+	w.healed.Store(true)
 	w.stopChurn()
 	w.Go(ctx, "lifting the rate limit", func(ctx context.Context, _ *rand.Rand) error {
 		select {

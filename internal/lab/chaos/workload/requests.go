@@ -15,8 +15,12 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 )
 
-// requestTime is short, so that clients go on to other shards while some are down.
-const requestTime = 1500 * time.Millisecond
+// Most requests are impatient, so that clients go on to other shards while some are down. The rest
+// outlast an election.
+const (
+	impatience = 400 * time.Millisecond
+	patience   = 4 * time.Second
+)
 
 // kv is a way to reach tables: the client library, or one node.
 type kv interface {
@@ -76,7 +80,11 @@ func outcome(err error, write bool) history.Outcome {
 
 // request records one request to a table.
 func (w *Workload) request(ctx context.Context, via kv, t *table, e history.Event, do func(context.Context, *history.Event) error) history.Outcome {
-	ctx, cancel := context.WithTimeout(ctx, requestTime)
+	limit := impatience
+	if rand.N(12) == 0 || w.healed.Load() {
+		limit = patience
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if node, ok := via.(nodeKV); ok {
 		e.Via = node.name

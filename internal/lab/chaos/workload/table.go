@@ -20,6 +20,7 @@ type table struct {
 	index    int
 	totals   backup.Totals
 	readOnly bool
+	greeted  atomic.Bool
 	reported atomic.Bool // some client has seen it ready
 }
 

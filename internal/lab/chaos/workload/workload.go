@@ -53,14 +53,16 @@ type Workload struct {
 	plan   plan
 	prefix string // of every table's name and job's id
 
-	pool    *rpc.Pool
-	clients []*client.Client
-	nodes   atomic.Pointer[[]nodeKV]
+	pool      *rpc.Pool
+	directory api.DirectoryClient
+	clients   []*client.Client
+	nodes     atomic.Pointer[[]nodeKV]
 
 	live, main, doomed *job     // restored before the faults; under them; and cancelled
 	tables             []*table // of all three, largest first, but for the churned
 	churned            []*table
 	writes             atomic.Int64
+	healed             atomic.Bool
 	grown              int
 
 	stopClients, stopChurn  context.CancelFunc
@@ -91,9 +93,10 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 		}
 	}()
 	w.record.Addf(history.Note, "workload %s %+v", w.prefix, w.plan)
-	w.Admin = api.NewAdminClient(rpc.NewLeader(w.pool, folder.Coordinators))
+	leader := rpc.NewLeader(w.pool, folder.Coordinators)
+	w.Admin, w.directory = api.NewAdminClient(leader), api.NewDirectoryClient(leader)
 	for range 3 {
-		opened, err := client.Open(c.Cluster, client.WithTimeout(2*requestTime))
+		opened, err := client.Open(c.Cluster, client.WithTimeout(patience))
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,79 @@
+package chaos_test
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/cli"
+	"github.com/longshore-db/longshore/internal/lab/chaos"
+	"github.com/longshore-db/longshore/internal/local"
+)
+
+// TestMain lets the test binary stand in for longshore, which starts copies of itself.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(cli.Main())
+	}
+	os.Exit(m.Run())
+}
+
+// clusters bounds how many run at once.
+var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4))
+
+func run(t *testing.T, options chaos.Options) chaos.Result {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip("the lab's links need Linux")
+	}
+	clusters <- struct{}{}
+	defer func() { <-clusters }()
+	result, err := chaos.Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func mustPass(t *testing.T, options chaos.Options) {
+	t.Helper()
+	if result := run(t, options); !result.Passed {
+		t.Errorf("seed %d failed, and left its history and logs in %s: %v", result.Seed, result.Dir, result.Violations)
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 2} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			mustPass(t, chaos.Options{Seed: seed})
+		})
+	}
+}
+
+func TestExternalCluster(t *testing.T) {
+	t.Parallel()
+	cluster, err := local.Open(t.TempDir(), local.Options{Attached: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		for _, p := range cluster.Processes() {
+			_ = cluster.Kill(p.Name)
+		}
+	})
+	if err := cluster.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	mustPass(t, chaos.Options{Seed: 3, Cluster: cluster.Dir(), Store: "file://" + t.TempDir(), Started: func() {
+		if err := cluster.Kill("node-2"); err != nil {
+			t.Error(err)
+		}
+		if err := cluster.Up(t.Context()); err != nil {
+			t.Error(err)
+		}
+	}})
+}
