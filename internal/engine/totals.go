@@ -59,19 +59,23 @@ type Size struct {
 // Measure reads the whole lease. Pebble's own estimates are wrong for part of an attached file,
 // and count neither recent writes nor deletes.
 func (l *Lease) Measure(ctx context.Context) (Size, error) {
-	const sampleLength, samplePeriod = 4 << 20, 32 << 20
 	view, err := l.View()
 	if err != nil {
 		return Size{}, err
 	}
 	defer view.Close()
+	return view.Measure(ctx, view.Span())
+}
 
+// Measure is like Lease.Measure, for a part of the view.
+func (v *View) Measure(ctx context.Context, span keys.Span) (Size, error) {
+	const sampleLength, samplePeriod = 4 << 20, 32 << 20
 	var size Size
 	var middle middleFinder
 	var sampled int64
 	var counter byteCounter
-	sample := sstable.NewWriter(&counter, l.engine.tableOptions)
-	err = view.Each(ctx, view.Span(), func(key, value []byte) error {
+	sample := sstable.NewWriter(&counter, v.engine.tableOptions)
+	err := v.Each(ctx, span, func(key, value []byte) error {
 		_, userKey := keys.Decode(key)
 		before, length := size.Logical, int64(len(userKey)+len(value))
 		size.Keys++
