@@ -147,6 +147,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 		n.watch(running)
 		stop()
 	}()
+	c.store.SetCaps(w.StoreRate(), 0)
 	w.Start(running)
 	if s.add {
 		w.Go(running, "adding a node", func(ctx context.Context, random *rand.Rand) error { return n.addNode(ctx, random, w) })
@@ -155,6 +156,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 		w.Go(running, "removing a node", n.removeNode)
 	}
 	n.run(running)
+	c.store.SetCaps(0, 0)
 	w.Finish(running)
 	stop()
 	<-watched

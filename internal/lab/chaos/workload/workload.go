@@ -139,6 +139,11 @@ func (w *Workload) Start(ctx context.Context) {
 	}
 }
 
+// StoreRate returns the bytes a second at which three copies of the main backup last through the faults.
+func (w *Workload) StoreRate() int64 {
+	return int64(3 * float64(w.main.backup.Summary.StoredBytes) / w.config.Duration.Seconds())
+}
+
 // Go runs an operator's errand, for which Finish waits. If it fails, so does the run.
 func (w *Workload) Go(ctx context.Context, what string, errand func(context.Context, *rand.Rand) error) {
 	random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
