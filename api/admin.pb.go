@@ -817,7 +817,7 @@ type Job struct {
 	// Why the job is paused or has failed.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Url    string `protobuf:"bytes,5,opt,name=url,proto3" json:"url,omitempty"`
-	// For a restore: split, load, settle or done.
+	// For a restore: split, load, settle or done. For a backup: cut, copy, commit or done.
 	Phase        string `protobuf:"bytes,6,opt,name=phase,proto3" json:"phase,omitempty"`
 	Tables       int64  `protobuf:"varint,7,opt,name=tables,proto3" json:"tables,omitempty"`
 	TablesDone   int64  `protobuf:"varint,8,opt,name=tables_done,json=tablesDone,proto3" json:"tables_done,omitempty"`

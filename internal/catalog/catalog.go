@@ -57,9 +57,10 @@ type Catalog struct {
 	shardByID  map[uint64]*pb.Shard
 	jobByID    map[string]*pb.JobRecord
 	holdings   map[string]*Holding
-	open       map[uint64]int // by job: shards that are neither published nor damaged
-	unsealed   map[uint64]int // by table: its pieces that are not sealed
-	unfinished map[uint64]*pb.JobRecord
+	open       map[uint64]int           // by job: shards that are neither published nor damaged
+	unsealed   map[uint64]int           // by table: its pieces that are not sealed
+	unfinished map[uint64]*pb.JobRecord // restores
+	backups    map[uint64]*pb.JobRecord // those with work left
 
 	watcher Watcher
 	now     int64 // the time of the batch being applied
@@ -86,6 +87,7 @@ func New() *Catalog {
 		open:       map[uint64]int{},
 		unsealed:   map[uint64]int{},
 		unfinished: map[uint64]*pb.JobRecord{},
+		backups:    map[uint64]*pb.JobRecord{},
 	}
 }
 
@@ -170,6 +172,11 @@ func (c *Catalog) apply(command *pb.Command) error {
 
 	case *pb.Command_ChangeTable:
 		return c.changeTable(k.ChangeTable)
+
+	case *pb.Command_OpenBackup:
+		return c.openBackup(k.OpenBackup)
+	case *pb.Command_StepBackup:
+		return c.stepBackup(k.StepBackup)
 	}
 	// Skipping a command would let this copy drift from the others.
 	panic(fmt.Sprintf("catalog: unknown command %v; this coordinator is older than its peers", command))

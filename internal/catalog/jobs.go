@@ -20,7 +20,7 @@ func (c *Catalog) JobNamed(id string) *pb.JobRecord { return c.jobByID[id] }
 // Jobs returns every job, oldest first.
 func (c *Catalog) Jobs() []*pb.JobRecord { return byNumber(c.jobs) }
 
-// Running returns the jobs that have not ended, oldest first.
+// Running returns the restores that have not ended, oldest first.
 func (c *Catalog) Running() []*pb.JobRecord { return byNumber(c.unfinished) }
 
 func byNumber(jobs map[uint64]*pb.JobRecord) []*pb.JobRecord {
@@ -61,9 +61,12 @@ func (c *Catalog) Unpublished(job *pb.JobRecord) (tables []*pb.TableRecord, shar
 
 func (c *Catalog) putJob(job *pb.JobRecord) {
 	c.jobs[job.Number], c.jobByID[job.Id] = job, job
-	if job.State == pb.JobRecord_RUNNING {
+	switch {
+	case job.Backup != nil:
+		c.indexBackup(job)
+	case job.State == pb.JobRecord_RUNNING:
 		c.unfinished[job.Number] = job
-	} else {
+	default:
 		delete(c.unfinished, job.Number)
 	}
 }
@@ -125,6 +128,9 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 	case api.ControlJobRequest_ACTION_LIMIT:
 		job.RateLimit = cmd.RateLimit
 	case api.ControlJobRequest_ACTION_CANCEL:
+		if job.Backup != nil {
+			return c.cancelBackup(job)
+		}
 		c.cancel(job)
 	default:
 		return fmt.Errorf("unknown job action %v", cmd.Action)

@@ -14,6 +14,9 @@ import (
 
 // describe returns a job's status. The caller holds the lock.
 func (l *leader) describe(job *pb.JobRecord) *api.Job {
+	if job.Backup != nil {
+		return l.describeBackup(job)
+	}
 	var notes restore.Notes
 	if run := l.runs[job.Number]; run != nil {
 		notes = run.notes
@@ -70,6 +73,9 @@ func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if job.Backup != nil {
+		return l.controlBackup(ctx, job, r)
+	}
 	if r.Action == api.ControlJobRequest_ACTION_RESUME {
 		if err := l.informed(ctx); err != nil {
 			return nil, err
@@ -105,6 +111,10 @@ func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Com
 		}
 		return []*pb.Command{command}, nil
 	}
+	return plainControl(job, r)
+}
+
+func plainControl(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {
 	if r.RateLimit < 0 {
 		return nil, invalid(errors.New("a rate cannot be negative"))
 	}

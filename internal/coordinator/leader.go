@@ -25,12 +25,15 @@ type leader struct {
 
 	// planning is held while a job is placed and its plan written, so that the next sees it whole.
 	planning sync.Mutex
+	// cutting is held while a backup holds writes back, so that pauses do not run together.
+	cutting sync.Mutex
 
 	// Guarded by mu.
 	view     *health.View
 	balancer *balance.Balancer
 	sessions map[string]*session
 	runs     map[uint64]*run // by job
+	backups  map[uint64]*backupRun
 	orders   []*pb.JobOrder
 	probes   map[uint64]*probe
 }
@@ -61,6 +64,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l := &leader{
 		coordinator: c, wake: newSignal(), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*run{}, probes: map[uint64]*probe{},
+		backups: map[uint64]*backupRun{},
 	}
 	l.ctx, l.resign = context.WithCancel(ctx)
 	defer l.resign()
@@ -79,6 +83,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	for _, job := range c.catalog.Running() {
 		l.startRun(job.Number, nil)
 	}
+	l.startBackups()
 	c.mu.Unlock()
 	c.leader.Store(l)
 	c.Log.Info("leading the cluster")

@@ -42,7 +42,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge(nodesMetric, int64(len(l.view.Absent())), "away")
 		gauge(tablesMetric, int64(l.view.TableCount()))
 		gauge(shardsMetric, int64(l.view.ShardCount()))
-		for _, record := range l.view.Running() {
+		for _, record := range append(l.view.Running(), l.view.RunningBackups()...) {
 			job := l.describe(record)
 			gauge(jobBytesMetric, job.Bytes, job.Id)
 			gauge(jobBytesDoneMetric, job.BytesDone, job.Id)

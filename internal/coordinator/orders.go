@@ -58,7 +58,7 @@ func (s *session) peerChanged(name string) {
 
 // collect returns all that has changed for the node, and counts it as sent.
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
-	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes}
+	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts()}
 	tell := func(name string) {
 		if !s.peers[name] {
 			s.peers[name] = true
@@ -109,9 +109,9 @@ func (s *session) collectJobs(v *health.View, jobs []*pb.JobOrder, orders *pb.Or
 	}
 }
 
-// cut spreads a batch of orders over messages of bounded size. Peers go in the
+// divide spreads a batch of orders over messages of bounded size. Peers go in the
 // first, and all else but shards in the last.
-func cut(orders *pb.Orders) (parts []*pb.Orders) {
+func divide(orders *pb.Orders) (parts []*pb.Orders) {
 	for size, i := 0, 0; i < len(orders.Shards); i++ {
 		if size += proto.Size(orders.Shards[i]); size > messageBytes {
 			parts = append(parts, &pb.Orders{Cluster: orders.Cluster, Peers: orders.Peers, Shards: orders.Shards[:i+1]})

@@ -163,7 +163,7 @@ func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
 		if orders == nil {
 			return
 		}
-		for _, part := range cut(orders) {
+		for _, part := range divide(orders) {
 			if stream.Send(part) != nil {
 				return
 			}

@@ -18,7 +18,8 @@ import (
 // gapPatience bounds a merge's wait for a dead shard's data to leave the gap.
 const gapPatience = time.Minute
 
-// Apply implements replication.Machine. Its result is nil, or the error that refuses a write.
+// Apply implements replication.Machine. Its result is nil, the error that refuses a
+// write, or for a mark the count of changes before it.
 func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error) {
 	var command pb.ShardCommand
 	if err := proto.Unmarshal(data, &command); err != nil {
@@ -27,13 +28,15 @@ func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error)
 	switch c := command.Command.(type) {
 	case *pb.ShardCommand_Write:
 		refusal, err := r.applyWrite(c.Write)
+		r.changes.Add(1)
 		return refusal, nil, err
 	case *pb.ShardCommand_Order:
 		effect, err := r.applyOrder(c.Order)
+		r.changes.Add(1)
 		return nil, effect, err
 	case *pb.ShardCommand_Mark:
 		r.applyMark(c.Mark)
-		return nil, nil, nil
+		return r.changes.Load(), nil, nil
 	}
 	return nil, nil, errors.New("a log entry holds an unknown command; upgrade this node")
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/longshore-db/longshore/internal/route"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/upload"
 )
 
 // A node is one opening of a data directory.
@@ -38,6 +39,7 @@ type node struct {
 	pool    *rpc.Pool
 	host    *replication.Host
 	loader  *load.Loader
+	uploads *upload.Server
 	names   *names.Cache
 	outbox  *session.Outbox
 	work    *workers
@@ -67,6 +69,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.server = rpc.NewServer(cfg.Folder, cfg.Log)
 	n.pool = rpc.NewPool(cfg.Folder, cfg.Dial)
 	n.metrics = newMetrics(n)
+	n.uploads = upload.New(upload.Config{Replica: n.replicaToCut, Dial: cfg.Dial})
 	coordinator := rpc.NewLeader(n.pool, cfg.Folder.Coordinators)
 	control := pb.NewControlClient(coordinator)
 	n.names = names.New(api.NewDirectoryClient(coordinator))
@@ -116,6 +119,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, coordinator)})
 	pb.RegisterReplicasServer(n.server, &checksums{n: n})
 	pb.RegisterMarksServer(n.server, newMarks(n))
+	pb.RegisterBackupsServer(n.server, n.uploads)
 	close(n.opened)
 	n.work.start()
 	client := &session.Client{Control: control, Node: n, Outbox: n.outbox, Log: cfg.Log}
@@ -190,6 +194,7 @@ func (n *node) close() {
 		n.host.Close()
 	}
 	n.tasks.Wait()
+	n.uploads.Close()
 	n.names.Wait()
 	if n.loader != nil {
 		n.loader.Close()

@@ -132,6 +132,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	// A job starts once it has all of the batch's shards to choose from.
 	n.wantLoads(batch.Shards)
 	n.followJobs(batch, first)
+	n.uploads.Keep(batch.Revision, batch.Cuts)
 	slices.Sort(touched)
 	for _, id := range slices.Compact(touched) {
 		n.work.kick(id)

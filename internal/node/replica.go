@@ -45,6 +45,9 @@ type replica struct {
 
 	sizes   sizes
 	watches watches
+	gate    gate
+	// changes rises after anything that may have changed the pairs or the state.
+	changes atomic.Uint64
 }
 
 func (n *node) newReplica(shard, id uint64) *replica { return &replica{n: n, shard: shard, id: id} }

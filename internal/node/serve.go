@@ -103,6 +103,8 @@ func (t target) read(ctx context.Context, f func(*shard.State, *engine.Lease) er
 func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
+	t.replica.gate.enter()
+	defer t.replica.gate.leave()
 	write.Key, write.Version = t.key, t.table.Version
 	return t.replica.propose(ctx, &pb.ShardCommand{Command: &pb.ShardCommand_Write{Write: write}})
 }

@@ -104,6 +104,7 @@ func (s *staged) Install(uint64) error {
 		r.hold(s.lease)
 		s.lease = nil
 	}
+	r.changes.Add(1)
 	r.watches.cancel()
 	r.n.metrics.snapshots.Inc()
 	r.n.work.kick(r.shard)

@@ -792,12 +792,14 @@ type JobRecord struct {
 	Damage      []string `protobuf:"bytes,24,rep,name=damage,proto3" json:"damage,omitempty"`
 	ExemptNodes []string `protobuf:"bytes,25,rep,name=exempt_nodes,json=exemptNodes,proto3" json:"exempt_nodes,omitempty"`
 	// Unix times, for display only.
-	SubmittedMs   int64    `protobuf:"varint,26,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
-	OpenedMs      int64    `protobuf:"varint,27,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
-	PlannedMs     int64    `protobuf:"varint,28,opt,name=planned_ms,json=plannedMs,proto3" json:"planned_ms,omitempty"`
-	LoadedMs      int64    `protobuf:"varint,29,opt,name=loaded_ms,json=loadedMs,proto3" json:"loaded_ms,omitempty"`
-	EndedMs       int64    `protobuf:"varint,30,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	Outcome       *Outcome `protobuf:"bytes,31,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	SubmittedMs int64    `protobuf:"varint,26,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	OpenedMs    int64    `protobuf:"varint,27,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
+	PlannedMs   int64    `protobuf:"varint,28,opt,name=planned_ms,json=plannedMs,proto3" json:"planned_ms,omitempty"`
+	LoadedMs    int64    `protobuf:"varint,29,opt,name=loaded_ms,json=loadedMs,proto3" json:"loaded_ms,omitempty"`
+	EndedMs     int64    `protobuf:"varint,30,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Outcome     *Outcome `protobuf:"bytes,31,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Set for a backup, which has no request and no plan.
+	Backup        *BackupRecord `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,13 @@ func (x *JobRecord) GetOutcome() *Outcome {
 	return nil
 }
 
+func (x *JobRecord) GetBackup() *BackupRecord {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
 // Outcome is what the leading coordinator saw when a job ended.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1193,6 +1202,8 @@ type Command struct {
 	//	*Command_AbortMerge
 	//	*Command_Waive
 	//	*Command_ChangeTable
+	//	*Command_OpenBackup
+	//	*Command_StepBackup
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1460,6 +1471,24 @@ func (x *Command) GetChangeTable() *ChangeTable {
 	return nil
 }
 
+func (x *Command) GetOpenBackup() *JobRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_OpenBackup); ok {
+			return x.OpenBackup
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStepBackup() *StepBackup {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StepBackup); ok {
+			return x.StepBackup
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1564,6 +1593,14 @@ type Command_ChangeTable struct {
 	ChangeTable *ChangeTable `protobuf:"bytes,40,opt,name=change_table,json=changeTable,proto3,oneof"`
 }
 
+type Command_OpenBackup struct {
+	OpenBackup *JobRecord `protobuf:"bytes,50,opt,name=open_backup,json=openBackup,proto3,oneof"`
+}
+
+type Command_StepBackup struct {
+	StepBackup *StepBackup `protobuf:"bytes,51,opt,name=step_backup,json=stepBackup,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Kind() {}
 
 func (*Command_Register) isCommand_Kind() {}
@@ -1613,6 +1650,10 @@ func (*Command_AbortMerge) isCommand_Kind() {}
 func (*Command_Waive) isCommand_Kind() {}
 
 func (*Command_ChangeTable) isCommand_Kind() {}
+
+func (*Command_OpenBackup) isCommand_Kind() {}
+
+func (*Command_StepBackup) isCommand_Kind() {}
 
 // ShardAt names a shard, and the gen that the command expects it to have.
 type ShardAt struct {
@@ -2826,7 +2867,7 @@ var File_internal_pb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xaf\x02\n" +
+	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x18internal/pb/backup.proto\x1a\x17internal/pb/shard.proto\"\xaf\x02\n" +
 	"\x06Record\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.longshore.internal.HeaderH\x00R\x06header\x124\n" +
 	"\x04node\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\x04node\x121\n" +
@@ -2893,7 +2934,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xb6\b\n" +
+	"\bRENAMING\x10\x05\"\xf0\b\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -2931,7 +2972,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"planned_ms\x18\x1c \x01(\x03R\tplannedMs\x12\x1b\n" +
 	"\tloaded_ms\x18\x1d \x01(\x03R\bloadedMs\x12\x19\n" +
 	"\bended_ms\x18\x1e \x01(\x03R\aendedMs\x125\n" +
-	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\">\n" +
+	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\x128\n" +
+	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\">\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tSUCCEEDED\x10\x01\x12\n" +
@@ -2944,7 +2986,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"Y\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xa3\v\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xa8\f\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -2980,7 +3022,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\vabort_merge\x18$ \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\n" +
 	"abortMerge\x123\n" +
 	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x12D\n" +
-	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTableB\x06\n" +
+	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x12@\n" +
+	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
+	"openBackup\x12A\n" +
+	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
+	"stepBackupB\x06\n" +
 	"\x04kind\"1\n" +
 	"\aShardAt\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x10\n" +
@@ -3119,12 +3165,14 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Shard)(nil),                     // 34: longshore.internal.Shard
 	(*api.RestoreRequest)(nil),        // 35: longshore.v1.RestoreRequest
 	(*Totals)(nil),                    // 36: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 37: longshore.v1.Traffic
-	(*api.Balance)(nil),               // 38: longshore.v1.Balance
-	(*Content)(nil),                   // 39: longshore.internal.Content
-	(*Replica)(nil),                   // 40: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 41: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 42: longshore.v1.ChangeTableRequest
+	(*BackupRecord)(nil),              // 37: longshore.internal.BackupRecord
+	(*api.Traffic)(nil),               // 38: longshore.v1.Traffic
+	(*api.Balance)(nil),               // 39: longshore.v1.Balance
+	(*StepBackup)(nil),                // 40: longshore.internal.StepBackup
+	(*Content)(nil),                   // 41: longshore.internal.Content
+	(*Replica)(nil),                   // 42: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 43: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 44: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -3139,55 +3187,58 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	35, // 9: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
 	36, // 10: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
 	9,  // 11: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	37, // 12: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	38, // 13: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	11, // 14: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	6,  // 15: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	13, // 16: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	14, // 17: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	15, // 18: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	16, // 19: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	18, // 20: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	19, // 21: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	20, // 22: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	21, // 23: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	22, // 24: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	23, // 25: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	24, // 26: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	25, // 27: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	26, // 28: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	27, // 29: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	28, // 30: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	29, // 31: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	30, // 32: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	31, // 33: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	12, // 34: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	12, // 35: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	12, // 36: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	32, // 37: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	0,  // 38: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	8,  // 39: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	7,  // 40: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	17, // 41: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	39, // 42: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	40, // 43: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	36, // 44: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	33, // 45: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	12, // 46: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	12, // 47: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	41, // 48: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	9,  // 49: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	12, // 50: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	12, // 51: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	12, // 52: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	12, // 53: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	12, // 54: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	42, // 55: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	37, // 12: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	38, // 13: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	39, // 14: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	11, // 15: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	6,  // 16: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	13, // 17: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	14, // 18: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	15, // 19: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	16, // 20: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	18, // 21: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	19, // 22: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	20, // 23: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	21, // 24: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	22, // 25: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	23, // 26: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	24, // 27: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	25, // 28: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	26, // 29: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	27, // 30: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	28, // 31: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	29, // 32: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	30, // 33: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	31, // 34: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	12, // 35: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	12, // 36: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	12, // 37: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	32, // 38: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 39: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	40, // 40: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	0,  // 41: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	8,  // 42: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	7,  // 43: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	17, // 44: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	41, // 45: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	42, // 46: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	36, // 47: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	33, // 48: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	12, // 49: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	12, // 50: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	43, // 51: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	9,  // 52: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	12, // 53: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	12, // 54: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	12, // 55: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	12, // 56: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	12, // 57: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	44, // 58: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -3195,6 +3246,7 @@ func file_internal_pb_catalog_proto_init() {
 	if File_internal_pb_catalog_proto != nil {
 		return
 	}
+	file_internal_pb_backup_proto_init()
 	file_internal_pb_shard_proto_init()
 	file_internal_pb_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*Record_Header)(nil),
@@ -3230,6 +3282,8 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_AbortMerge)(nil),
 		(*Command_Waive)(nil),
 		(*Command_ChangeTable)(nil),
+		(*Command_OpenBackup)(nil),
+		(*Command_StepBackup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

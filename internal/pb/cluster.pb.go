@@ -618,10 +618,12 @@ type Orders struct {
 	// Shards that no longer do.
 	Removed []uint64 `protobuf:"varint,4,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// The nodes named in the records, sent first and again when they change.
-	Peers         []*Peer     `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
-	Jobs          []*JobOrder `protobuf:"bytes,6,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	EndedJobs     []uint64    `protobuf:"varint,7,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
-	Probes        []*Probe    `protobuf:"bytes,8,rep,name=probes,proto3" json:"probes,omitempty"`
+	Peers     []*Peer     `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
+	Jobs      []*JobOrder `protobuf:"bytes,6,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	EndedJobs []uint64    `protobuf:"varint,7,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
+	Probes    []*Probe    `protobuf:"bytes,8,rep,name=probes,proto3" json:"probes,omitempty"`
+	// All the cuts that backups need at this revision.
+	Cuts          []uint64 `protobuf:"fixed64,20,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +710,13 @@ func (x *Orders) GetEndedJobs() []uint64 {
 func (x *Orders) GetProbes() []*Probe {
 	if x != nil {
 		return x.Probes
+	}
+	return nil
+}
+
+func (x *Orders) GetCuts() []uint64 {
+	if x != nil {
+		return x.Cuts
 	}
 	return nil
 }
@@ -1452,7 +1461,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x18\n" +
-	"\awaiting\x18\x14 \x01(\bR\awaiting\"\xbf\x02\n" +
+	"\awaiting\x18\x14 \x01(\bR\awaiting\"\xd3\x02\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -1462,7 +1471,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04jobs\x18\x06 \x03(\v2\x1c.longshore.internal.JobOrderR\x04jobs\x12\x1d\n" +
 	"\n" +
 	"ended_jobs\x18\a \x03(\x04R\tendedJobs\x121\n" +
-	"\x06probes\x18\b \x03(\v2\x19.longshore.internal.ProbeR\x06probes\"\\\n" +
+	"\x06probes\x18\b \x03(\v2\x19.longshore.internal.ProbeR\x06probes\x12\x12\n" +
+	"\x04cuts\x18\x14 \x03(\x06R\x04cuts\"\\\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

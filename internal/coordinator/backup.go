@@ -1,0 +1,196 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// maxBackups bounds the memory that nodes spend on uploads.
+	maxBackups = 4
+	// sweepPatience is how long a cancel waits for the job's objects to be deleted.
+	sweepPatience = 15 * time.Second
+)
+
+// Backup implements api.AdminServer. It changes nothing unless the patterns
+// match, and the store can be written and holds no backup.
+func (c *coordinator) Backup(ctx context.Context, r *api.BackupRequest) (*api.Job, error) {
+	if err := checkBackup(r); err != nil {
+		return nil, invalid(err)
+	}
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	job, err := l.submitBackup(ctx, r)
+	if l.ctx.Err() != nil {
+		return nil, l.notLeader()
+	} else if err != nil {
+		return nil, refusal(err)
+	}
+	defer l.lock()()
+	l.startBackups()
+	return l.describe(job), nil
+}
+
+func checkBackup(r *api.BackupRequest) (err error) {
+	if !strings.Contains(r.Url, "://") {
+		return errors.New("the backup's URL must begin with s3:// or file://")
+	}
+	if r.Url, err = objstore.Normalize(r.Url); err != nil {
+		return err
+	}
+	if _, err := backup.CompileGlobs(r.Tables); err != nil {
+		return err
+	}
+	if r.RateLimit < 0 {
+		return errors.New("a rate cannot be negative")
+	}
+	if r.Token == 0 {
+		r.Token = rand.Uint64() | 1
+	}
+	r.Tables = slices.Compact(slices.Sorted(slices.Values(r.Tables)))
+	return checkJobID(r.Id)
+}
+
+func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.JobRecord, error) {
+	if job, err := l.findBackup(r); job != nil || err != nil {
+		return job, err
+	}
+	job := &pb.JobRecord{
+		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
+		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID()},
+	}
+	plan, err := cut.NewPlan(l.layout(), r.Tables)
+	if errors.Is(err, cut.ErrNothing) {
+		return nil, err
+	} else if err == nil {
+		job.Tables, job.Shards = int64(len(plan.Tables)), plan.Shards
+	}
+	if err := l.withStore(ctx, job.Backup, func(store objstore.PatientStore) error { return tryStore(ctx, store, job.Backup) }); err != nil {
+		return nil, err
+	}
+
+	l.planning.Lock()
+	defer l.planning.Unlock()
+	if job, err := l.findBackup(r); job != nil || err != nil {
+		return job, err
+	}
+	if err := l.propose(&pb.Command{Kind: &pb.Command_OpenBackup{OpenBackup: job}}); err != nil {
+		return nil, err
+	}
+	return l.findBackup(r)
+}
+
+// tryStore does once all that the job will need to do in the store.
+func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord) error {
+	if err := backup.CheckAbsent(ctx, store); err != nil {
+		return err
+	}
+	folder := cut.Folders(b)[0]
+	if err := store.List(ctx, folder, func(objstore.Entry) {}); err != nil {
+		return err
+	}
+	if err := store.Put(ctx, folder+"/probe", strings.NewReader("probe")); err != nil {
+		return err
+	}
+	// A store that forbids deleting can still take a backup.
+	if err := store.Sweep(context.WithoutCancel(ctx), folder, func(string) bool { return false }); !errors.Is(err, objstore.ErrDenied) {
+		return err
+	}
+	return nil
+}
+
+// findBackup returns the job with the request's token or id or, if it has no
+// id, a running backup of the same tables to the same place. It fails if there
+// is none and no other may start.
+func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
+	defer l.rlock()()
+	same := func(job *pb.JobRecord) bool {
+		o := job.Backup.GetRequest()
+		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables)
+	}
+	if job := l.view.JobNamed(r.Id); job != nil {
+		if !same(job) {
+			return nil, fmt.Errorf("job %s exists and does something else; choose another --id", r.Id)
+		}
+		return job, nil
+	}
+	for _, job := range l.view.Jobs() {
+		if job.Backup.GetRequest().GetToken() == r.Token {
+			return job, nil
+		}
+	}
+	running := l.view.RunningBackups()
+	for _, job := range running {
+		if r.Id == "" && same(job) {
+			return job, nil
+		} else if job.Backup.Request.Url == r.Url {
+			return nil, fmt.Errorf("job %s is writing a backup there; choose another URL, or cancel it", job.Id)
+		}
+	}
+	if len(running) >= maxBackups {
+		return nil, fmt.Errorf("%d backups are running, which is the limit; wait for one or cancel it", len(running))
+	}
+	return nil, nil
+}
+
+func (l *leader) layout() *catalog.Catalog {
+	defer l.lock()()
+	return l.view.Layout()
+}
+
+func (l *leader) withStore(ctx context.Context, b *pb.BackupRecord, use func(objstore.PatientStore) error) error {
+	store, err := objstore.Open(ctx, b.Request.Url, objstore.Options{Dial: l.Dial})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return use(objstore.Patient(store))
+}
+
+// describeBackup returns a backup's status. The caller holds the lock.
+func (l *leader) describeBackup(job *pb.JobRecord) *api.Job {
+	var notes cut.Notes
+	if run := l.backups[job.Number]; run != nil {
+		notes = run.notes
+	}
+	return cut.Progress(job, notes, time.Now())
+}
+
+func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) (*api.Job, error) {
+	if r.Action == api.ControlJobRequest_ACTION_FIRST {
+		return nil, refusal(fmt.Errorf("job %s is a backup, which finishes all its tables at once", r.Id))
+	}
+	commands, err := plainControl(job, r)
+	if err == nil {
+		err = l.propose(commands...)
+	}
+	if err != nil {
+		return nil, refusal(err)
+	}
+	unlock := l.lock()
+	l.startBackups()
+	unlock()
+	if r.Action == api.ControlJobRequest_ACTION_CANCEL {
+		ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+		defer cancel()
+		if err := l.await(ctx, func() bool { return !catalog.Littered(job) }); err != nil && ctx.Err() == nil {
+			return nil, err
+		}
+	}
+	defer l.rlock()()
+	return l.describe(job), nil
+}

@@ -1,0 +1,130 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// rootKeeper is a store that keeps the root back, for the catalog to have it first.
+type rootKeeper struct {
+	backup.Store
+	root   []byte
+	failed atomic.Bool
+}
+
+func (k *rootKeeper) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	err := k.Store.Put(ctx, name, body)
+	if err != nil {
+		k.failed.Store(true)
+	}
+	return err
+}
+
+// blame makes an error fatal unless it is the store's: entries that do not add up never will.
+func (k *rootKeeper) blame(err error) error {
+	if k.failed.Load() || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return fatal{fmt.Errorf("writing the manifest: %w", err)}
+}
+
+func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (err error) {
+	k.root, err = io.ReadAll(body)
+	return err
+}
+
+// writeManifest stores the pages of a copied cut, and records its root in the catalog.
+func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) error {
+	tables := cut.Join(r.work.held, r.work.copied)
+	if err := r.checkStored(ctx, store, tables); err != nil {
+		return err
+	}
+	keeper, id := &rootKeeper{Store: store}, cut.WriterID(r.job.Backup)
+	w, err := backup.Create(ctx, keeper, id)
+	if err != nil {
+		return fatalIf(err, backup.ErrExists)
+	}
+	defer w.Abort()
+	for _, t := range tables {
+		if err := w.AddTable(t.Name, t.Totals, t.Files); err != nil {
+			return keeper.blame(err)
+		}
+	}
+	b, err := w.Commit(ctx)
+	if err != nil {
+		return keeper.blame(err)
+	}
+	sum := b.Summary
+	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: &pb.StepBackup_Commit{
+		Root: keeper.root, Pages: id, Files: sum.Files, Bytes: sum.StoredBytes, Traffic: r.work.tally.Traffic,
+		Totals: &pb.Totals{Keys: sum.Keys, Bytes: sum.Bytes, Checksum: sum.Checksum},
+	}}})
+}
+
+// checkStored fails unless the coordinator sees every file that the nodes wrote.
+func (r *backupRun) checkStored(ctx context.Context, store objstore.PatientStore, tables []*cut.Table) error {
+	sizes := map[string]int64{}
+	if err := store.List(ctx, cut.Folders(r.job.Backup)[0], func(e objstore.Entry) { sizes[e.Name] = e.Size }); err != nil {
+		return err
+	}
+	for _, t := range tables {
+		for _, f := range t.Files {
+			if sizes[f.Name] != f.Size {
+				return fatal{fmt.Errorf("a node wrote %s, but the coordinator does not find it whole; "+
+					"give every process the same store or mount, and delete nothing there while the job runs", f.Name)}
+			}
+		}
+	}
+	return nil
+}
+
+// commit writes the root, which makes the backup whole, and deletes what it does not name.
+func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) error {
+	record := r.job.Backup
+	if err := store.PutNew(ctx, backup.RootName, bytes.NewReader(record.Root)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	b, err := backup.Open(ctx, store)
+	if errors.Is(err, backup.ErrInvalid) || err == nil && b.Digest != sha256.Sum256(record.Root) {
+		return fatal{backup.ErrExists}
+	} else if err != nil {
+		return err
+	}
+	if err := tidy(ctx, store, record, b); objstore.Lasting(err) || errors.Is(err, backup.ErrInvalid) {
+		r.Log.Warn("cannot delete a backup's unused objects", "job", r.job.Id, "error", err)
+	} else if err != nil {
+		return err
+	}
+	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}})
+}
+
+// tidy deletes what failed copies, earlier attempts and earlier leaders left.
+func tidy(ctx context.Context, store objstore.PatientStore, record *pb.BackupRecord, b *backup.Backup) error {
+	tables, err := b.Tables(ctx, backup.Selection{})
+	if err != nil {
+		return err
+	}
+	named := map[string]bool{}
+	err = b.Files(ctx, tables, func(_ int, f backup.File) error {
+		named[f.Name] = true
+		return nil
+	})
+	for _, folder := range cut.Folders(record) {
+		if err == nil {
+			err = store.Sweep(ctx, folder, func(name string) bool { return named[name] || strings.HasPrefix(name, "pages/"+record.Pages+"/") })
+		}
+	}
+	return err
+}

@@ -1,0 +1,238 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/restore"
+)
+
+// stalled is how long a job may store nothing, while nodes report trouble, before it shows as paused.
+const stalled = time.Second
+
+// copying is the work on one cut. Only the run's own goroutine uses it.
+type copying struct {
+	held     []*cut.Held
+	copied   [][]*pb.CopiedTable // by piece
+	board    *cut.Board
+	tally    *cut.Tally
+	calls    map[*cut.Copy]*copyCall
+	troubles map[string]string // by node
+	moved    time.Time         // when bytes were last stored
+}
+
+// A copyCall is one Copy call to a node.
+type copyCall struct {
+	*cut.Copy
+	cancel func()
+	pace   *pb.CopyRequest      // the latest
+	paces  chan *pb.CopyRequest // holds the latest, until it is sent
+	tables []*pb.CopiedTable
+}
+
+// copyNews is a node's next message, or the error that ended the call.
+type copyNews struct {
+	call *copyCall
+	*pb.CopyResponse
+	err error
+}
+
+func newCopying(held []*cut.Held) *copying {
+	return &copying{
+		held: held, copied: make([][]*pb.CopiedTable, len(held)), board: cut.NewBoard(held), tally: cut.NewTally(held),
+		calls: map[*cut.Copy]*copyCall{}, troubles: map[string]string{}, moved: time.Now(),
+	}
+}
+
+// copy has the nodes store the cut, and then writes its manifest. If the cut is lost, it gives the attempt up.
+func (r *backupRun) copy(ctx context.Context, store objstore.PatientStore) error {
+	if r.work == nil {
+		held, err := r.findCut(ctx)
+		if err != nil {
+			return err
+		} else if held == nil {
+			return r.abandon("the nodes no longer have all of it")
+		}
+		r.work = newCopying(held)
+	}
+	orphan, err := r.copyPieces(ctx)
+	if err != nil {
+		return err
+	} else if orphan != nil {
+		return r.abandon(fmt.Sprintf("no node has shard %d as it was", orphan.Shard))
+	}
+	return r.writeManifest(ctx, store)
+}
+
+func (r *backupRun) abandon(why string) error {
+	r.Log.Warn("a backup's cut is lost; starting again", "job", r.job.Id, "reason", why)
+	r.note(func(n *cut.Notes) { *n = cut.Notes{} })
+	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Abandon{Abandon: true}})
+}
+
+// copyPieces returns when every piece is copied, or with one that cannot be.
+func (r *backupRun) copyPieces(ctx context.Context) (orphan *cut.Held, err error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w, news, ticks := r.work, make(chan copyNews), time.Tick(tick)
+	for due := true; !w.board.Done(); {
+		if due {
+			for _, call := range r.steer(time.Now()) {
+				ctx, cancel := context.WithCancel(ctx)
+				call.cancel = cancel
+				calls.Go(func() { r.call(ctx, call, news) })
+			}
+		}
+		select {
+		case n := <-news:
+			due = w.take(n, time.Now())
+		case now := <-ticks:
+			if orphan = w.board.Orphan(now); orphan != nil {
+				return orphan, nil
+			}
+			r.publish(now)
+			due = true
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	r.publish(time.Now())
+	return nil, nil
+}
+
+// steer returns the calls to start, ends those no longer wanted, and shares the job's rate among them all.
+func (r *backupRun) steer(now time.Time) (started []*copyCall) {
+	w := r.work
+	unlock := r.rlock()
+	pace := &pb.CopyRequest{Paused: r.record.Held, RateLimit: r.record.RateLimit}
+	unlock()
+	if !pace.Paused {
+		for _, c := range w.board.Start(now, pace.RateLimit > 0) {
+			w.calls[c] = &copyCall{Copy: c, paces: make(chan *pb.CopyRequest, 1)}
+			w.tally.Reset(c.Piece)
+			started = append(started, w.calls[c])
+		}
+	}
+	for c, call := range w.calls {
+		if !w.board.Current(c) {
+			call.cancel()
+			delete(w.calls, c)
+		}
+	}
+	if pace.RateLimit > 0 {
+		pace.RateLimit = max(1, pace.RateLimit/int64(max(1, len(w.calls))))
+	}
+	for _, call := range w.calls {
+		if call.pace == nil || call.pace.Paused != pace.Paused || call.pace.RateLimit != pace.RateLimit {
+			select {
+			case <-call.paces:
+			default:
+			}
+			call.pace = pace
+			call.paces <- pace
+		}
+	}
+	return started
+}
+
+// call passes paces to a node and its answers back, until the copy ends.
+func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNews) {
+	watched, node, cancel := r.reach(ctx, call.Node)
+	defer cancel()
+	b := r.job.Backup
+	order := &pb.CopyOrder{Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: cut.WriterID(b), FileSize: cut.FileSize(r.job.Bytes)}
+	stream, err := node.Copy(watched)
+	if err == nil {
+		go func() {
+			for ; ; order = nil {
+				select {
+				case pace := <-call.paces:
+					_ = stream.Send(&pb.CopyRequest{Order: order, Paused: pace.Paused, RateLimit: pace.RateLimit}) // Recv has any error
+				case <-watched.Done():
+					return
+				}
+			}
+		}()
+	}
+	for {
+		n := copyNews{call: call, err: err}
+		if err == nil {
+			n.CopyResponse, n.err = stream.Recv()
+		}
+		select {
+		case news <- n:
+		case <-ctx.Done():
+			return
+		}
+		if n.err != nil || n.Done {
+			return
+		}
+	}
+}
+
+// take notes a node's news, and reports whether its copy has ended.
+func (w *copying) take(n copyNews, now time.Time) (ended bool) {
+	c := n.call.Copy
+	switch {
+	case !w.board.Current(c):
+		return false
+	case api.ReasonOf(n.err) == api.Reason_REASON_WRONG_NODE:
+		w.board.Fail(c, cut.Lost, now)
+	case status.Code(n.err) == codes.Unknown:
+		w.board.Fail(c, cut.Troubled, now)
+		w.troubles[c.Node] = words(n.err)
+	case n.err != nil:
+		w.board.Fail(c, cut.Silent, now)
+		w.troubles[c.Node] = "the node does not answer, or is catching up"
+	default:
+		w.board.Sent(c, n.Traffic.GetStoreBytes())
+		w.tally.Count(c.Piece, n.Traffic)
+		if n.Trouble != "" {
+			w.troubles[c.Node] = n.Trouble
+		} else if n.Traffic.GetStoreBytes() > 0 {
+			delete(w.troubles, c.Node)
+		}
+		if n.Traffic.GetStoreBytes() > 0 {
+			w.moved = now
+		}
+		if n.call.tables = append(n.call.tables, n.Tables...); n.Done {
+			w.board.Finish(c, now)
+			w.tally.Finish(c.Piece, n.call.tables)
+			w.copied[c.Piece] = n.call.tables
+		}
+		return n.Done
+	}
+	w.tally.Reset(c.Piece)
+	return true
+}
+
+// publish shows the copying's progress in the job's status.
+func (r *backupRun) publish(now time.Time) {
+	w := r.work
+	w.tally.Measure(now)
+	notes := w.tally.Notes
+	notes.Traffic = proto.CloneOf(notes.Traffic)
+	// A node's trouble matters only while others have not taken its work.
+	maps.DeleteFunc(w.troubles, func(node, _ string) bool { return !w.board.Needs(node) })
+	if nodes := slices.Sorted(maps.Keys(w.troubles)); len(nodes) > 0 {
+		notes.Bottleneck = fmt.Sprintf("%s (on %s)", w.troubles[nodes[0]], restore.Some(nodes))
+		if now.Sub(w.moved) > stalled && 2*len(nodes) > w.board.Needed() {
+			notes.Trouble, notes.Bottleneck = notes.Bottleneck, ""
+		}
+	}
+	r.note(func(n *cut.Notes) { *n = notes })
+}

@@ -1,0 +1,207 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// A step that fails is tried again after a rest, which grows to longestRest.
+	firstRest   = 250 * time.Millisecond
+	longestRest = 4 * time.Second
+	// quietFailures is how many failures in a row do not yet show the job as paused.
+	quietFailures = 2
+)
+
+// backupRun is the leader's part in a backup. It takes one step after another,
+// each chosen by the job's record alone, so a new leader just carries on.
+type backupRun struct {
+	*leader
+	record *pb.JobRecord // the catalog's own; guarded by mu
+	notes  cut.Notes     // guarded by mu
+
+	job  *pb.JobRecord // a copy, from the start of the step
+	work *copying      // of the present cut, if it is known
+}
+
+// fatal marks an error that ends the job.
+type fatal struct{ error }
+
+// startBackups gives a run to each backup that has work and no run. The caller holds the lock.
+func (l *leader) startBackups() {
+	for _, job := range l.view.Backups() {
+		if l.backups[job.Number] == nil && l.ctx.Err() == nil {
+			r := &backupRun{leader: l, record: job}
+			l.backups[job.Number] = r
+			l.tasks.Go(r.run)
+		}
+	}
+}
+
+func (r *backupRun) run() {
+	for failures := 0; r.refresh(); {
+		err := r.step()
+		if f, ok := errors.AsType[fatal](err); ok {
+			r.Log.Warn("a backup has failed", "job", r.job.Id, "error", f)
+			err = r.advance(&pb.StepBackup{Step: &pb.StepBackup_Fail{Fail: f.Error()}})
+		}
+		if err == nil || r.ctx.Err() != nil || r.overruled() {
+			failures = 0
+			r.note(func(n *cut.Notes) { n.Trouble, n.Bottleneck = "", "" })
+			continue
+		}
+		r.Log.Info("a backup's step will be tried again", "job", r.job.Id, "error", err)
+		failures++
+		r.note(func(n *cut.Notes) {
+			if n.Bottleneck = err.Error(); failures > quietFailures || !errors.Is(err, errNoCut) {
+				n.Trouble, n.Bottleneck = err.Error(), ""
+			}
+		})
+		r.rest(min(firstRest<<min(failures-1, 8), longestRest))
+	}
+}
+
+// refresh copies the record and reports whether there is work, or else ends the run.
+func (r *backupRun) refresh() bool {
+	defer r.lock()()
+	r.job = proto.CloneOf(r.record)
+	if r.ctx.Err() == nil && slices.Contains(r.view.Backups(), r.record) {
+		return true
+	}
+	delete(r.backups, r.job.Number)
+	return false
+}
+
+// overruled reports whether the job has been cancelled or resumed since the step began.
+func (r *backupRun) overruled() bool {
+	defer r.rlock()()
+	return r.record.State != r.job.State
+}
+
+func (r *backupRun) rest(d time.Duration) {
+	ctx, cancel := context.WithTimeout(r.ctx, d)
+	defer cancel()
+	_ = r.await(ctx, func() bool { return r.record.State != r.job.State || r.record.Held != r.job.Held })
+}
+
+func (r *backupRun) note(change func(*cut.Notes)) {
+	defer r.lock()()
+	change(&r.notes)
+}
+
+func (r *backupRun) step() error {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	state, b := r.job.State, r.job.Backup
+	watching.Go(func() {
+		_ = r.await(ctx, func() bool { return r.record.State != state })
+		cancel()
+	})
+	if b.Phase != pb.BackupRecord_COPYING {
+		r.work = nil
+	}
+	return r.withStore(ctx, b, func(store objstore.PatientStore) error {
+		switch {
+		case catalog.Littered(r.job):
+			return r.sweep(ctx, store)
+		case b.Phase == pb.BackupRecord_COMMITTING:
+			return r.commit(ctx, store)
+		case b.Phase == pb.BackupRecord_COPYING:
+			return r.copy(ctx, store)
+		case r.job.Held:
+			r.rest(time.Hour)
+			return nil
+		}
+		if err := backup.CheckAbsent(ctx, store); err != nil {
+			return fatalIf(err, backup.ErrExists)
+		}
+		return fatalIf(r.cut(ctx), cut.ErrNothing)
+	})
+}
+
+func fatalIf(err, target error) error {
+	if errors.Is(err, target) {
+		return fatal{err}
+	}
+	return err
+}
+
+// advance commits a step of the attempt that the run knows.
+func (r *backupRun) advance(step *pb.StepBackup) error {
+	step.Job, step.Attempt = r.job.Number, r.job.Backup.Attempt
+	return r.propose(&pb.Command{Kind: &pb.Command_StepBackup{StepBackup: step}})
+}
+
+// sweep deletes the objects of attempts that were given up.
+func (r *backupRun) sweep(ctx context.Context, store objstore.PatientStore) error {
+	b := r.job.Backup
+	_, err := r.askNodes(ctx, func(ctx context.Context, _ string, node pb.BackupsClient) error {
+		_, err := node.Release(ctx, &pb.CutName{Cut: b.Cut})
+		return err
+	})
+	for _, folder := range cut.Folders(b) {
+		if err == nil {
+			err = store.Sweep(ctx, folder, func(name string) bool { return cut.Later(b, name) })
+		}
+	}
+	if r.job.State == pb.JobRecord_RUNNING && errors.Is(err, objstore.ErrDenied) {
+		// The next attempt need not wait; the job sweeps again when it ends.
+		r.Log.Warn("cannot delete a backup's abandoned objects", "job", r.job.Id, "error", err)
+		return fatalIf(r.cut(ctx), cut.ErrNothing)
+	}
+	if err != nil && !errors.Is(err, objstore.ErrNoBucket) {
+		return err
+	}
+	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Swept{Swept: true}})
+}
+
+// askNodes calls ask for every live node at once, and reports whether all the cluster's nodes answered.
+func (r *backupRun) askNodes(ctx context.Context, ask func(ctx context.Context, name string, node pb.BackupsClient) error) (all bool, err error) {
+	if err := r.informed(ctx); err != nil {
+		return false, err
+	}
+	var live []string
+	unlock := r.rlock()
+	all = len(r.view.Absent()) == 0
+	for name := range r.sessions {
+		live = append(live, name)
+	}
+	unlock()
+	errs := make([]error, len(live))
+	var calls sync.WaitGroup
+	for i, name := range live {
+		calls.Go(func() {
+			ctx, node, cancel := r.reach(ctx, name)
+			defer cancel()
+			errs[i] = ask(ctx, name, node)
+		})
+	}
+	calls.Wait()
+	return all && errors.Join(errs...) == nil, ctx.Err()
+}
+
+// reach returns a node's service, and a context that ends if the node falls silent.
+func (r *backupRun) reach(ctx context.Context, name string) (context.Context, pb.BackupsClient, context.CancelFunc) {
+	unlock := r.rlock()
+	address := r.view.Node(name).Address
+	unlock()
+	ctx, cancel := r.pool.Watch(ctx, address)
+	return ctx, pb.NewBackupsClient(r.pool.Conn(address)), cancel
+}
+
+// words returns what a node said, without gRPC's framing.
+func words(err error) string { return status.Convert(err).Message() }

@@ -1,0 +1,264 @@
+package cut
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// copiesPerNode keeps a link busy between pieces, and leaves most pieces free to move.
+	copiesPerNode = 3
+	// fileCost is what a file's request and manifest entry are worth, in bytes.
+	fileCost = 1 << 10
+	// rest is how long a node gets no work after a failure.
+	rest = time.Second
+	// patience is how long a piece waits for nodes that do not answer, before the cut is given up.
+	patience = 20 * time.Second
+)
+
+// Board shares out the pieces of a cut. Each has a planned owner among the nodes
+// that pin it, chosen to even out their bytes. A node with nothing of its own
+// left takes pieces from those that are behind.
+type Board struct {
+	tasks   []*task
+	workers map[string]*worker
+	names   []string // of the workers, sorted
+	left    int      // tasks that are not done
+}
+
+type task struct {
+	*Held
+	size      int64
+	holders   []*worker
+	owner     *worker // its backlog counts the task until that is done
+	copy      *Copy   // under way, or nil
+	done      bool
+	overtaken bool
+}
+
+type worker struct {
+	name    string
+	tasks   []*task // that it holds, largest first
+	backlog int64   // bytes that it has yet to write
+	running int
+	resting time.Time // until then
+	silent  time.Time // since then, or zero
+	pace    float64   // seconds a byte, in its last copy
+}
+
+// A Copy is one node's try at one piece.
+type Copy struct {
+	Piece int64
+	Node  string
+
+	began time.Time
+	sent  int64 // up to the task's size
+}
+
+// NewBoard plans the work. Piece i is held[i].
+func NewBoard(held []*Held) *Board {
+	b := &Board{workers: map[string]*worker{}, left: len(held)}
+	for _, h := range held {
+		b.tasks = append(b.tasks, &task{Held: h, size: h.Bytes + fileCost*int64(len(h.Tables))})
+	}
+	largest := slices.SortedStableFunc(slices.Values(b.tasks), func(x, y *task) int { return cmp.Compare(y.size, x.size) })
+	for _, t := range largest {
+		for _, name := range t.Nodes {
+			if b.workers[name] == nil {
+				b.workers[name] = &worker{name: name}
+			}
+			w := b.workers[name]
+			w.tasks, t.holders = append(w.tasks, t), append(t.holders, w)
+		}
+		if t.CopiedBy != "" {
+			t.size = 0
+			t.give(b.workers[t.CopiedBy])
+		} else {
+			t.give(t.lightest())
+		}
+	}
+	// Each move lowers the sum of the squared backlogs, so this ends.
+	for moved := true; moved; {
+		moved = false
+		for _, t := range largest {
+			if w := t.lightest(); t.size > 0 && w.backlog+t.size < t.owner.backlog {
+				t.give(w)
+				moved = true
+			}
+		}
+	}
+	b.names = slices.Sorted(maps.Keys(b.workers))
+	return b
+}
+
+func (t *task) lightest() *worker {
+	return slices.MinFunc(t.holders, func(x, y *worker) int { return cmp.Compare(x.backlog, y.backlog) })
+}
+
+// give makes w, or nobody, the owner of a task that is not being copied.
+func (t *task) give(w *worker) {
+	if t.owner != nil {
+		t.owner.backlog -= t.size
+	}
+	if t.owner = w; w != nil {
+		w.backlog += t.size
+	}
+}
+
+// stop ends a task's copy, and counts all of its bytes as still to write.
+func (t *task) stop() {
+	t.owner.running--
+	t.owner.backlog += t.copy.sent
+	t.copy = nil
+}
+
+// Start returns the copies to start now. Unless a rate limit sets the pace, one
+// may replace an earlier, slow copy: see Current.
+func (b *Board) Start(now time.Time, limited bool) (copies []*Copy) {
+	choices := []func(*worker, time.Time) *task{(*worker).own, (*worker).steal}
+	if !limited {
+		choices = append(choices, (*worker).overtake)
+	}
+	for _, choose := range choices {
+		for _, name := range b.names {
+			for w := b.workers[name]; w.running < copiesPerNode && !now.Before(w.resting); w.running++ {
+				t := choose(w, now)
+				if t == nil {
+					break
+				}
+				if t.copy != nil {
+					t.overtaken = true
+					t.stop()
+				}
+				t.give(w)
+				t.copy = &Copy{Piece: t.Number, Node: name, began: now}
+				copies = append(copies, t.copy)
+			}
+		}
+	}
+	return copies
+}
+
+func (w *worker) own(time.Time) *task {
+	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool { return t.done })
+	for _, t := range w.tasks {
+		if t.copy == nil && t.owner == w {
+			return t
+		}
+	}
+	return nil
+}
+
+// steal returns a waiting task whose owner has failed, or else one that w would finish sooner.
+func (w *worker) steal(now time.Time) (best *task) {
+	for _, t := range w.tasks {
+		switch {
+		case t.copy != nil:
+		case t.owner == nil || now.Before(t.owner.resting):
+			return t
+		case t.size > 0 && w.backlog+t.size < t.owner.backlog && (best == nil || t.owner.backlog > best.owner.backlog):
+			best = t
+		}
+	}
+	return best
+}
+
+// overtake returns a task that an idle w would copy afresh in under half the time that it still needs.
+func (w *worker) overtake(now time.Time) *task {
+	for _, t := range w.tasks {
+		if w.running > 0 || w.pace == 0 || t.copy == nil || t.overtaken {
+			continue
+		}
+		taken, afresh := now.Sub(t.copy.began).Seconds(), w.pace*float64(t.size)+1
+		if taken > afresh && taken*float64(t.size-t.copy.sent) > 2*afresh*float64(t.copy.sent) {
+			return t
+		}
+	}
+	return nil
+}
+
+// Current reports whether a copy is still wanted. The methods below take no other.
+func (b *Board) Current(c *Copy) bool { return b.tasks[c.Piece].copy == c }
+
+// Sent notes that a copy has stored more bytes, or just that its node answers.
+func (b *Board) Sent(c *Copy, bytes int64) {
+	t := b.tasks[c.Piece]
+	bytes = min(bytes, t.size-c.sent)
+	c.sent += bytes
+	t.owner.backlog -= bytes
+	t.owner.silent = time.Time{}
+}
+
+// Finish notes that a copy is complete.
+func (b *Board) Finish(c *Copy, now time.Time) {
+	t := b.tasks[c.Piece]
+	if t.size > 0 {
+		t.owner.pace = now.Sub(c.began).Seconds() / float64(t.size)
+	}
+	t.stop()
+	t.give(nil)
+	t.done = true
+	b.left--
+}
+
+// Failure says why a copy failed.
+type Failure int
+
+const (
+	// Troubled means that the node has the piece, but cannot store it now.
+	Troubled Failure = iota
+	// Silent means that the node does not answer, or its replica has yet to reach the cut.
+	Silent
+	// Lost means that the node will never have the piece.
+	Lost
+)
+
+// Fail frees a copy's piece for another try.
+func (b *Board) Fail(c *Copy, why Failure, now time.Time) {
+	t, w := b.tasks[c.Piece], b.workers[c.Node]
+	t.stop()
+	if why == Lost {
+		t.give(nil)
+		t.holders = slices.DeleteFunc(t.holders, func(o *worker) bool { return o == w })
+		w.tasks = slices.DeleteFunc(w.tasks, func(o *task) bool { return o == t })
+		return
+	}
+	w.resting = now.Add(rest)
+	if why == Troubled {
+		w.silent = time.Time{}
+	} else if w.silent.IsZero() {
+		w.silent = now
+	}
+}
+
+// Needs reports whether a node has work, or holds a piece that no other is copying.
+func (b *Board) Needs(node string) bool {
+	w := b.workers[node]
+	return w.running > 0 || slices.ContainsFunc(w.tasks, func(t *task) bool { return !t.done && t.copy == nil })
+}
+
+// Needed counts the nodes that the board needs.
+func (b *Board) Needed() (count int) {
+	for _, node := range b.names {
+		if b.Needs(node) {
+			count++
+		}
+	}
+	return count
+}
+
+// Done reports whether every piece is copied.
+func (b *Board) Done() bool { return b.left == 0 }
+
+// Orphan returns a piece that no node can be expected to copy, or nil.
+func (b *Board) Orphan(now time.Time) *Held {
+	able := func(w *worker) bool { return w.silent.IsZero() || now.Sub(w.silent) < patience }
+	for _, t := range b.tasks {
+		if !t.done && !slices.ContainsFunc(t.holders, able) {
+			return t.Held
+		}
+	}
+	return nil
+}

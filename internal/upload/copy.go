@@ -1,0 +1,177 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// markPatience bounds a copy's wait for a lagging replica to reach the mark.
+	markPatience = 2 * time.Second
+	reportEvery  = 250 * time.Millisecond
+	messageBytes = 256 << 10
+)
+
+type copyStream = grpc.BidiStreamingServer[pb.CopyRequest, pb.CopyResponse]
+
+func lost(why string) error { return api.Errorf(api.Reason_REASON_WRONG_NODE, "%s", why) }
+
+// Copy implements pb.BackupsServer.
+func (s *Server) Copy(stream copyStream) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	c := s.cuts[first.Order.GetCut()]
+	if c == nil || c.ctx.Err() != nil || c.pieces[first.Order.Piece] == nil {
+		s.mu.Unlock()
+		return lost("the node does not have the cut")
+	}
+	p := c.pieces[first.Order.Piece]
+	copied, tables := p.copied, p.tables
+	c.users.Add(1)
+	s.mu.Unlock()
+	defer c.users.Done()
+
+	if !copied {
+		if tables, err = s.copy(c, p, first, stream); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		p.copied, p.tables = true, tables
+		s.mu.Unlock()
+	}
+	return sendTables(stream, tables)
+}
+
+func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream) ([]*pb.CopiedTable, error) {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	select {
+	case <-p.pin.settled:
+	case <-time.After(markPatience):
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "the replica is catching up")
+	}
+	if p.pin.view == nil {
+		return nil, lost("the replica missed the cut")
+	}
+	store, err := s.open(c, first.Order.Url)
+	if err != nil {
+		return nil, err
+	}
+	pace := newPacer()
+	pace.set(first.Paused, first.RateLimit)
+	go func() { // until the call returns
+		for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
+			pace.set(request.Paused, request.RateLimit)
+		}
+	}()
+
+	meter := &meter{Store: store}
+	var tables []*pb.CopiedTable
+	written := make(chan error)
+	go func() {
+		var err error
+		tables, err = writeFiles(ctx, p.pin.view, p.Piece, first.Order, objstore.Patient(meter), pace)
+		written <- err
+	}()
+	for ticks := time.Tick(reportEvery); ; {
+		select {
+		case <-ticks:
+			_ = stream.Send(meter.report()) // a broken stream ends ctx
+		case err := <-written:
+			_ = stream.Send(meter.report())
+			if errors.Is(err, errUnreadable) && ctx.Err() == nil {
+				return nil, lost(err.Error())
+			}
+			return tables, err
+		}
+	}
+}
+
+func (s *Server) open(c *cut, url string) (_ objstore.Store, err error) {
+	c.opening.Lock()
+	defer c.opening.Unlock()
+	if c.store == nil {
+		store, err := objstore.Open(c.ctx, url, objstore.Options{Dial: s.config.Dial})
+		if err != nil {
+			return nil, err
+		}
+		c.store = store
+	}
+	return c.store, nil
+}
+
+// sendTables sends a piece's result in messages of bounded size.
+func sendTables(stream copyStream, tables []*pb.CopiedTable) error {
+	response, size := &pb.CopyResponse{}, 0
+	for _, table := range tables {
+		part := &pb.CopiedTable{Id: table.Id, Totals: table.Totals}
+		response.Tables = append(response.Tables, part)
+		for _, file := range table.Files {
+			if size > messageBytes {
+				if err := stream.Send(response); err != nil {
+					return err
+				}
+				part = &pb.CopiedTable{Id: table.Id}
+				response, size = &pb.CopyResponse{Tables: []*pb.CopiedTable{part}}, 0
+			}
+			part.Files, size = append(part.Files, file), size+proto.Size(file)
+		}
+	}
+	response.Done = true
+	return stream.Send(response)
+}
+
+// A meter counts the uploads to a store.
+type meter struct {
+	objstore.Store
+	mu      sync.Mutex
+	traffic *api.Traffic // since the last report
+	trouble string
+}
+
+func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	err := m.Store.Put(ctx, name, body)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.traffic == nil {
+		m.traffic = &api.Traffic{}
+	}
+	m.traffic.Requests++
+	switch {
+	case err == nil:
+		size, _ := body.Seek(0, io.SeekEnd) // it is in memory
+		m.traffic.StoreBytes += size
+		m.trouble = ""
+	case errors.Is(err, objstore.ErrThrottled):
+		m.traffic.Throttled++
+	case errors.Is(err, context.Canceled):
+		m.traffic.Retries++
+		m.trouble = "the store does not answer"
+	default:
+		m.traffic.Retries++
+		m.trouble = err.Error()
+	}
+	return err
+}
+
+func (m *meter) report() *pb.CopyResponse {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	report := &pb.CopyResponse{Traffic: m.traffic, Trouble: m.trouble}
+	m.traffic = nil
+	return report
+}

@@ -1,0 +1,146 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// A copy uploads this many full files at once, or more small ones, while it makes the next.
+	fullUploads  = 3
+	smallUploads = 24
+	// undoPatience bounds the time that a failed copy spends deleting its files.
+	undoPatience = 2 * time.Second
+)
+
+var errUnreadable = errors.New("the replica's pairs cannot be read")
+
+// pairs is what is needed of an engine.View.
+type pairs interface {
+	Each(ctx context.Context, span keys.Span, visit func(key, value []byte) error) error
+}
+
+// A fileMaker turns one piece's pairs into stored files.
+type fileMaker struct {
+	ctx     context.Context // ends with the first failure
+	order   *pb.CopyOrder
+	store   objstore.PatientStore
+	pace    *pacer
+	uploads *errgroup.Group
+	room    *semaphore.Weighted // bytes being uploaded
+
+	made   int64
+	file   *backup.FileWriter // nil between files
+	buffer []byte
+}
+
+// writeFiles stores a piece, and returns the entries of its tables that have pairs.
+func writeFiles(ctx context.Context, from pairs, p *pb.Piece, order *pb.CopyOrder, store objstore.PatientStore, pace *pacer) (tables []*pb.CopiedTable, err error) {
+	m := &fileMaker{order: order, store: store, pace: pace, room: semaphore.NewWeighted(fullUploads * order.FileSize)}
+	m.uploads, m.ctx = errgroup.WithContext(ctx)
+	m.uploads.Go(func() error {
+		for _, t := range p.Tables {
+			table := &pb.CopiedTable{Id: t.Id}
+			if err := m.writeTable(from, keys.TableSpan(t.Id).Intersect(keys.Span{Start: p.Start, End: p.End}), table); err != nil {
+				return err
+			}
+			if table.Totals.Keys > 0 {
+				tables = append(tables, table)
+			}
+		}
+		return nil
+	})
+	if err = m.uploads.Wait(); err != nil {
+		m.undo()
+	}
+	return tables, err
+}
+
+func (m *fileMaker) writeTable(from pairs, span keys.Span, table *pb.CopiedTable) error {
+	var source backup.Totals
+	var failed error
+	err := from.Each(m.ctx, span, func(key, value []byte) error {
+		_, key = keys.Decode(key)
+		source.AddPair(key, value)
+		if m.file == nil {
+			m.file = backup.NewFileWriter(m)
+		}
+		if failed = m.file.Add(key, value); failed == nil && int64(len(m.buffer)) >= m.order.FileSize {
+			failed = m.endFile(table)
+		}
+		return failed
+	})
+	if err != nil && failed == nil {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	table.Totals = totals(source)
+	if failed != nil || m.file == nil {
+		return failed
+	}
+	return m.endFile(table)
+}
+
+// Write takes the next block of the file being made. Pacing here, and not in
+// the upload, paces the disk and the CPU too.
+func (m *fileMaker) Write(block []byte) (int, error) {
+	m.buffer = append(m.buffer, block...)
+	return len(block), m.pace.wait(m.ctx, len(block))
+}
+
+func (m *fileMaker) endFile(table *pb.CopiedTable) error {
+	f, err := m.file.Finish(backup.DataName(m.order.Id, m.made))
+	data := m.buffer
+	m.file, m.buffer = nil, nil
+	if err != nil {
+		return err
+	}
+	room := fullUploads * m.order.FileSize
+	weight := min(max(f.Size, room/smallUploads), m.order.FileSize)
+	if f.Size > 2*m.order.FileSize { // one huge value
+		weight = min(f.Size, room)
+	}
+	if err := m.room.Acquire(m.ctx, weight); err != nil {
+		return err
+	}
+	m.made++
+	m.uploads.Go(func() error {
+		defer m.room.Release(weight)
+		return m.store.Put(m.ctx, f.Name, bytes.NewReader(data))
+	})
+	table.Files = append(table.Files, &pb.CopiedFile{
+		File:   &pb.File{Name: f.Name, Size: f.Size, Sha256: f.SHA256[:], FirstKey: f.FirstKey, LastKey: f.LastKey},
+		Totals: totals(f.Totals),
+	})
+	return nil
+}
+
+// undo deletes a failed copy's files, which no manifest can name. The coordinator
+// would too, but a node that was paused or cut off may write after it has looked.
+func (m *fileMaker) undo() {
+	if m.file != nil {
+		m.file.Abort()
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(m.ctx), undoPatience)
+	defer cancel()
+	var deletes errgroup.Group
+	deletes.SetLimit(smallUploads)
+	for n := m.made - 1; n >= 0 && ctx.Err() == nil; n-- {
+		deletes.Go(func() error { return m.store.Delete(ctx, backup.DataName(m.order.Id, n)) })
+	}
+	_ = deletes.Wait() // the coordinator deletes what is left
+}
+
+func totals(t backup.Totals) *pb.Totals {
+	return &pb.Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
+}

@@ -1,0 +1,183 @@
+// Package upload is a node's part in a backup. It pins its replicas' pairs at a
+// cut (steps.go), and writes pieces of them to the store as sorted files
+// (copy.go, files.go) at a set pace (pace.go).
+//
+// Nothing here is durable. A node that restarts has lost its part of every cut,
+// and says so; the other replicas still have theirs.
+package upload
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
+)
+
+// A Replica is the node's part of one shard.
+type Replica interface {
+	// Watch pins the pairs when the replica applies the mark. The channel gives
+	// at most one view, and is closed if the replica skips the mark or stop is called.
+	Watch(mark uint64) (views <-chan *engine.View, stop func())
+	// Confirm fails unless the replica leads a majority.
+	Confirm(ctx context.Context) error
+	// Hold keeps new writes waiting until ctx ends. Once those under way are
+	// answered, it checks that the shard serves span and returns a count of its changes.
+	Hold(ctx context.Context, span keys.Span) (changes uint64, err error)
+	// Mark commits the mark, and returns the count of changes at its place in the log.
+	Mark(ctx context.Context, mark uint64) (changes uint64, err error)
+}
+
+// Config connects a Server to its node.
+type Config struct {
+	// Replica returns the local replica of a shard, or nil.
+	Replica func(shard uint64) Replica
+	// Dial opens connections to stores.
+	Dial rpc.DialFunc
+}
+
+// Server implements pb.BackupsServer.
+type Server struct {
+	pb.UnimplementedBackupsServer
+	config Config
+	ending sync.WaitGroup // cuts that are not yet closed
+
+	mu   sync.Mutex // also guards the cuts' pins and pieces
+	cuts map[uint64]*cut
+}
+
+// A cut is what the node has of one attempt at a backup.
+type cut struct {
+	revision uint64 // of a catalog that listed it
+	ctx      context.Context
+	end      context.CancelFunc // called under Server.mu, so that no user is added afterwards
+	users    sync.WaitGroup
+	closed   chan struct{}
+
+	pins   map[uint64]*pin // by shard
+	pieces map[int64]*piece
+
+	opening sync.Mutex
+	store   objstore.Store // opened by the first copy
+}
+
+// A pin is one shard's pairs at the cut.
+type pin struct {
+	settled chan struct{}
+	view    *engine.View // once settled; nil if the replica missed the mark
+}
+
+type piece struct {
+	*pb.Piece
+	pin    *pin
+	copied bool
+	tables []*pb.CopiedTable // once copied
+}
+
+// New returns a Server that holds no cut.
+func New(config Config) *Server { return &Server{config: config, cuts: map[uint64]*cut{}} }
+
+// Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.
+func (s *Server) Keep(revision uint64, needed []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, c := range s.cuts {
+		if c.revision <= revision && !slices.Contains(needed, id) {
+			c.end()
+		}
+	}
+}
+
+// Close forgets every cut, and waits until their views are closed.
+func (s *Server) Close() {
+	s.mu.Lock()
+	for _, c := range s.cuts {
+		c.end()
+	}
+	s.mu.Unlock()
+	s.ending.Wait()
+}
+
+// begin returns a cut, which is new unless the node has it. The caller holds the lock.
+func (s *Server) begin(id, revision uint64) *cut {
+	if c := s.cuts[id]; c != nil {
+		return c
+	}
+	c := &cut{revision: revision, closed: make(chan struct{}), pins: map[uint64]*pin{}, pieces: map[int64]*piece{}}
+	c.ctx, c.end = context.WithCancel(context.Background())
+	s.cuts[id] = c
+	s.ending.Go(func() {
+		<-c.ctx.Done()
+		c.users.Wait()
+		s.mu.Lock()
+		delete(s.cuts, id)
+		s.mu.Unlock()
+		c.close()
+	})
+	return c
+}
+
+func (c *cut) close() {
+	for _, p := range c.pins {
+		if p.view != nil {
+			p.view.Close()
+		}
+	}
+	if c.store != nil {
+		_ = c.store.Close() // it only drops idle connections
+	}
+	close(c.closed)
+}
+
+// watch pins a replica at the mark. The caller holds the lock.
+func (c *cut) watch(r Replica, mark uint64) *pin {
+	p := &pin{settled: make(chan struct{})}
+	views, stop := r.Watch(mark)
+	c.users.Go(func() {
+		defer close(p.settled)
+		defer context.AfterFunc(c.ctx, stop)()
+		p.view = <-views
+	})
+	return p
+}
+
+// Pieces implements pb.BackupsServer.
+func (s *Server) Pieces(name *pb.CutName, stream grpc.ServerStreamingServer[pb.HeldPiece]) error {
+	var held []*pb.HeldPiece
+	s.mu.Lock()
+	if c := s.cuts[name.Cut]; c != nil {
+		for _, p := range c.pieces {
+			held = append(held, &pb.HeldPiece{Piece: p.Piece, Copied: p.copied})
+		}
+	}
+	s.mu.Unlock()
+	for _, h := range held {
+		if err := stream.Send(h); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release implements pb.BackupsServer.
+func (s *Server) Release(ctx context.Context, name *pb.CutName) (*pb.CutResponse, error) {
+	s.mu.Lock()
+	c := s.cuts[name.Cut]
+	if c != nil {
+		c.end()
+	}
+	s.mu.Unlock()
+	if c != nil {
+		select {
+		case <-c.closed:
+		case <-ctx.Done():
+		}
+	}
+	return &pb.CutResponse{}, ctx.Err()
+}
