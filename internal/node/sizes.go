@@ -173,20 +173,20 @@ func (r *replica) measure(record *pb.Shard, routine bool) error {
 	return nil
 }
 
-// fairMiddle returns size.Middle, or nil if a few large values would leave one half small.
+// fairMiddle returns size.Middle, or nil if a half would be small, and so be merged back. Each half
+// is measured, since values differ in size and in how well they compress.
 func (r *replica) fairMiddle(size engine.Size) ([]byte, error) {
 	view, err := r.view()
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
-	var left int64
-	err = view.Each(r.n.ctx, keys.Span{Start: view.Span().Start, End: size.Middle}, func(key, value []byte) error {
-		left += int64(len(key) - keys.PrefixLen + len(value))
-		return nil
-	})
-	share := float64(min(left, size.Logical-left)) / float64(size.Logical)
-	if err != nil || share*float64(min(size.Stored, size.Logical)) < leastHalf {
+	left, err := view.Measure(r.n.ctx, keys.Span{Start: view.Span().Start, End: size.Middle})
+	if err != nil {
+		return nil, err
+	}
+	right, err := view.Measure(r.n.ctx, keys.Span{Start: size.Middle, End: view.Span().End})
+	if err != nil || min(left.Stored, left.Logical, right.Stored, right.Logical) < leastHalf {
 		return nil, err
 	}
 	return size.Middle, nil
