@@ -132,12 +132,10 @@ func (w *Workload) submit(ctx context.Context, j *job) error {
 }
 
 // await records a job's status until it has ended in one of the given states.
-func (w *Workload) await(ctx context.Context, j *job, states ...string) error {
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
+func (w *Workload) await(ctx context.Context, id string, states ...string) error {
 	var ended error
 	err := Retry(ctx, func() error {
-		e := history.Event{Op: history.Status, Call: w.record.Now(), Job: j.request.Id, Outcome: history.OK}
+		e := history.Event{Op: history.Status, Call: w.record.Now(), Job: id, Outcome: history.OK}
 		status, err := w.Admin.GetJob(ctx, &api.GetJobRequest{Id: e.Job, WaitMs: 100})
 		if err != nil {
 			w.record.Add(history.Event{Op: e.Op, Call: e.Call, Job: e.Job, Outcome: outcome(err, false), Detail: err.Error()})
@@ -188,7 +186,7 @@ func (w *Workload) runMain(ctx context.Context, random *rand.Rand) error {
 		return errors.New("a repeated submit did not attach to its job")
 	}
 	if repair != nil {
-		if err := w.await(ctx, w.main, "failed"); err != nil {
+		if err := w.await(ctx, w.main.request.Id, "failed"); err != nil {
 			return err
 		}
 		w.list(ctx)
@@ -196,7 +194,7 @@ func (w *Workload) runMain(ctx context.Context, random *rand.Rand) error {
 			return err
 		}
 	}
-	return w.await(ctx, w.main, "succeeded")
+	return w.await(ctx, w.main.request.Id, "succeeded")
 }
 
 // damage flips a bit in one of the main backup's files.
@@ -274,7 +272,7 @@ func (w *Workload) runDoomed(ctx context.Context, random *rand.Rand) error {
 	e := history.Event{Op: history.Cancel, Call: w.record.Now(), Job: w.doomed.request.Id}
 	err := w.control(ctx, w.doomed, api.ControlJobRequest_ACTION_CANCEL)
 	w.record.Add(e)
-	return cmp.Or(err, w.await(ctx, w.doomed, "cancelled", "succeeded"))
+	return cmp.Or(err, w.await(ctx, w.doomed.request.Id, "cancelled", "succeeded"))
 }
 
 // churn creates, drops and renames tables, each change repeated until it is answered.

@@ -110,7 +110,7 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 	if err := w.FindNodes(ctx); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(w.submit(ctx, w.live), w.await(ctx, w.live, "succeeded")); err != nil {
+	if err := errors.Join(w.submit(ctx, w.live), w.await(ctx, w.live.request.Id, "succeeded")); err != nil {
 		return nil, fmt.Errorf("restore the live tables: %w", err)
 	}
 	for _, t := range w.live.tables {
