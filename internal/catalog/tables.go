@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -89,6 +90,16 @@ func (c *Catalog) checkFree(text string) error {
 		return fmt.Errorf("table %q already exists; drop it or choose another name", text)
 	}
 	return c.checkNoClaims()
+}
+
+// MayClaim reports whether a job exists that has yet to write its tables, and may have one of this name.
+func (c *Catalog) MayClaim(text string) bool {
+	for _, job := range c.unfinished {
+		if job.TablesWritten < job.Tables && strings.HasPrefix(text, job.Request.GetPrefix()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Catalog) checkNoClaims() error {

@@ -27,6 +27,8 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 	defer l.rlock()()
 	t := l.view.Named(r.Table)
 	switch state := t.GetState(); {
+	case t == nil && l.view.MayClaim(r.Table):
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a restore is claiming its table names, and %q may be one", r.Table)
 	case t == nil || state == pb.TableRecord_CREATING:
 		return nil, api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table %q", r.Table)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:

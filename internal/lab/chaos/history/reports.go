@@ -75,14 +75,19 @@ func (c *checker) checkReports() {
 
 // checkReport takes one table's sightings, in order of their return.
 func (c *checker) checkReport(submit, cancel Event, seen []Event) {
-	exists, reported := submit, Event{Return: never}
-	if i := slices.IndexFunc(seen, func(e Event) bool { return e.Outcome != NoTable }); i >= 0 && seen[i].Return < exists.Return {
-		exists = seen[i]
+	first, reported := Event{Return: never}, Event{Return: never}
+	if i := slices.IndexFunc(seen, func(e Event) bool { return e.Outcome != NoTable }); i >= 0 {
+		first = seen[i]
 	}
 	if i := slices.IndexFunc(seen, func(e Event) bool { return e.Outcome == OK }); i >= 0 {
 		reported = seen[i]
 	}
 	for _, e := range seen {
+		// Reads and writes know of a table once its job exists, and listings once the job has written it.
+		exists := first
+		if e.Op != List && submit.Return < first.Return {
+			exists = submit
+		}
 		switch {
 		case e.Outcome == OK:
 			continue
