@@ -30,14 +30,12 @@ func liveTables(s Scenario) gen.Config {
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
 
-// timeRestoreBesideClients is timeRestore with a workload on other tables, whose latency it compares
+// timeJobBesideClients is timeJob with a workload on other tables, whose latency it compares
 // with that on an idle cluster.
-func (r *run) timeRestoreBesideClients(request *api.RestoreRequest) error {
+func (r *run) timeJobBesideClients(submit submit) error {
 	r.options.Logf("Restoring the live tables, and timing clients on the idle cluster.")
 	live := r.Backups[1]
-	ctx, cancel := context.WithTimeout(r.ctx, timeoutBase)
-	defer cancel()
-	if _, err := r.restore(ctx, &api.RestoreRequest{Id: "live", Url: live.URL, Prefix: livePrefix}, func(*api.Job) {}); err != nil {
+	if err := r.restoreUntimed(&api.RestoreRequest{Id: "live", Url: live.URL, Prefix: livePrefix}); err != nil {
 		return err
 	}
 	r.SetNodeRate(r.scenario.NodeRate)
@@ -49,7 +47,7 @@ func (r *run) timeRestoreBesideClients(request *api.RestoreRequest) error {
 	restoring, restored := context.WithCancel(r.ctx)
 	seen := make(chan latencies)
 	go func() { seen <- clients.run(r.ctx, restoring) }()
-	err := r.timeRestore(request)
+	err := r.timeJob(submit)
 	restored()
 	busy := <-seen
 	r.recordClients(busy)

@@ -37,8 +37,8 @@ func (r *run) count() counters {
 	return c
 }
 
-// timeRestore runs the job under the scenario's caps and events. It notes a job that does not succeed.
-func (r *run) timeRestore(request *api.RestoreRequest) error {
+// timeJob runs the job under the scenario's caps and events. It notes a job that does not succeed.
+func (r *run) timeJob(submit submit) error {
 	s := r.scenario
 	timeout := cmp.Or(r.options.Timeout, timeoutFloors*s.Floor(r.Bytes)+timeoutBase)
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
@@ -56,13 +56,13 @@ func (r *run) timeRestore(request *api.RestoreRequest) error {
 	}
 	usageBefore, before := r.readUsage(), r.count()
 
-	r.options.Logf("Restoring.")
+	r.options.Logf("Timing the job.")
 	start := time.Now()
 	beside, besideCtx := errgroup.WithContext(ctx)
 	beside.Go(func() error { return r.strikeOnTime(besideCtx, start, events) })
 	profiles := r.profile(nodes)
 	var polls []Sample
-	job, err := r.restore(besideCtx, request, func(job *api.Job) {
+	job, err := r.follow(besideCtx, submit, func(job *api.Job) {
 		now := r.count()
 		polls = append(polls, Sample{time.Since(start).Seconds(), job.TablesDone, job.BytesDone, now.store.Bytes - before.store.Bytes, now.received - before.received})
 		r.options.Progress(job)
@@ -77,35 +77,34 @@ func (r *run) timeRestore(request *api.RestoreRequest) error {
 	r.recordPolls(polls)
 	r.recordTraffic(before, after, job)
 	if err != nil && timedOut {
-		err = fmt.Errorf("the restore did not finish in %v: %s", timeout.Round(time.Second), describe(job))
+		err = fmt.Errorf("the job did not finish in %v: %s", timeout.Round(time.Second), describe(job))
 	}
 	if r.note(err); err != nil {
 		return nil
 	}
-	r.set(nodeGBPerSecond, replicas*float64(r.Bytes)/gb/float64(r.Nodes)/r.Seconds)
+	r.set(nodeGBPerSecond, s.copies()*float64(r.Bytes)/gb/float64(r.Nodes)/r.Seconds)
 	if r.FloorSeconds != nil {
 		r.set(floorRatio, r.Seconds / *r.FloorSeconds)
 	}
 	return r.recordCatalog(nodes)
 }
 
-// restore submits a job and follows it to its end, through any outage. It returns the last that it heard.
-func (r *run) restore(ctx context.Context, request *api.RestoreRequest, each func(*api.Job)) (*api.Job, error) {
-	reply, err := r.Admin.Restore(ctx, request)
+// follow submits a job and follows it to its end, through any outage. It returns the last that it heard.
+func (r *run) follow(ctx context.Context, submit submit, each func(*api.Job)) (*api.Job, error) {
+	job, err := submit(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("submit the restore: %w", err)
+		return nil, fmt.Errorf("submit the job: %w", err)
 	}
-	job := reply.Job
 	for each(job); job.State == "running" || job.State == "paused"; each(job) {
 		latest, err := r.Admin.GetJob(ctx, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(pollInterval.Milliseconds())})
 		if err == nil {
 			job = latest
 		} else if status.Code(err) != codes.Unavailable || !sleep(ctx, pollInterval) {
-			return job, fmt.Errorf("follow the restore: %w", err)
+			return job, fmt.Errorf("follow the job: %w", err)
 		}
 	}
 	if job.State != "succeeded" {
-		return job, errors.New("the restore did not succeed: " + describe(job))
+		return job, errors.New("the job did not succeed: " + describe(job))
 	}
 	return job, nil
 }

@@ -136,12 +136,23 @@ func (r *run) measure(request *api.RestoreRequest) error {
 		r.stopWatchingDisk = r.watchDisk()
 		defer r.stopWatchingDisk()
 	}
-	restore := r.timeRestore
+	timeJob, submit := r.timeJob, r.submitRestore(request)
 	if s.Clients > 0 {
-		restore = r.timeRestoreBesideClients
+		timeJob = r.timeJobBesideClients
 	}
-	if err := restore(request); err != nil || len(r.Problems) > 0 {
+	if s.Backup {
+		r.options.Logf("Restoring the tables to back up.")
+		if err := r.restoreUntimed(request); err != nil {
+			return err
+		}
+		submit = r.submitBackup
+	}
+	if err := timeJob(submit); err != nil || len(r.Problems) > 0 {
 		return err
+	}
+	if s.Backup {
+		r.note(r.checkBackup())
+		return nil
 	}
 	if err := r.checkShape(); err != nil {
 		return err

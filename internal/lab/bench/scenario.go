@@ -34,6 +34,7 @@ type Scenario struct {
 	TinyShards bool // make a shard of every file, giving up P4
 	Clients    int  // operations a second on other, live tables during the restore
 	PlanOnly   bool // only plan the restore, with no data and no cluster
+	Backup     bool // restore the data untimed, and time a backup of it
 	WatchDisk  bool // sample the size of the nodes' folders
 
 	after func(*run) error // measures more, as soon as the restore has succeeded
@@ -80,7 +81,15 @@ func (s Scenario) Scaled(factor float64) Scenario {
 // faulty reports whether anything goes wrong in the scenario.
 func (s Scenario) faulty() bool { return len(s.Events) > 0 || s.Store.Faults != emulator.Faults{} }
 
-// Floor returns the least time in which any system could restore so many stored bytes under the
+// copies is how many times the stored bytes must cross the nodes' links.
+func (s Scenario) copies() float64 {
+	if s.Backup {
+		return 1
+	}
+	return replicas
+}
+
+// Floor returns the least time in which any system could restore or back up so many stored bytes under the
 // scenario's caps. It is zero if there are no caps.
 func (s Scenario) Floor(bytes int64) time.Duration {
 	healthy := s.healthyFloor(bytes)
@@ -89,7 +98,7 @@ func (s Scenario) Floor(bytes int64) time.Duration {
 	}
 	// The links carry at a rate that falls at each event. Find when they have carried enough.
 	link := float64(s.NodeRate)
-	left, rate, at := replicas*float64(bytes), float64(s.Nodes)*link, 0.0
+	left, rate, at := s.copies()*float64(bytes), float64(s.Nodes)*link, 0.0
 	for _, event := range s.Events {
 		when := event.At * healthy
 		if at+left/rate <= when {
@@ -117,7 +126,7 @@ func (s Scenario) healthyFloor(bytes int64) float64 {
 		return float64(amount) / float64(rate)
 	}
 	return slices.Max([]float64{
-		need(replicas*bytes, int64(s.Nodes)*s.NodeRate),
+		s.copies() * need(bytes, int64(s.Nodes)*s.NodeRate),
 		need(bytes, s.Store.Bandwidth),
 		need(s.Data.Files, s.Store.Requests),
 	})

@@ -68,6 +68,16 @@ func Scenarios() (all []Scenario) {
 	s.Clients = clientRate
 	add("busy", "clients use other tables meanwhile", s, atMost(floorRatio, 1.25), atMost(clientP99OverAllowed, 1), atMost(clientErrors, 0))
 
+	backup := even
+	backup.Backup = true
+	add("backup/even", "a backup; the nodes' links are the limit", backup, atMost(floorRatio, 1.25))
+	s = backup
+	s.Events = []Event{{SlowNode, 0}}
+	add("backup/slow-node", "a backup with one slow link", s)
+	s = backup
+	s.Clients = clientRate
+	add("backup/busy", "a backup while clients use other tables", s, atMost(clientP99OverAllowed, 1), atMost(clientErrors, 0))
+
 	s = Scenario{Nodes: 3, Cores: 8, Data: gen.FixedFiles(12, 12*gb, 32*mb, 0), after: (*run).raceRclone}
 	uncapped := []Goal{atMost(cpuPerGB, 3.3), atMost(rcloneRatio, 1)}
 	add("uncapped/disk", "no caps, large files", s, uncapped...)

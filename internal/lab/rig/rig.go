@@ -79,10 +79,11 @@ type Rig struct {
 	Store *emulator.Server
 	Meter *emulator.Meter
 
-	config Config
-	hosts  map[string]links.Host
-	relays []int // pids
-	undo   []func() error
+	config   Config
+	endpoint string // of the store
+	hosts    map[string]links.Host
+	relays   []int // pids
+	undo     []func() error
 }
 
 // Start generates the backups, and starts the store and the cluster. The processes are copies of this

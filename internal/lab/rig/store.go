@@ -71,6 +71,7 @@ func (r *Rig) startStore(context.Context) (err error) {
 }
 
 func (r *Rig) setEndpoint(address string) {
+	r.endpoint = address
 	for i := range r.Backups {
 		r.Backups[i].URL = "s3://" + bucketName(i) + "?endpoint=http://" + address
 	}
@@ -89,10 +90,11 @@ func serveNetwork(network *links.Network, proxies bool) (net.Listener, error) {
 // serveStore serves the backups in a rig's folder until stop is called.
 func serveStore(dir string, c emulator.Config, l net.Listener) (_ *emulator.Server, stop func() error, _ error) {
 	pack, err := emulator.OpenPack(filepath.Join(dir, packFile))
-	if err != nil {
+	uploads := emulator.Dir(filepath.Join(dir, uploadsDir))
+	if err := errors.Join(err, uploads.MakeBucket(uploadsBucket)); err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
-	server := emulator.New(pack, c)
+	server := emulator.New(objects{uploads, pack}, c)
 	go func() {
 		if err := server.Serve(l); err != nil {
 			slog.Error("the store emulator has stopped", "err", err)
