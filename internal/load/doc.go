@@ -10,6 +10,10 @@
 //  4. read back, on the planned leader, and compare with the backup's totals (verify.go)
 //  5. write a durable record (record.go), then report
 //
+// One scheduler (schedule.go, tick.go) sends every job's requests within one budget, which the
+// controllers of package pace set. When the store is the limit, only a shard's planned leader reads
+// it, and the other replicas copy from the leader (copy.go, serve.go).
+//
 // At the seal the node takes the replica's lease ([Loader.Take]) and starts its group.
 //
 // A load ends in one of two ways: loaded, or with damage, which blames the backup. Anything else

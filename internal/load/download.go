@@ -29,6 +29,12 @@ type download struct {
 	ended   chan struct{}  // closed when left reaches zero
 	writers sync.WaitGroup // goroutines that may write to the pack
 	fetched atomic.Int64
+
+	copy      *peerCopy // while it runs, unrequested files are left to it
+	refusedBy string    // a leader that has nothing more to give
+
+	checked []*file       // in the order that they were checked
+	changed chan struct{} // if set, closed when a file is next settled
 }
 
 // file is the state of one entry.
@@ -36,6 +42,7 @@ type download struct {
 // Each of its bytes is unrequested (from next on), in exactly one piece, or written.
 type file struct {
 	entry
+	index   int
 	offset  int64 // in the pack
 	next    int64
 	written int64
@@ -47,6 +54,7 @@ type file struct {
 	damage  string // what is lastingly wrong in the store
 
 	tries   int    // failed requests
+	stalls  int    // requests in a row that stalled without a byte
 	flaw    string // what the store last got wrong
 	repeats int    // how many times in a row
 }
@@ -88,7 +96,7 @@ func newDownload(c *content) *download {
 	d := &download{content: c, pack: &pack{size: c.size}, files: make([]file, len(c.entries)), left: len(c.entries), ended: make(chan struct{})}
 	var offset int64
 	for i, e := range c.entries {
-		d.files[i] = file{entry: e, offset: offset}
+		d.files[i] = file{entry: e, index: i, offset: offset}
 		offset += e.Size
 	}
 	return d
@@ -115,6 +123,7 @@ func (d *download) inherit(old *download) bool {
 		if was.checked {
 			f.checked, f.next = true, f.Size
 			d.fetched.Add(f.Size)
+			d.checked = append(d.checked, f)
 			d.left--
 		}
 	}
@@ -129,23 +138,40 @@ func (d *download) wants() bool {
 	return (len(d.again) > 0 || d.cursor < len(d.files)) && d.ctx.Err() == nil
 }
 
-// take returns the next piece of a download that wants one.
-func (d *download) take() piece {
+// take returns the next piece, of about size bytes at most, of a download that wants one.
+func (d *download) take(size int64) piece {
 	d.started = true
 	if len(d.again) > 0 {
-		p := d.again[0]
-		d.again = d.again[1:]
+		p := d.again[0].head(size)
+		if d.again[0].from = p.to; p.to == d.again[0].to {
+			d.again = d.again[1:]
+		}
 		return p
 	}
 	f := &d.files[d.cursor]
-	p := piece{f, f.next, f.Size}
+	p := piece{f, f.next, f.Size}.head(size)
 	f.next = p.to
+	return p
+}
+
+// head returns the first of the equal parts, each about size, that p divides into.
+func (p piece) head(size int64) piece {
+	if parts := (p.to - p.from + size/2) / size; parts > 1 {
+		p.to = p.from + (p.to-p.from)/parts
+	}
 	return p
 }
 
 // settle notes that f has become checked or damaged.
 func (d *download) settle(f *file) {
 	f.hash = nil
+	if f.checked {
+		d.checked = append(d.checked, f)
+	}
+	if d.changed != nil {
+		close(d.changed)
+		d.changed = nil
+	}
 	if d.left--; d.left == 0 {
 		close(d.ended)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
 )
 
@@ -35,35 +36,63 @@ type flaw string
 
 func (f flaw) Error() string { return string(f) }
 
+// watch lets the scheduler notice, and end, a transfer that has stopped moving.
+type watch struct {
+	cancel context.CancelCauseFunc
+	// since is when the wait for the next bytes began, counted from processStart. It is zero while
+	// the transfer waits for something local instead.
+	since atomic.Int64
+}
+
+var processStart = time.Now()
+
+func (w *watch) touch() { w.since.Store(int64(time.Since(processStart)) + 1) }
+
+func (w *watch) silence(now time.Time) time.Duration {
+	if since := w.since.Load(); since != 0 {
+		return now.Sub(processStart) - time.Duration(since)
+	}
+	return 0
+}
+
+// reader watches body and counts its bytes.
+func (w *watch) reader(body io.Reader, count *atomic.Int64) io.Reader {
+	return readerFunc(func(p []byte) (int, error) {
+		w.touch()
+		n, err := body.Read(p)
+		w.since.Store(0)
+		count.Add(int64(n))
+		return n, err
+	})
+}
+
 // request is one read of a piece from the store.
 type request struct {
 	piece
+	watch
 	download *download
 	url      string
 	hash     hash.Hash // nil unless the piece continues its file's hash
-	cost     int64
-	cancel   context.CancelCauseFunc
-	// moved is when bytes last arrived. It is nil while the request waits for the disk instead.
-	moved atomic.Pointer[time.Time]
+	cost     pace.Cost
+	others   int // requests in flight when it was sent
 }
 
-func (q *request) touch() { q.moved.Store(new(time.Now())) }
-
-// send starts a request for a download's next piece.
-func (l *Loader) send(d *download, now time.Time) {
+// send starts a request for a piece.
+func (l *Loader) send(d *download, p piece, now time.Time) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
-	j := d.job
-	q := &request{piece: d.take(), download: d, url: j.order.Url, cancel: cancel}
-	f := q.file
+	j, f, size := d.job, p.file, p.to-p.from
+	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, url: j.order.Url, others: l.window.InFlight()}
 	if q.from == 0 {
 		f.hash, f.hashed = sha256.New(), 0
 	}
 	if q.from == f.hashed {
 		q.hash = f.hash
 	}
-	q.cost = l.budget.take(q.to - q.from)
+	q.cost = l.window.Take(size)
+	l.charge(j, size, now)
+	j.requestMeter.Spend(now, 1, j.throttle.Rate())
 	l.requests[q] = struct{}{}
-	j.served += q.to - q.from + requestWeight
+	j.served += size + requestWeight
 	j.lastSent = now
 	j.requests++
 	d.writers.Go(func() {
@@ -76,6 +105,12 @@ func (l *Loader) send(d *download, now time.Time) {
 			l.check(d, f)
 		}
 	})
+}
+
+// charge counts bytes from the store against the limits, or refunds them if negative.
+func (l *Loader) charge(j *job, bytes int64, now time.Time) {
+	j.limitMeter.Spend(now, float64(bytes), float64(j.order.GetRateLimit()))
+	l.yieldMeter.Spend(now, float64(bytes), l.yieldRate)
 }
 
 // read streams a piece into the pack, and returns how many bytes it wrote.
@@ -93,7 +128,9 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 		length = -1
 	}
 	q.touch()
+	sent := time.Now()
 	object, err := store.Read(ctx, f.Name, q.from, length)
+	l.answered(q, time.Since(sent), err)
 	if err != nil {
 		return 0, explain(ctx, store, f, err)
 	}
@@ -101,13 +138,23 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	if object.Size != f.Size {
 		return 0, flaw(fmt.Sprintf("%s has %d bytes, and the manifest says %d", f.Name, object.Size, f.Size))
 	}
-	return d.write(q.piece, q.hash, readerFunc(func(p []byte) (int, error) {
-		q.touch()
-		n, err := object.Read(p)
-		q.moved.Store(nil)
-		d.job.storeBytes.Add(int64(n))
-		return n, err
-	}))
+	return d.write(q.piece, q.hash, q.reader(object, &d.job.storeBytes))
+}
+
+// answered tells the controllers how the store met a request.
+func (l *Loader) answered(q *request, latency time.Duration, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j, throttled := q.download.job, errors.Is(err, objstore.ErrThrottled)
+	if throttled {
+		j.throttled++
+	}
+	if err == nil {
+		l.window.Answered(latency, q.others)
+	}
+	if (err == nil || throttled) && j.tokens() == 0 {
+		j.throttle.Answered(throttled)
+	}
 }
 
 // explain turns the store's refusal into a flaw if it is about the file.
@@ -156,15 +203,16 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 	defer l.mu.Unlock()
 	d, f, j, now := q.download, q.file, q.download.job, time.Now()
 	delete(l.requests, q)
-	l.budget.give(q.cost)
+	l.window.Give(q.cost)
 	f.written += n
 	if q.hash != nil {
 		f.hashed += n
 	}
-	if errors.Is(err, objstore.ErrThrottled) {
-		j.throttled++
+	if n > 0 {
+		f.stalls = 0
 	}
 	if rest := (piece{f, q.from + n, q.to}); rest.from < rest.to {
+		l.charge(j, rest.from-rest.to, now)
 		l.fail(d, rest, err, now)
 	} else if f.written < f.Size {
 		j.failures = streak{}
@@ -188,6 +236,7 @@ func (l *Loader) check(d *download, f *file) {
 		return
 	}
 	d.job.failures = streak{}
+	d.job.files++
 	f.checked = true
 	d.settle(f)
 }
@@ -213,6 +262,12 @@ func (l *Loader) fail(d *download, p piece, err error, now time.Time) {
 		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", err))
 	default:
 		j.failures.add(now, err)
+	}
+	if errors.Is(err, errStalled) {
+		j.hedged++
+		f.stalls++
+		d.again = append(d.again, p)
+		return
 	}
 	j.retries++
 	wait := backoff(f.tries)

@@ -288,7 +288,7 @@ func (w *world) nodeOn(id uint64, disk vfs.FS, groups ...keys.Span) *node {
 	must(w.t, e.Sweep())
 	w.do(func() { w.addresses[name] = server.Listener.Addr().String() })
 	n.stop = sync.OnceFunc(func() {
-		n.Loader.Close()
+		n.Close()
 		server.CloseClientConnections()
 		server.Close()
 		if err := e.Close(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -42,6 +43,18 @@ type job struct {
 	failures streak
 	lastSent time.Time
 
+	throttle                 pace.Throttle
+	requestMeter, limitMeter pace.Meter
+	chooser                  pace.Chooser
+	shunned                  map[string]shun // by peer
+
+	hungry       bool          // it has a request for the store, and waits for budget
+	idle         time.Duration // since it was last hungry
+	speed, usual speed         // from the store: now, and when it was last hungry
+	copySpeed    float64
+	ticked       struct{ store, peers, files int64 } // the counters at the last tick
+
+	files                                int64 // fetched from the store
 	storeBytes, peerBytes                atomic.Int64
 	requests, retries, throttled, hedged int64
 }
@@ -53,6 +66,9 @@ func (l *Loader) SetJob(order *pb.JobOrder) {
 	j := l.job(order.Job)
 	old := j.order
 	j.order = order
+	if old.GetRateLimit() > 0 && order.RateLimit > 2*old.RateLimit || order.RateLimit == 0 {
+		j.limitMeter = pace.Meter{} // a debt at a much lower limit could take long
+	}
 	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
 		l.reconcileJob(j)
 	}
@@ -92,7 +108,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 func (l *Loader) job(id uint64) *job {
 	j := l.jobs[id]
 	if j == nil {
-		j = &job{id: id}
+		j = &job{id: id, shunned: map[string]shun{}}
 		l.jobs[id] = j
 	}
 	return j
@@ -126,6 +142,14 @@ func (j *job) sort() {
 
 func compareReplicas(a, b *replica) int {
 	return cmp.Or(cmp.Compare(a.priority(), b.priority()), cmp.Compare(a.shardID, b.shardID))
+}
+
+// outageUntil returns when a job whose requests all fail may try the next.
+func (j *job) outageUntil() time.Time {
+	if j.failures.count < outageFailures {
+		return time.Time{}
+	}
+	return j.lastSent.Add(outageGap)
 }
 
 // trouble says what has been stopping the job's work, if anything has.

@@ -17,6 +17,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -52,14 +53,23 @@ type Loader struct {
 	wake    chan struct{}
 	reading slots // read-backs and inspections, which are bound by CPU
 	tidying slots
+	clients clients
 
 	mu       sync.Mutex
 	replicas map[uint64]*replica // by shard; dropped ones are gone from here at once
 	jobs     map[uint64]*job
 	requests map[*request]struct{}
-	budget   budget
-	// unattached is the size of the downloads that are complete and wait for the disk or the CPU.
-	unattached int64
+	// behind counts the downloads that are complete and wait for the disk or the CPU.
+	behind struct{ shards, bytes int64 }
+
+	window     pace.Window
+	slack      bool    // the window has had room since the last tick
+	inflow     float64 // recent bytes a second, from stores and peers
+	yieldRate  float64
+	yieldMeter pace.Meter
+
+	alarm                     *time.Timer
+	alarmAt, ticked, reported time.Time
 }
 
 // New starts a Loader with the replicas that were loaded before a restart. Call it after the node's
@@ -72,6 +82,7 @@ func New(config Config) (*Loader, error) {
 		Config:   config,
 		wake:     make(chan struct{}, 1),
 		reading:  make(slots, runtime.GOMAXPROCS(0)),
+		alarm:    time.NewTimer(0),
 		tidying:  make(slots, 16),
 		replicas: map[uint64]*replica{},
 		jobs:     map[uint64]*job{},
@@ -188,15 +199,6 @@ func (l *Loader) Corrupt(span keys.Span) {
 		}
 	}
 }
-
-// ObserveClient notes how long a client's request took on this node.
-func (l *Loader) ObserveClient(time.Duration) {}
-
-// CopyPattern is where a node serves its Loader to other nodes.
-const CopyPattern = "POST /load/copy"
-
-// ServeHTTP answers that this node has no files to copy.
-func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) { http.NotFound(w, r) }
 
 // Probe checks that this node can read a backup, and sees the same one as the coordinator.
 func (l *Loader) Probe(ctx context.Context, probe *pb.Probe) *pb.ProbeResult {

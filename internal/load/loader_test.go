@@ -79,7 +79,7 @@ func TestLateOrdersNeverTouchATakenLease(t *testing.T) {
 	n.Want(s, 1)
 	n.Drop(1)
 	n.EndJob(testJob)
-	n.Loader.Close()
+	n.Close()
 	if value, _, err := lease.Get(key); err != nil || string(value) != "write" {
 		t.Errorf("the client's write is now %q, %v", value, err)
 	}

@@ -45,6 +45,7 @@ type replica struct {
 
 func (r *replica) epoch() uint64    { return r.shard.GetContent().GetEpoch() }
 func (r *replica) priority() uint32 { return r.shard.GetContent().GetPriority() }
+func (r *replica) leads() bool      { return r.shard.Leader == r.id }
 
 // loaded reports whether the replica holds what was last ordered.
 func (r *replica) loaded() bool {
@@ -60,7 +61,7 @@ func (r *replica) readsBack() bool {
 	if order.GetPolicy().GetVerifyAtEnd() && !order.ReadBack {
 		return r.doubts > 0
 	}
-	return r.doubts > 0 || r.shard.Leader == r.id || order.GetPolicy().GetVerifyEveryReplica()
+	return r.doubts > 0 || r.leads() || order.GetPolicy().GetVerifyEveryReplica()
 }
 
 // pending reports whether the replica has loading left to do.

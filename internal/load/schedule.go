@@ -1,25 +1,33 @@
 package load
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/load/pace"
+)
 
 const (
-	tickEvery   = 50 * time.Millisecond
-	reportEvery = 500 * time.Millisecond
-
 	// A job lists the files of its next shards ahead of need, so that it loads on while the
 	// coordinator is away: up to aheadShards of them, or fewer if they have aheadFiles files.
 	aheadShards    = 64
-	minAheadShards = 8
+	minAheadShards = 16
 	aheadFiles     = 20_000
 	listsAtOnce    = 8
 
-	// No download starts while this much waits to be attached or read back.
-	maxUnattached = 1 << 30
+	// No download starts while the disk or the CPU is behind: by maxBehind bytes, or by
+	// behindShards shards that took behindTime to fetch.
+	maxBehind    = 1 << 30
+	behindShards = 4
+	behindTime   = 2 * time.Second
 
 	// requestWeight is what a request counts for, in bytes, when jobs share the budget.
 	requestWeight = 16 << 10
 
-	stallLimit = 10 * time.Second
+	// Under a limit in bytes, one request asks for at most limitedPiece of a second's worth.
+	limitedPiece    = 0.1
+	minLimitedPiece = 16 << 10
 )
 
 // poke has the scheduler look for work.
@@ -30,37 +38,33 @@ func (l *Loader) poke() {
 	}
 }
 
+// pokeAt has the scheduler look for work no later than at.
+func (l *Loader) pokeAt(now, at time.Time) {
+	if !l.alarmAt.After(now) || at.Before(l.alarmAt) {
+		l.alarmAt = at
+		l.alarm.Reset(at.Sub(now))
+	}
+}
+
 // run is the scheduler. It has no timer while there is nothing to fetch.
 func (l *Loader) run() {
-	var tick <-chan time.Time
-	var reported time.Time
+	defer l.alarm.Stop()
 	for {
-		ticked := false
 		select {
 		case <-l.ctx.Done():
 			return
 		case <-l.wake:
-		case <-tick:
-			tick, ticked = nil, true
+		case <-l.alarm.C:
 		}
 		l.mu.Lock()
 		now := time.Now()
-		if ticked {
-			l.abandonStalled(now)
-		}
-		report := now.Sub(reported) >= reportEvery
-		if report {
-			reported = now
-		}
 		for _, j := range l.jobs {
 			j.sort()
 			l.admit(j)
-			if report {
-				l.reportProgress(j)
-			}
-			if tick == nil && len(j.fetching) > 0 {
-				tick = time.After(tickEvery)
-			}
+		}
+		l.keepTime(now)
+		for _, j := range l.jobs {
+			l.steerCopies(j, now)
 		}
 		l.dispatch(now)
 		l.mu.Unlock()
@@ -81,87 +85,112 @@ func (l *Loader) admit(j *job) {
 	}
 }
 
-func (l *Loader) reportProgress(j *job) {
-	for _, d := range j.fetching {
-		if d.fetched.Load() != d.replica.reported {
-			l.report(d.replica)
-		}
-	}
-}
-
-func (l *Loader) abandonStalled(now time.Time) {
-	for q := range l.requests {
-		if moved := q.moved.Load(); moved != nil && now.Sub(*moved) > stallLimit {
-			q.cancel(errStalled)
-		}
-	}
-}
-
 // dispatch sends requests while the budget lasts, each for the job that has been served least.
 func (l *Loader) dispatch(now time.Time) {
 	for {
 		var next *download
 		for _, j := range l.jobs {
-			if d := l.nextDownload(j, now); d != nil && (next == nil || j.served < next.job.served) {
+			d := l.nextDownload(j, now)
+			j.hungry = d != nil
+			if d != nil && l.mayRequest(j, now) && (next == nil || j.served < next.job.served) {
 				next = d
 			}
 		}
 		if next == nil {
+			l.slack = l.slack || l.window.Open()
 			return
 		}
 		// A job that had nothing to ask for saves up no credit.
 		for _, j := range l.jobs {
 			j.served = max(j.served, next.job.served)
 		}
-		l.send(next, now)
+		l.send(next, next.take(l.pieceSize(next)), now)
 	}
 }
 
-// nextDownload returns the download that a job would send a request for now, if any.
-func (l *Loader) nextDownload(j *job, now time.Time) *download {
-	if !j.runs() || !l.budget.allows(int(j.order.GetPolicy().GetFixedTokens())) {
-		return nil
+// tokens returns the job's fixed number of requests, or zero if its pace adapts.
+func (j *job) tokens() int { return int(j.order.GetPolicy().GetFixedTokens()) }
+
+// mode returns where a running job gets the shards that other nodes are to lead.
+func (j *job) mode() pace.Mode {
+	switch j.order.Source {
+	case api.Source_SOURCE_STORE:
+		return pace.Direct
+	case api.Source_SOURCE_PEERS:
+		return pace.Shared
 	}
-	if j.failures.count >= outageFailures && now.Sub(j.lastSent) < outageGap {
+	return j.chooser.Mode()
+}
+
+// mayRequest reports whether every limit lets a job send a request now.
+func (l *Loader) mayRequest(j *job, now time.Time) bool {
+	if tokens := j.tokens(); tokens > 0 && l.window.InFlight() >= tokens || tokens == 0 && !l.window.Open() {
+		return false
+	}
+	due := j.requestMeter.Due()
+	if due.After(now) {
+		j.throttle.Held()
+	}
+	for _, other := range []time.Time{j.limitMeter.Due(), l.yieldMeter.Due(), j.outageUntil()} {
+		if other.After(due) {
+			due = other
+		}
+	}
+	if due.After(now) {
+		l.pokeAt(now, due)
+		return false
+	}
+	return true
+}
+
+// nextDownload returns the download that a job's next request to the store is for, if there is one.
+func (l *Loader) nextDownload(j *job, now time.Time) *download {
+	if !j.runs() {
 		return nil
 	}
 	j.sort()
+	mode := j.mode()
+	var other *download // the first that a peer could provide
 	for _, d := range j.fetching {
-		if d.wants() && (d.started || l.unattached < maxUnattached) {
+		switch {
+		case !d.wants() || !l.mayStart(d):
+		case other != nil && mode == pace.Measuring && !j.chooser.Sharing() && d.replica.priority() > other.replica.priority():
+			return other
+		case len(d.again) > 0:
 			return d
+		case d.copy != nil:
+		case mode == pace.Direct || l.source(d, now) == "":
+			return d
+		case other == nil && mode != pace.Shared:
+			other = d
 		}
 	}
-	return nil
+	return other
 }
 
-// budget bounds a node's requests in flight, by number and by bytes.
-type budget struct {
-	requests int
-	bytes    int64
+// mayStart holds new downloads back while finished ones pile up.
+func (l *Loader) mayStart(d *download) bool {
+	b := l.behind
+	return d.started || b.bytes < maxBehind && (b.shards < behindShards || float64(b.bytes) < l.inflow*behindTime.Seconds())
 }
 
-const (
-	maxRequests    = 32
-	maxBytes       = 32 << 20
-	maxRequestCost = maxBytes / 8
-)
-
-// allows reports whether another request may start. With tokens, only their number counts.
-func (b *budget) allows(tokens int) bool {
-	if tokens > 0 {
-		return b.requests < tokens
+// pieceSize returns the most that d's next request should ask for.
+func (l *Loader) pieceSize(d *download) int64 {
+	j, size := d.job, int64(math.MaxInt64/2)
+	// A store that limits requests gets one for each file.
+	if j.tokens() == 0 && j.throttle.Rate() == 0 {
+		var left int64
+		for _, other := range j.fetching {
+			if other.copy == nil && other.replica.priority() <= d.replica.priority() {
+				left += other.size - other.fetched.Load()
+			}
+		}
+		size = l.window.Piece(left)
 	}
-	return b.requests < maxRequests && b.bytes < maxBytes
-}
-
-func (b *budget) take(size int64) (cost int64) {
-	cost = min(size, maxRequestCost)
-	b.requests++
-	b.bytes += cost
-	return cost
-}
-
-func (b *budget) give(cost int64) {
-	b.requests--
-	b.bytes -= cost
+	for _, rate := range []float64{float64(j.order.RateLimit), l.yieldRate} {
+		if rate > 0 {
+			size = min(size, max(int64(rate*limitedPiece), minLimitedPiece))
+		}
+	}
+	return size
 }

@@ -51,8 +51,8 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 		if err != nil {
 			return err
 		}
-		l.locked(func() { l.unattached += c.size })
-		defer l.locked(func() { l.unattached -= c.size; l.poke() })
+		l.locked(func() { l.behind.shards++; l.behind.bytes += c.size })
+		defer l.locked(func() { l.behind.shards--; l.behind.bytes -= c.size; l.poke() })
 		if damage, err := l.findDamage(ctx, r, d); err != nil || damage != nil {
 			l.blame(ctx, r, damage)
 			return err

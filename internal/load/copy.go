@@ -1,0 +1,240 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// copiesAtOnce bounds a job's copies from peers. Most of them only wait for their leader.
+	copiesAtOnce = 8
+
+	// A peer is dead after peerSilence without a byte. It is slow if this node has had nothing to
+	// fetch from the store for slowAfter, and usually fetches slowFactor times as fast.
+	peerSilence = 2 * time.Second
+	slowAfter   = 2 * time.Second
+	slowFactor  = 4
+
+	// A peer that fails is left alone for firstShun, and twice as long after each further failure.
+	firstShun = 250 * time.Millisecond
+	maxShun   = 30 * time.Second
+)
+
+var (
+	errPeerSilent = errors.New("the peer has stopped sending")
+	errPeerSlow   = errors.New("the peer is much slower than this node")
+)
+
+// peerCopy is one request to a shard's leader for all the files that a download lacks. It takes
+// nothing from the budget, so waiting for the leader costs nothing.
+type peerCopy struct {
+	watch
+	peer  string
+	began time.Time
+	// leader is the leader's own speed while it has nothing to send, and otherwise nil.
+	leader atomic.Pointer[speed]
+}
+
+// shun keeps a job away from a peer that has failed.
+type shun struct {
+	until    time.Time
+	failures int
+}
+
+// source returns the peer that d could be copied from, or "" if it has to come from the store.
+func (l *Loader) source(d *download, now time.Time) string {
+	r := d.replica
+	if r.leads() {
+		return ""
+	}
+	peer := r.shard.Member(r.shard.Leader).GetNode()
+	if peer == d.refusedBy || peer == l.Node || d.job.shunned[peer].until.After(now) {
+		return ""
+	}
+	return peer
+}
+
+// steerCopies starts the copies that a job's mode calls for, and ends the others.
+func (l *Loader) steerCopies(j *job, now time.Time) {
+	copies, running := j.runs() && j.mode().Copies(), 0
+	for _, d := range j.fetching {
+		peer := ""
+		if copies {
+			peer = l.source(d, now)
+		}
+		switch {
+		case d.copy != nil && d.copy.peer != peer:
+			d.copy.cancel(context.Canceled)
+		case d.copy == nil && peer != "" && running < copiesAtOnce && d.wants() && d.cursor < len(d.files) && l.mayStart(d):
+			l.startCopy(d, peer, now)
+		}
+		if d.copy != nil {
+			running++
+		}
+	}
+}
+
+// judgeCopies ends the copies from dead and slow peers. Behind a full store every leader looks
+// slow, so the measure is what this node itself gets from that store.
+func (l *Loader) judgeCopies(j *job, now time.Time) {
+	for _, d := range j.fetching {
+		c := d.copy
+		if c == nil {
+			continue
+		}
+		slow := j.copySpeed*slowFactor < j.usual.bytes && l.yieldRate == 0
+		if leader := c.leader.Load(); leader != nil {
+			slow = leader.bytes*slowFactor < j.usual.bytes && leader.files*slowFactor < j.usual.files
+		}
+		switch {
+		case c.silence(now) > peerSilence+l.window.Patience():
+			c.cancel(errPeerSilent)
+		case slow && j.idle > slowAfter && now.Sub(c.began) > slowAfter:
+			c.cancel(errPeerSlow)
+		}
+	}
+}
+
+func (l *Loader) startCopy(d *download, peer string, now time.Time) {
+	ctx, cancel := context.WithCancelCause(d.ctx)
+	c := &peerCopy{watch: watch{cancel: cancel}, peer: peer, began: now}
+	wanted := make([]byte, (len(d.files)+7)/8)
+	for i := d.cursor; i < len(d.files); i++ {
+		if f := &d.files[i]; f.next == 0 {
+			wanted[i/8] |= 1 << (i % 8)
+		} else if f.next < f.Size {
+			d.again, f.next = append(d.again, piece{f, f.next, f.Size}), f.Size
+		}
+	}
+	d.copy, d.started = c, true
+	url := fmt.Sprintf("https://%s%s?shard=%d&epoch=%d&digest=%x", l.Address(peer), copyPath, d.replica.shardID, d.epoch, d.digest)
+	d.writers.Go(func() {
+		defer cancel(nil)
+		err := l.copy(ctx, d, c, url, wanted)
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		l.endCopy(d, c, err)
+	})
+}
+
+func (l *Loader) endCopy(d *download, c *peerCopy, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j := d.job
+	d.copy = nil
+	l.poke()
+	switch {
+	case err == nil:
+		delete(j.shunned, c.peer)
+		d.refusedBy = c.peer // it has sent all that it can
+	case !errors.Is(err, context.Canceled):
+		s := j.shunned[c.peer]
+		if errors.Is(err, errPeerSlow) || errors.Is(err, errPeerSilent) {
+			s.failures = max(s.failures, 4) // finding out again takes seconds
+		}
+		if now := time.Now(); !s.until.After(now) {
+			l.Log.Info("fetching from the store instead of a peer", "peer", c.peer, "shard", d.replica.shardID, "cause", err)
+			j.shunned[c.peer] = shun{now.Add(min(firstShun<<min(s.failures, 16), maxShun)), s.failures + 1}
+		}
+	}
+}
+
+// copy receives files until the peer has no more.
+func (l *Loader) copy(ctx context.Context, d *download, c *peerCopy, url string, wanted []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(wanted))
+	if err != nil {
+		return err
+	}
+	c.touch()
+	response, err := l.Peers.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the peer answered %s", response.Status)
+	}
+	in := bufio.NewReader(c.reader(response.Body, &d.job.peerBytes))
+	for {
+		var header [frameHeader]byte
+		if _, err := io.ReadFull(in, header[:]); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		index := binary.BigEndian.Uint32(header[:])
+		switch {
+		case index == waitFrame:
+			var leader [2]float64
+			err = binary.Read(in, binary.BigEndian, &leader)
+			c.leader.Store(&speed{leader[0], leader[1]})
+		case int64(index) < int64(len(d.files)):
+			c.leader.Store(nil)
+			err = l.copyFile(ctx, d, &d.files[index], in)
+		default:
+			err = fmt.Errorf("the peer sent file %d of %d", index, len(d.files))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// copyFile receives one file. Whatever goes wrong, the rest of it comes from the store, and the
+// backup is not blamed.
+func (l *Loader) copyFile(ctx context.Context, d *download, f *file, in io.Reader) error {
+	if err := d.pack.open(l.Engine); err != nil {
+		return err
+	}
+	var untouched bool
+	l.locked(func() {
+		if untouched = f.next == 0; untouched {
+			f.next = f.Size
+		}
+	})
+	if !untouched {
+		return fmt.Errorf("the peer sent %s unasked", f.Name)
+	}
+	h := sha256.New()
+	n, err := d.write(piece{f, 0, f.Size}, h, readerFunc(func(p []byte) (int, error) {
+		n, err := in.Read(p)
+		l.yieldFor(ctx, n)
+		return n, err
+	}))
+	if err == nil && !bytes.Equal(h.Sum(nil), f.Sha256) {
+		d.fetched.Add(-n)
+		n, err = 0, fmt.Errorf("the peer sent %s with the wrong hash", f.Name)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f.hash, f.hashed, f.written = h, n, n
+	if err != nil {
+		d.again = append(d.again, piece{f, n, f.Size})
+		return err
+	}
+	f.checked = true
+	d.settle(f)
+	return nil
+}
+
+// yieldFor holds a copy that has received n bytes to the rate that clients leave.
+func (l *Loader) yieldFor(ctx context.Context, n int) {
+	l.mu.Lock()
+	now := time.Now()
+	l.yieldMeter.Spend(now, float64(n), l.yieldRate)
+	wait := l.yieldMeter.Due().Sub(now)
+	l.mu.Unlock()
+	if wait > 0 {
+		sleep(ctx, wait)
+	}
+}

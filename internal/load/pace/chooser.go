@@ -1,0 +1,165 @@
+package pace
+
+import "time"
+
+// Mode says where a node gets the shards that another node is to lead.
+type Mode int
+
+const (
+	// Measuring fetches only from the store, the node's own shards first. That measures the store
+	// alone, and gives the other replicas something to copy.
+	Measuring Mode = iota
+	// Trying also copies from leaders. If the node runs out of its own shards it fetches others.
+	Trying
+	// Direct fetches every shard from the store, in order.
+	Direct
+	// Shared fetches the node's own shards from the store, and copies the others from their leaders.
+	Shared
+)
+
+// Copies reports whether the mode copies from peers.
+func (m Mode) Copies() bool { return m == Trying || m == Shared }
+
+const (
+	sampleTime = 300 * time.Millisecond
+	// The store's rate is measured until a sample is no more than rising times the last.
+	rising       = 1.2
+	maxMeasuring = 3 * time.Second
+
+	// Sharing must bring shareGain times the store's rate. A trial that did not is only believed if
+	// peers sent at least fairTrial of the bytes, in two samples.
+	shareGain = 1.3
+	fairTrial = 0.15
+	maxTrying = 4 * time.Second
+
+	// Trials come firstGap after a change, and ever further apart while they agree.
+	firstGap = 3 * time.Second
+	maxGap   = time.Minute
+	// No trial is worth making with less than worthwhile left, nor while the store alone gives
+	// nearFull of the most that the node could take.
+	worthwhile = 2 * time.Second
+	nearFull   = 0.8
+)
+
+// Chooser decides, for one job on one node, whether to share downloads. A node cannot tell a slow
+// store from a slow link by looking at the store, so it tries: if copying from peers as well brings
+// in more bytes in all, the store was the limit. Both halves of a trial fetch only bytes that are
+// needed either way.
+type Chooser struct {
+	mode    Mode
+	sharing bool // the last verdict
+	spent   time.Duration
+	gap     time.Duration
+
+	store, peers tally
+	starved      bool    // in this sample
+	alone        float64 // the store's rate without copying
+	fair         int
+	most         float64 // what the node could take, when that was found to be the limit
+}
+
+// Sample is what happened in one tick.
+type Sample struct {
+	Time         time.Duration
+	Store, Peers int64 // bytes received
+	// Hungry says that requests to the store were waiting, and Leads that some of the shards being
+	// fetched are the node's own.
+	Hungry, Leads bool
+	Throttled     bool  // the store limits the request rate
+	Left          int64 // bytes still to fetch
+}
+
+// Mode returns what to do now.
+func (c *Chooser) Mode() Mode { return c.mode }
+
+// Sharing returns the last verdict.
+func (c *Chooser) Sharing() bool { return c.sharing }
+
+// String names the mode.
+func (m Mode) String() string { return [...]string{"measuring", "trying", "direct", "shared"}[m] }
+
+// Tick advances by one sample.
+func (c *Chooser) Tick(s Sample) {
+	switch {
+	case s.Throttled:
+		c.sharing, c.gap = true, firstGap
+		c.enter(Shared)
+		return
+	case c.mode == Measuring && c.sharing && !s.Leads:
+		c.enter(Shared) // going on would fetch what a leader fetches too
+		return
+	}
+	c.spent += s.Time
+	c.store.add(s.Store, s.Time)
+	c.peers.add(s.Peers, s.Time)
+	c.starved = c.starved || !s.Hungry
+	if c.store.time < sampleTime {
+		return
+	}
+	store, peers, starved := c.store.rate(), c.peers.rate(), c.starved
+	c.store, c.peers, c.starved = tally{}, tally{}, false
+	worth := float64(s.Left) > (store+peers)*worthwhile.Seconds()
+	switch c.mode {
+	case Measuring:
+		c.measure(store, starved, worth)
+	case Trying:
+		c.try(store, peers)
+	case Direct:
+		if c.spent >= c.gap && worth && !starved && (c.most == 0 || store < nearFull*c.most) {
+			c.enter(Measuring)
+		}
+	case Shared:
+		if c.spent >= c.gap && worth && !starved {
+			c.enter(Measuring)
+		}
+	}
+}
+
+func (c *Chooser) measure(store float64, starved, worth bool) {
+	steady := c.alone > 0 && store <= rising*c.alone && !starved
+	last := c.alone
+	c.alone = store
+	switch {
+	case steady && worth:
+		c.enter(Trying)
+		c.alone = max(store, (store+last)/2)
+	case steady || c.spent >= maxMeasuring:
+		c.decide(c.sharing, false)
+	}
+}
+
+func (c *Chooser) try(store, peers float64) {
+	total := store + peers
+	if peers >= fairTrial*total && peers > 0 {
+		c.fair++
+		if total > shareGain*c.alone {
+			c.most = 0
+			c.decide(true, true)
+			return
+		}
+	}
+	switch {
+	case c.fair >= 2:
+		c.most = max(total, c.alone)
+		c.decide(false, true)
+	case c.spent >= maxTrying:
+		c.decide(c.sharing, false)
+	}
+}
+
+func (c *Chooser) decide(share, sure bool) {
+	if sure && share == c.sharing {
+		c.gap = clamp(2*c.gap, firstGap, maxGap)
+	} else {
+		c.gap = firstGap
+	}
+	if c.sharing = share; share {
+		c.enter(Shared)
+	} else {
+		c.enter(Direct)
+	}
+}
+
+func (c *Chooser) enter(mode Mode) {
+	*c = Chooser{mode: mode, sharing: c.sharing, gap: c.gap, most: c.most}
+}

@@ -1,0 +1,62 @@
+// Package pace decides how fast a node downloads, and from where. Nobody tells a node how fast its
+// link, its disk or the store is, so each controller works from what it measures:
+//
+//   - [Window]: how much may be in flight, how large a request should be, and when one has stalled
+//   - [Throttle]: how many requests a second a store that answers 503 will bear
+//   - [Yield]: how much bandwidth to give up for clients
+//   - [Chooser]: whether replicas should share one download
+//
+// All are plain state machines with usable zero values. They have no clock, lock or goroutine: the
+// caller feeds them events, and a tick every 50 ms or so while there is work.
+package pace
+
+import (
+	"math"
+	"time"
+)
+
+// slack is how much unused time a Meter makes up for. It covers a late timer without causing a burst.
+const slack = 25 * time.Millisecond
+
+// Meter spaces out work to hold a rate. It lets work start on credit, so any size fits.
+type Meter struct{ due time.Time }
+
+// Due returns when the next work may start.
+func (m *Meter) Due() time.Time { return m.due }
+
+// Spend pays for units at rate a second; negative units are a refund. A rate of zero is no limit.
+func (m *Meter) Spend(now time.Time, units, rate float64) {
+	if rate <= 0 {
+		m.due = time.Time{}
+		return
+	}
+	if earliest := now.Add(-slack); m.due.Before(earliest) {
+		m.due = earliest
+	}
+	m.due = m.due.Add(time.Duration(units / rate * float64(time.Second)))
+}
+
+// Smooth moves mean towards a sample that covers dt, forgetting the past over about memory.
+func Smooth(mean, sample float64, dt, memory time.Duration) float64 {
+	return sample + (mean-sample)*math.Exp(-dt.Seconds()/memory.Seconds())
+}
+
+// tally measures a rate over a stretch of ticks.
+type tally struct {
+	units float64
+	time  time.Duration
+}
+
+func (t *tally) add(units int64, dt time.Duration) {
+	t.units += float64(units)
+	t.time += dt
+}
+
+func (t tally) rate() float64 {
+	if t.time == 0 {
+		return 0
+	}
+	return t.units / t.time.Seconds()
+}
+
+func clamp[T int | int64 | float64 | time.Duration](v, low, high T) T { return min(max(v, low), high) }

@@ -1,0 +1,183 @@
+package pace
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestMeterHoldsItsRateAndSavesUpLittle(t *testing.T) {
+	var m Meter
+	start := time.Unix(1e9, 0)
+	m.Spend(start.Add(-time.Hour), 1, 1000)
+	sent := 0.0
+	for now := start; now.Sub(start) < 10*time.Second; now = now.Add(7 * time.Millisecond) {
+		for !m.Due().After(now) {
+			m.Spend(now, 30, 1000)
+			sent += 30
+		}
+		if allowed := 1000*(now.Sub(start)+slack).Seconds() + 31; sent > allowed {
+			t.Fatalf("sent %.0f by %v", sent, now.Sub(start))
+		}
+	}
+	if sent < 9950 {
+		t.Errorf("sent %.0f of 10000", sent)
+	}
+}
+
+// throttled simulates nodes that would each send demand requests a second to a store that accepts
+// limit in all, and refuses a share of those at random.
+func throttled(nodes []Throttle, demand, limit, noise float64, length time.Duration) (accepted []float64, refused float64) {
+	random := rand.New(rand.NewPCG(3, 4))
+	accepted = make([]float64, len(nodes))
+	credit, tokens := make([]float64, len(nodes)), 0.0
+	const step = 5 * time.Millisecond
+	for t := step; t <= length; t += step {
+		tokens = min(tokens+limit*step.Seconds(), limit/10)
+		var senders []int
+		for i := range nodes {
+			n, rate := &nodes[i], demand
+			if n.Tick(step); n.Rate() > 0 && n.Rate() < demand {
+				rate = n.Rate()
+				n.Held()
+			}
+			for credit[i] += rate * step.Seconds(); credit[i] >= 1; credit[i]-- {
+				senders = append(senders, i)
+			}
+		}
+		random.Shuffle(len(senders), func(i, j int) { senders[i], senders[j] = senders[j], senders[i] })
+		for _, i := range senders {
+			refuse := tokens < 1 || random.Float64() < noise
+			if nodes[i].Answered(refuse); refuse {
+				refused += 1 / length.Seconds()
+			} else {
+				tokens--
+				accepted[i] += 1 / length.Seconds()
+			}
+		}
+	}
+	return accepted, refused
+}
+
+func sum(values []float64) (total float64) {
+	for _, v := range values {
+		total += v
+	}
+	return total
+}
+
+func TestThrottleFillsAStoreWithFewRefusals(t *testing.T) {
+	for _, c := range []struct {
+		nodes int
+		limit float64
+	}{{3, 5500}, {30, 5500}, {150, 10000}, {500, 5500}} {
+		nodes := make([]Throttle, c.nodes)
+		throttled(nodes, 4000, c.limit, 0, 4*time.Second)
+		accepted, refused := throttled(nodes, 4000, c.limit, 0, 15*time.Second)
+		slices.Sort(accepted)
+		t.Logf("%d nodes: %.0f accepted, %.0f refused; %.0f to %.0f each", c.nodes, sum(accepted), refused, slices.Min(accepted), slices.Max(accepted))
+		if sum(accepted) < 0.98*c.limit || refused > 0.25*c.limit || accepted[c.nodes/10] < c.limit/float64(c.nodes)/3 {
+			t.Error("want the store full, few refusals and fair shares")
+		}
+	}
+}
+
+func TestThrottleIgnoresStrayRefusalsAndLetsGo(t *testing.T) {
+	nodes := make([]Throttle, 30)
+	limited := func(n Throttle) bool { return n.Rate() > 0 }
+	for range 20 {
+		if throttled(nodes, 30, 1e6, 0.02, time.Second); slices.ContainsFunc(nodes, limited) {
+			t.Fatal("2% of refusals started a limit")
+		}
+	}
+	throttled(nodes, 300, 1000, 0, 5*time.Second)
+	if throttled(nodes, 300, 1e6, 0.02, 40*time.Second); slices.ContainsFunc(nodes, limited) {
+		t.Error("a limit outlived its cause")
+	}
+}
+
+func TestYieldTradesBandwidthForLatency(t *testing.T) {
+	const link = 5e6
+	// run returns the mean rate when clients are slow above a share of the link.
+	run := func(y *Yield, slowAbove float64, length time.Duration) (mean float64) {
+		for t := tick; t <= length; t += tick {
+			rate, latency := link, 2*time.Millisecond
+			if y.Rate() > 0 {
+				rate = min(link, y.Rate())
+			}
+			if rate > slowAbove*link {
+				latency = 40 * time.Millisecond
+			}
+			for range 4 {
+				y.Observe(latency, true)
+			}
+			y.Tick(tick, rate)
+			mean += rate / link / float64(length/tick)
+		}
+		return mean
+	}
+	var y Yield
+	for range 100 {
+		y.Observe(2*time.Millisecond, false)
+	}
+	for _, c := range []struct{ slowAbove, low, high float64 }{{2, 0.99, 1.01}, {0.9, 0.85, 0.9}, {0, minShare - 0.01, minShare + 0.05}, {2, 0.99, 1.01}} {
+		run(&y, c.slowAbove, 20*time.Second)
+		if got := run(&y, c.slowAbove, 20*time.Second); got < c.low || got > c.high {
+			t.Errorf("with clients slow above %.1f of the link, used %.2f of it", c.slowAbove, got)
+		}
+	}
+}
+
+// choose simulates one node of a cluster in step, and returns the bytes that it got from each source.
+func choose(c *Chooser, link, storeShare float64, length time.Duration) (store, peers float64) {
+	backlog := 0.0 // fetched by leaders and not yet copied
+	for t := tick; t <= length; t += tick {
+		room := link * tick.Seconds()
+		fromStore, fromPeers := min(storeShare*tick.Seconds(), room), 0.0
+		if c.Mode().Copies() {
+			fromStore = min(fromStore, room/3)
+			fromPeers = min(backlog+2*fromStore, room-fromStore)
+		}
+		if backlog += 2*fromStore - fromPeers; c.Mode() == Direct {
+			backlog = 0
+		}
+		store, peers = store+fromStore, peers+fromPeers
+		c.Tick(Sample{Time: tick, Store: int64(fromStore), Peers: int64(fromPeers), Hungry: true, Leads: true, Left: 1e12})
+	}
+	return store, peers
+}
+
+func TestChooserSharesExactlyWhenTheStoreIsTheLimit(t *testing.T) {
+	var c Chooser
+	if choose(&c, 20e6, 1.7e6, 1200*time.Millisecond); c.Mode() != Shared {
+		t.Errorf("%v behind a full store", c.Mode())
+	}
+	if store, peers := choose(&c, 20e6, 1.7e6, time.Minute); peers < 1.95*store {
+		t.Errorf("copied %.0f and fetched %.0f behind a full store", peers, store)
+	}
+
+	if choose(&c, 20e6, 100e6, 2*maxGap); c.Mode() != Direct {
+		t.Errorf("%v once the store has room", c.Mode())
+	}
+	if choose(&c, 20e6, 2e6, 2*maxGap); !c.Sharing() {
+		t.Error("not sharing once the store is full again")
+	}
+
+	c = Chooser{}
+	if store, peers := choose(&c, 5e6, 100e6, 40*time.Second); peers > 0.02*store {
+		t.Errorf("copied %.0f and fetched %.0f on a full link", peers, store)
+	}
+	if c.Tick(Sample{Time: tick, Throttled: true}); c.Mode() != Shared {
+		t.Errorf("%v while the store refuses requests", c.Mode())
+	}
+}
+
+func TestChooserMakesNoTrialNearTheEnd(t *testing.T) {
+	var c Chooser
+	for range 200 {
+		if c.Tick(Sample{Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e6}); c.Mode().Copies() {
+			t.Fatal("copies with a second's work left")
+		}
+	}
+}

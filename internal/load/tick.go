@@ -1,0 +1,148 @@
+package load
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/load/pace"
+)
+
+const (
+	tickEvery   = 50 * time.Millisecond
+	reportEvery = 500 * time.Millisecond
+	// After forgetAfter with nothing to fetch, the next download starts gently again.
+	forgetAfter = 5 * time.Second
+	speedMemory = time.Second
+
+	// longestStall is the most patience that a request gets, and all that fixed tokens give.
+	longestStall = 2 * time.Minute
+)
+
+// clients is the Loader's view of client latency. It has its own lock, as every request passes it.
+type clients struct {
+	mu          sync.Mutex
+	yield       pace.Yield
+	downloading bool
+}
+
+// ObserveClient notes how long a client's request took on this node. Downloads slow down while
+// requests take much longer than they do otherwise.
+func (l *Loader) ObserveClient(latency time.Duration) {
+	c := &l.clients
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.yield.Observe(latency, c.downloading)
+}
+
+// tick returns the rate that clients leave for downloads, or zero for no limit.
+func (c *clients) tick(dt time.Duration, inflow float64, downloading bool) float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.downloading = downloading; downloading {
+		c.yield.Tick(dt, inflow)
+	} else {
+		c.yield.Rest()
+	}
+	return c.yield.Rate()
+}
+
+// speed is how fast a node fetches from a store.
+type speed struct{ bytes, files float64 }
+
+func (s *speed) smooth(bytes, files int64, dt time.Duration) {
+	s.bytes = pace.Smooth(s.bytes, float64(bytes)/dt.Seconds(), dt, speedMemory)
+	s.files = pace.Smooth(s.files, float64(files)/dt.Seconds(), dt, speedMemory)
+}
+
+// keepTime ticks when a tick is due, for as long as there is something to fetch.
+func (l *Loader) keepTime(now time.Time) {
+	fetching := false
+	for _, j := range l.jobs {
+		fetching = fetching || len(j.fetching) > 0
+	}
+	switch {
+	case !fetching:
+		l.ticked, l.yieldRate = time.Time{}, l.clients.tick(0, 0, false)
+		return
+	case l.ticked.IsZero():
+		if now.Sub(l.reported) > forgetAfter && l.window.InFlight() == 0 {
+			l.window = pace.Window{}
+		}
+		l.ticked = now
+	case now.Sub(l.ticked) >= tickEvery:
+		l.tick(now, now.Sub(l.ticked))
+		l.ticked = now
+	}
+	l.pokeAt(now, l.ticked.Add(tickEvery))
+}
+
+// tick feeds the controllers with what happened in the last dt.
+func (l *Loader) tick(now time.Time, dt time.Duration) {
+	report := now.Sub(l.reported) >= reportEvery
+	if report {
+		l.reported = now
+	}
+	var store, peers int64
+	adaptive := false
+	for _, j := range l.jobs {
+		if !j.runs() || len(j.fetching) == 0 {
+			continue
+		}
+		s := l.tickJob(j, dt)
+		store, peers, adaptive = store+s.Store, peers+s.Peers, adaptive || j.tokens() == 0
+		l.judgeCopies(j, now)
+		for _, d := range j.fetching {
+			if report && d.fetched.Load() != d.replica.reported {
+				l.report(d.replica)
+			}
+		}
+	}
+	l.window.Tick(dt, store, !l.slack)
+	l.slack = false
+	l.inflow = pace.Smooth(l.inflow, float64(store+peers)/dt.Seconds(), dt, speedMemory)
+	l.yieldRate = l.clients.tick(dt, max(l.inflow, l.window.Rate()), adaptive)
+	l.hedge(now)
+}
+
+func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
+	store, peers := j.storeBytes.Load(), j.peerBytes.Load()
+	s := pace.Sample{Time: dt, Store: store - j.ticked.store, Peers: peers - j.ticked.peers, Hungry: j.hungry}
+	j.speed.smooth(s.Store, j.files-j.ticked.files, dt)
+	j.copySpeed = pace.Smooth(j.copySpeed, float64(s.Peers)/dt.Seconds(), dt, speedMemory)
+	j.ticked.store, j.ticked.peers, j.ticked.files = store, peers, j.files
+	if j.idle += dt; j.hungry {
+		j.usual, j.idle = j.speed, 0
+	}
+
+	j.throttle.Tick(dt)
+	s.Throttled = j.throttle.Rate() > 0
+	s.Leads = slices.ContainsFunc(j.fetching, func(d *download) bool { return d.replica.leads() && d.wants() })
+	for _, d := range j.fetching {
+		s.Left += d.size - d.fetched.Load()
+	}
+	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
+		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
+	}
+	before := j.chooser.Mode()
+	if j.chooser.Tick(s); j.chooser.Mode() != before {
+		l.Log.Debug("changed where downloads come from", "job", j.id, "mode", j.chooser.Mode(),
+			"store", int64(j.speed.bytes), "peers", int64(j.copySpeed), "throttle", int(j.throttle.Rate()), "requests", l.window.InFlight())
+	}
+	return s
+}
+
+// hedge gives up on requests that have stopped moving. Their rest is asked for at once on another
+// connection, with twice the patience in case the store is just slow.
+func (l *Loader) hedge(now time.Time) {
+	patience := l.window.Patience()
+	for q := range l.requests {
+		limit := min(patience<<min(q.file.stalls, 8), longestStall)
+		if q.download.job.tokens() > 0 {
+			limit = longestStall
+		}
+		if q.silence(now) > limit {
+			q.cancel(errStalled)
+		}
+	}
+}
