@@ -19,6 +19,9 @@ const (
 	// noJob has the shards of created tables, which are empty.
 	noJob = 0
 
+	// waitingShare of the time spent waiting for others shows that the node has speed to spare.
+	waitingShare = 0.3
+
 	// Failures with no success between them are trouble after troubleAfter. From the
 	// outageFailures-th on, the job only sends a request every outageGap.
 	troubleAfter   = 2 * time.Second
@@ -51,6 +54,7 @@ type job struct {
 	hungry       bool          // it has a request for the store, and waits for budget
 	idle         time.Duration // since it was last hungry
 	speed, usual speed         // from the store: now, and when it was last hungry
+	waited       float64       // the recent share of time in which something other than this node was the limit
 	copySpeed    float64
 	ticked       struct{ store, peers, files int64 } // the counters at the last tick
 
@@ -96,7 +100,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 	var reports []*pb.JobReport
 	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
-			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Traffic: &api.Traffic{
+			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waited > waitingShare, Traffic: &api.Traffic{
 				StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
 				Requests: j.requests, Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
 			}})

@@ -124,12 +124,25 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
 		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
 	}
+	j.waited = pace.Smooth(j.waited, l.waiting(j), dt, speedMemory/2)
 	before := j.chooser.Mode()
 	if j.chooser.Tick(s); j.chooser.Mode() != before {
 		l.Log.Debug("changed where downloads come from", "job", j.id, "mode", j.chooser.Mode(),
 			"store", int64(j.speed.bytes), "peers", int64(j.copySpeed), "throttle", int(j.throttle.Rate()), "requests", l.window.InFlight())
 	}
 	return s
+}
+
+// waiting returns 1 if the store or the leaders hold a job up now, and 0 if this node's link or disk may.
+func (l *Loader) waiting(j *job) float64 {
+	storeLimits := j.throttle.Rate() > 0 || j.order.RateLimit > 0 || j.chooser.Sharing() && j.mode() != pace.Direct
+	backlog := slices.ContainsFunc(j.fetching, func(d *download) bool {
+		return d.copy != nil && d.copy.leader.Load() == nil || !l.mayStart(d)
+	})
+	if backlog || j.hungry && !storeLimits {
+		return 0
+	}
+	return 1
 }
 
 // hedge gives up on requests that have stopped moving. Their rest is asked for at once on another
