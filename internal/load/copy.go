@@ -38,10 +38,10 @@ var (
 // nothing from the budget, so waiting for the leader costs nothing.
 type peerCopy struct {
 	watch
-	peer  string
-	began time.Time
-	// leader is the leader's own speed while it has nothing to send, and otherwise nil.
-	leader atomic.Pointer[speed]
+	peer    string
+	began   time.Time
+	sending atomic.Bool           // files are arriving, so the limit is not the leader's download
+	leader  atomic.Pointer[speed] // the leader's own speed, as it last said
 }
 
 // shun keeps a job away from a peer that has failed.
@@ -92,7 +92,7 @@ func (l *Loader) judgeCopies(j *job, now time.Time) {
 			continue
 		}
 		slow := j.copySpeed*slowFactor < j.usual.bytes && l.yieldRate == 0
-		if leader := c.leader.Load(); leader != nil {
+		if leader := c.leader.Load(); leader != nil && !c.sending.Load() {
 			slow = leader.bytes*slowFactor < j.usual.bytes && leader.files*slowFactor < j.usual.files
 		}
 		switch {
@@ -178,8 +178,9 @@ func (l *Loader) copy(ctx context.Context, d *download, c *peerCopy, url string,
 			var leader [2]float64
 			err = binary.Read(in, binary.BigEndian, &leader)
 			c.leader.Store(&speed{leader[0], leader[1]})
+			c.sending.Store(false)
 		case int64(index) < int64(len(d.files)):
-			c.leader.Store(nil)
+			c.sending.Store(true)
 			err = l.copyFile(ctx, d, &d.files[index], in)
 		default:
 			err = fmt.Errorf("the peer sent file %d of %d", index, len(d.files))

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/load/pace"
 )
 
@@ -120,26 +121,23 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	s.Leads = slices.ContainsFunc(j.fetching, func(d *download) bool { return d.replica.leads() && d.wants() })
 	for _, d := range j.fetching {
 		s.Left += d.size - d.fetched.Load()
+		s.Backlog = s.Backlog || d.copy != nil && d.copy.sending.Load()
 	}
 	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
 		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
 	}
-	j.waited = pace.Smooth(j.waited, l.waiting(j), dt, speedMemory/2)
-	before := j.chooser.Mode()
-	if j.chooser.Tick(s); j.chooser.Mode() != before {
-		l.Log.Debug("changed where downloads come from", "job", j.id, "mode", j.chooser.Mode(),
-			"store", int64(j.speed.bytes), "peers", int64(j.copySpeed), "throttle", int(j.throttle.Rate()), "requests", l.window.InFlight())
+	j.waited = pace.Smooth(j.waited, l.waiting(j, s), dt, speedMemory/2)
+	shared := j.chooser.Sharing()
+	if j.chooser.Tick(s); j.chooser.Sharing() != shared && j.order.Source == api.Source_SOURCE_AUTO {
+		l.Log.Info("changed whether replicas share downloads", "job", j.id, "sharing", !shared, "throttled", s.Throttled)
 	}
 	return s
 }
 
 // waiting returns 1 if the store or the leaders hold a job up now, and 0 if this node's link or disk may.
-func (l *Loader) waiting(j *job) float64 {
-	storeLimits := j.throttle.Rate() > 0 || j.order.RateLimit > 0 || j.chooser.Sharing() && j.mode() != pace.Direct
-	backlog := slices.ContainsFunc(j.fetching, func(d *download) bool {
-		return d.copy != nil && d.copy.leader.Load() == nil || !l.mayStart(d)
-	})
-	if backlog || j.hungry && !storeLimits {
+func (l *Loader) waiting(j *job, s pace.Sample) float64 {
+	storeLimits := s.Throttled || j.order.RateLimit > 0 || j.mode().Copies() || j.mode() == pace.Measuring && j.chooser.Sharing()
+	if s.Backlog || s.Hungry && !storeLimits || slices.ContainsFunc(j.fetching, func(d *download) bool { return !l.mayStart(d) }) {
 		return 0
 	}
 	return 1

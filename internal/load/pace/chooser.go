@@ -26,11 +26,12 @@ const (
 	rising       = 1.2
 	maxMeasuring = 3 * time.Second
 
-	// Sharing must bring shareGain times the store's rate. A trial that did not is only believed if
-	// peers sent at least fairTrial of the bytes, in two samples.
+	// Sharing must bring shareGain times the store's rate. A trial that did not is only believed if,
+	// in two samples, peers had more to send for fairTrial of the time. A node that is ahead of its
+	// leaders gets little from them whatever its link could carry.
 	shareGain = 1.3
-	fairTrial = 0.15
-	maxTrying = 4 * time.Second
+	fairTrial = 0.7
+	maxTrying = 10 * time.Second
 
 	// Trials come firstGap after a change, and ever further apart while they agree.
 	firstGap = 3 * time.Second
@@ -52,6 +53,7 @@ type Chooser struct {
 	gap     time.Duration
 
 	store, peers tally
+	backlog      time.Duration
 	starved      bool    // in this sample
 	alone        float64 // the store's rate without copying
 	fair         int
@@ -65,6 +67,7 @@ type Sample struct {
 	// Hungry says that requests to the store were waiting, and Leads that some of the shards being
 	// fetched are the node's own.
 	Hungry, Leads bool
+	Backlog       bool  // a peer had more to send than had arrived
 	Throttled     bool  // the store limits the request rate
 	Left          int64 // bytes still to fetch
 }
@@ -74,9 +77,6 @@ func (c *Chooser) Mode() Mode { return c.mode }
 
 // Sharing returns the last verdict.
 func (c *Chooser) Sharing() bool { return c.sharing }
-
-// String names the mode.
-func (m Mode) String() string { return [...]string{"measuring", "trying", "direct", "shared"}[m] }
 
 // Tick advances by one sample.
 func (c *Chooser) Tick(s Sample) {
@@ -92,18 +92,22 @@ func (c *Chooser) Tick(s Sample) {
 	c.spent += s.Time
 	c.store.add(s.Store, s.Time)
 	c.peers.add(s.Peers, s.Time)
+	if s.Backlog {
+		c.backlog += s.Time
+	}
 	c.starved = c.starved || !s.Hungry
 	if c.store.time < sampleTime {
 		return
 	}
 	store, peers, starved := c.store.rate(), c.peers.rate(), c.starved
-	c.store, c.peers, c.starved = tally{}, tally{}, false
+	fair := c.backlog.Seconds() >= fairTrial*c.store.time.Seconds() && peers > 0
+	c.store, c.peers, c.backlog, c.starved = tally{}, tally{}, 0, false
 	worth := float64(s.Left) > (store+peers)*worthwhile.Seconds()
 	switch c.mode {
 	case Measuring:
 		c.measure(store, starved, worth)
 	case Trying:
-		c.try(store, peers)
+		c.try(store, peers, fair)
 	case Direct:
 		if c.spent >= c.gap && worth && !starved && (c.most == 0 || store < nearFull*c.most) {
 			c.enter(Measuring)
@@ -128,17 +132,15 @@ func (c *Chooser) measure(store float64, starved, worth bool) {
 	}
 }
 
-func (c *Chooser) try(store, peers float64) {
+func (c *Chooser) try(store, peers float64, fair bool) {
 	total := store + peers
-	if peers >= fairTrial*total && peers > 0 {
+	if fair {
 		c.fair++
-		if total > shareGain*c.alone {
-			c.most = 0
-			c.decide(true, true)
-			return
-		}
 	}
 	switch {
+	case total > shareGain*c.alone && peers > (shareGain-1)*c.alone:
+		c.most = 0
+		c.decide(true, true)
 	case c.fair >= 2:
 		c.most = max(total, c.alone)
 		c.decide(false, true)

@@ -143,7 +143,7 @@ func choose(c *Chooser, link, storeShare float64, length time.Duration) (store, 
 			backlog = 0
 		}
 		store, peers = store+fromStore, peers+fromPeers
-		c.Tick(Sample{Time: tick, Store: int64(fromStore), Peers: int64(fromPeers), Hungry: true, Leads: true, Left: 1e12})
+		c.Tick(Sample{Time: tick, Store: int64(fromStore), Peers: int64(fromPeers), Backlog: backlog > 1, Hungry: true, Leads: true, Left: 1e12})
 	}
 	return store, peers
 }
@@ -170,6 +170,19 @@ func TestChooserSharesExactlyWhenTheStoreIsTheLimit(t *testing.T) {
 	}
 	if c.Tick(Sample{Time: tick, Throttled: true}); c.Mode() != Shared {
 		t.Errorf("%v while the store refuses requests", c.Mode())
+	}
+}
+
+func TestChooserIsNotMisledByLeadersThatLag(t *testing.T) {
+	var c Chooser
+	for range 100 {
+		s := Sample{Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e12}
+		if c.Mode().Copies() {
+			s.Peers = 12e3
+		}
+		if c.Tick(s); c.Mode() == Direct {
+			t.Fatal("gave up on peers that had nothing more to send")
+		}
 	}
 }
 
