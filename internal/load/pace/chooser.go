@@ -85,7 +85,7 @@ func (c *Chooser) Tick(s Sample) {
 		c.sharing, c.gap = true, firstGap
 		c.enter(Shared)
 		return
-	case c.mode == Measuring && c.sharing && !s.Leads:
+	case c.mode != Shared && c.sharing && !s.Leads:
 		c.enter(Shared) // going on would fetch what a leader fetches too
 		return
 	}
