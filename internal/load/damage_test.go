@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -266,6 +267,32 @@ func TestDiskTroubleEndsByItself(t *testing.T) {
 			on.Store(true)
 			expectTrouble(w.nodeOn(1, disk(&on)), w.shard(1, 2, 2, 2), words, func() { on.Store(false) })
 		})
+	}
+}
+
+func TestASlowDiskHoldsTheStoreBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var shards []*pb.Shard
+	for id := range uint64(10) {
+		shards = append(shards, w.shard(id+1, 1, 4, 400))
+	}
+	release := make(chan struct{})
+	n := w.nodeOn(1, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".pack") {
+			<-release
+		}
+		return nil
+	})))
+	n.load(shards...)
+	eventually(t, "downloading has begun", func() bool { return n.traffic().StoreBytes > 0 })
+	time.Sleep(2 * reportEvery)
+	if got := n.traffic(); got.StoreBytes > got.Requests*bufferSize || got.Requests > 20 {
+		t.Errorf("traffic is %v with the disk stuck, want a few requests of one buffer each", got)
+	}
+	close(release)
+	for _, s := range shards {
+		n.seal(s)
 	}
 }
 

@@ -22,13 +22,14 @@ type download struct {
 	pack    *pack
 	files   []file // one for each entry
 
-	cursor  int     // no file before it has unrequested bytes
-	again   []piece // failed, and ready to be requested again
-	left    int     // files that are neither checked nor damaged
-	started bool
-	ended   chan struct{}  // closed when left reaches zero
-	writers sync.WaitGroup // goroutines that may write to the pack
-	fetched atomic.Int64
+	cursor   int     // no file before it has unrequested bytes
+	again    []piece // failed, and ready to be requested again
+	left     int     // files that are neither checked nor damaged
+	requests int     // in flight
+	started  bool
+	ended    chan struct{}  // closed when left reaches zero
+	writers  sync.WaitGroup // goroutines that may write to the pack
+	fetched  atomic.Int64
 
 	copy      *peerCopy // while it runs, unrequested files are left to it
 	refusedBy string    // a leader that has nothing more to give
@@ -78,7 +79,7 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 			close(d.ended)
 			return
 		}
-		o.job.fetching, o.job.unsorted = append(o.job.fetching, d), true
+		o.job.fetching = insert(o.job.fetching, d, compareDownloads)
 		l.poke()
 	})
 	select {

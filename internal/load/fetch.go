@@ -95,6 +95,7 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 	j.served += size + requestWeight
 	j.lastSent = now
 	j.requests++
+	d.requests++
 	d.writers.Go(func() {
 		defer cancel(nil)
 		n, err := l.read(ctx, q)
@@ -203,6 +204,7 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 	defer l.mu.Unlock()
 	d, f, j, now := q.download, q.file, q.download.job, time.Now()
 	delete(l.requests, q)
+	d.requests--
 	l.window.Give(q.cost)
 	f.written += n
 	if q.hash != nil {

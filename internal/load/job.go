@@ -139,13 +139,21 @@ func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
 func (j *job) sort() {
 	if j.unsorted {
 		slices.SortFunc(j.queue, compareReplicas)
-		slices.SortFunc(j.fetching, func(a, b *download) int { return compareReplicas(a.replica, b.replica) })
+		slices.SortFunc(j.fetching, compareDownloads)
 		j.unsorted = false
 	}
 }
 
 func compareReplicas(a, b *replica) int {
 	return cmp.Or(cmp.Compare(a.priority(), b.priority()), cmp.Compare(a.shardID, b.shardID))
+}
+
+func compareDownloads(a, b *download) int { return compareReplicas(a.replica, b.replica) }
+
+// insert adds an item to a sorted list.
+func insert[T any](list []T, item T, compare func(a, b T) int) []T {
+	i, _ := slices.BinarySearchFunc(list, item, compare)
+	return slices.Insert(list, i, item)
 }
 
 // outageUntil returns when a job whose requests all fail may try the next.

@@ -140,8 +140,9 @@ func (l *Loader) Want(shard *pb.Shard, id uint64) {
 		r.damage, r.doubts = nil, 0
 		r.interrupt()
 	}
-	r.shard, r.job = shard, l.job(shard.Job)
-	r.job.unsorted = true
+	r.job = l.job(shard.Job)
+	r.job.unsorted = r.job.unsorted || r.shard != nil && r.priority() != shard.GetContent().GetPriority()
+	r.shard = shard
 	l.reconcile(r)
 	l.report(r)
 }

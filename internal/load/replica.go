@@ -95,7 +95,7 @@ func (l *Loader) reconcile(r *replica) {
 	}
 	if r.queue == nil && r.pending() {
 		r.queue = r.job
-		r.job.queue, r.job.unsorted = append(r.job.queue, r), true
+		r.job.queue = insert(r.job.queue, r, compareReplicas)
 	}
 	if r.stop == nil && (r.staleLease() || r.staleDownload()) {
 		l.work(r, func(context.Context) { l.tidy(r) })

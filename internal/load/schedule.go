@@ -22,6 +22,12 @@ const (
 	behindShards = 4
 	behindTime   = 2 * time.Second
 
+	// Writes to one file take turns in the kernel, so beyond packRate bytes a second, requests go
+	// to the next shard.
+	packRate = 500e6
+
+	lastShards = 6
+
 	// requestWeight is what a request counts for, in bytes, when jobs share the budget.
 	requestWeight = 16 << 10
 
@@ -150,22 +156,31 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	}
 	j.sort()
 	mode := j.mode()
-	var other *download // the first that a peer could provide
+	// Within a priority, a node's own shards go first while it measures, and at the end, where that
+	// leaves no read-back for last.
+	ownFirst := mode == pace.Measuring && !j.chooser.Sharing() || mode == pace.Direct && j.tokens() == 0 && len(j.queue) <= lastShards
+	var second *download // to be taken if nothing better follows
 	for _, d := range j.fetching {
+		if !d.wants() || !l.mayStart(d) {
+			continue
+		}
+		own := len(d.again) > 0 || d.replica.leads() || mode != pace.Direct && l.source(d, now) == ""
 		switch {
-		case !d.wants() || !l.mayStart(d):
-		case other != nil && mode == pace.Measuring && !j.chooser.Sharing() && d.replica.priority() > other.replica.priority():
-			return other
-		case len(d.again) > 0:
+		case second != nil && (ownFirst || mode == pace.Direct) && d.replica.priority() > second.replica.priority():
+			return second
+		case d.copy != nil && len(d.again) == 0, mode == pace.Shared && !own:
+		case (own || mode == pace.Direct && !ownFirst) && !l.crowded(d):
 			return d
-		case d.copy != nil:
-		case mode == pace.Direct || l.source(d, now) == "":
-			return d
-		case other == nil && mode != pace.Shared:
-			other = d
+		case second == nil:
+			second = d
 		}
 	}
-	return other
+	return second
+}
+
+// crowded reports whether d's pack is being written as fast as one file can be.
+func (l *Loader) crowded(d *download) bool {
+	return float64(d.requests)*l.window.Rate() > packRate*float64(l.window.InFlight())
 }
 
 // mayStart holds new downloads back while finished ones pile up.
