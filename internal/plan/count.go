@@ -44,6 +44,17 @@ func mergeToEvenCount(shards []Shard, nodes int, bound int64) []Shard {
 	return merged
 }
 
+// joinSmall gives a small shard to a neighbour of whole tables, if it has one.
+// That happens when merging has made a table whole again.
+func joinSmall(shards []Shard) (_ []Shard, ok bool) {
+	for i := range len(shards) - 1 {
+		if a, b := shards[i], shards[i+1]; (a.Small() || b.Small()) && !a.Piece && !b.Piece {
+			return slices.Concat(shards[:i], []Shard{join(a, b)}, shards[i+2:]), true
+		}
+	}
+	return shards, false
+}
+
 // join makes one shard of two pieces of a table, or of two runs of whole tables.
 func join(a, b Shard) Shard {
 	a.Tables = b.FirstTable + b.Tables - a.FirstTable

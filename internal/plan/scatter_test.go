@@ -139,6 +139,7 @@ func TestDoublesUpOnlyAsMuchAsNeeded(t *testing.T) {
 		{zones: []int{4, 3, 3}, shards: 200, doubledUp: 22},             // they stop at 63, 1.05 of 60, so each lacks 11
 		{zones: []int{3, 3}, shards: 100, doubledUp: 100},               // two zones, three copies
 		{zones: []int{334, 333, 333}, shards: 11_400},                   // one spare node
+		{zones: []int{334, 333, 333}, shards: 11_000, doubledUp: 2},     // all lead 11, so a cell of 31 needs 341 of a zone that has 340
 		{zones: []int{9, 1}, shards: 200, doubledUp: 200, oneZone: 137}, // the lone node stops at 63
 	} {
 		p := place(t, equalShards(c.shards), zonesOfSizes(c.zones...))

@@ -148,6 +148,9 @@ func (s *Splitter) Finish() Split {
 	}
 	s.appendCut(&split, group[laterCut])
 	split.Shards = mergeToEvenCount(split.Shards, s.nodes, s.bound)
+	if joined, ok := joinSmall(split.Shards); ok && !s.allowSmall {
+		split.Shards = mergeToEvenCount(joined, s.nodes, s.bound)
+	}
 	return split
 }
 

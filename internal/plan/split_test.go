@@ -95,13 +95,27 @@ func TestOnlyAnUnavoidableShardIsSmall(t *testing.T) {
 		m, o := drawModel(t), drawOptions(t)
 		o.AllowSmall = false
 		split := m.split(o)
-		for _, shard := range split.Shards {
+		for i, shard := range split.Shards {
+			if i > 0 && (shard.Small() || split.Shards[i-1].Small()) && !shard.Piece && !split.Shards[i-1].Piece {
+				t.Fatalf("shards %+v and %+v could be one, and one is small", split.Shards[i-1], shard)
+			}
 			// A small shard has already taken in every table that it could.
 			if shard.Small() && (shard.Piece || split.SmallShards() > 1 || shard.Tables < split.Sections[1]) {
 				t.Fatalf("small shard %+v among %d, with sections %v", shard, split.SmallShards(), split.Sections)
 			}
 		}
 	})
+}
+
+func TestATableMadeWholeAgainTakesInASmallShard(t *testing.T) {
+	for nodes := range 10 {
+		m := new(model)
+		m.add(false, 2, mib, mib)
+		m.add(false, 2)
+		if split := m.split(Options{Nodes: nodes}); len(split.Shards) == 2 && split.SmallShards() > 0 {
+			t.Errorf("%d nodes: %+v", nodes, split.Shards)
+		}
+	}
 }
 
 func TestExplicitSizeBoundsShards(t *testing.T) {

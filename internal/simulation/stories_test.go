@@ -198,3 +198,19 @@ func TestBookkeepingIsLinear(t *testing.T) {
 		last = perTable
 	}
 }
+
+// Placement alone can leave a later job's cluster past P5, most often with uneven zones. Success must wait for the balancer.
+func TestEveryJobOfASeriesEndsWithinP5(t *testing.T) {
+	for seed := range uint64(60) {
+		w := newWorld(t, seed, 0, 1)
+		for zone := range 3 {
+			for range 1 + w.rng.IntN(9) {
+				w.addNode(fmt.Sprint("zone-", zone))
+			}
+		}
+		w.step()
+		for i := range 6 {
+			w.finish(w.submit(fmt.Sprint(i), slices.Repeat([]int64{2 << 20}, 1+w.rng.IntN(20)))) // success checks P4 and P5
+		}
+	}
+}
