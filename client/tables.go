@@ -67,7 +67,7 @@ type listing struct {
 	ctx     context.Context // of the whole listing, which outlives each page's
 
 	stream api.Directory_ListTablesClient // nil until opened
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 }
 
 // next returns the next page, or io.EOF.
@@ -81,8 +81,7 @@ func (l *listing) next(ctx context.Context, _ struct{}) ([]*api.Table, error) {
 		select {
 		case <-time.After(relistPause):
 		case <-ctx.Done():
-			return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE,
-				"unavailable: no leading coordinator listed the tables in time; check that most coordinators are running and reachable")
+			return nil, err
 		}
 	}
 }
@@ -90,18 +89,19 @@ func (l *listing) next(ctx context.Context, _ struct{}) ([]*api.Table, error) {
 func (l *listing) receive(ctx context.Context) (_ *api.ListTablesResponse, err error) {
 	if l.stream == nil {
 		var streamCtx context.Context
-		streamCtx, l.cancel = context.WithCancel(l.ctx)
+		streamCtx, l.cancel = context.WithCancelCause(l.ctx)
 		if l.stream, err = l.client.directory.ListTables(streamCtx, l.request); err != nil {
 			return nil, err
 		}
 	}
-	defer context.AfterFunc(ctx, l.cancel)()
+	cancel := l.cancel
+	defer context.AfterFunc(ctx, func() { cancel(ctx.Err()) })()
 	return l.stream.Recv()
 }
 
 func (l *listing) drop() {
 	if l.cancel != nil {
-		l.cancel()
+		l.cancel(nil)
 	}
 	l.stream = nil
 }

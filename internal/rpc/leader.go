@@ -96,6 +96,7 @@ func (a *attempt) settle(err error) (again bool, _ error) {
 // search runs try at one coordinator after another. If it succeeds, the caller ends the attempt.
 func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt, error) {
 	var cause string
+	answered := false // a coordinator's own account says more than a failure to reach another
 	pause := firstPause
 	for tries := 1; ; tries++ {
 		a := &attempt{leader: l, addr: l.Address()}
@@ -104,12 +105,15 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 		if err == nil {
 			return a, nil
 		}
+		if status.Code(err) == codes.Canceled && expired(ctx) {
+			err = status.FromContextError(context.DeadlineExceeded).Err()
+		}
 		again, err := a.settle(err)
 		if !again {
 			return nil, err
 		}
-		if cause == "" || status.Code(err) != codes.DeadlineExceeded {
-			cause = fmt.Sprintf("%s: %s", a.addr, status.Convert(err).Message())
+		if answer := api.FailureOf(err) != nil; cause == "" || answer || !answered && status.Code(err) != codes.DeadlineExceeded {
+			cause, answered = fmt.Sprintf("%s: %s", a.addr, status.Convert(err).Message()), answer
 		}
 		// Finding a healthy leader takes up to three tries, so only then is there reason to wait.
 		if tries%3 == 0 {
@@ -119,7 +123,7 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 			}
 			pause = min(2*pause, lastPause)
 		}
-		if errors.Is(ctx.Err(), context.Canceled) {
+		if ctx.Err() != nil && !expired(ctx) {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 		if ctx.Err() != nil {
@@ -127,6 +131,11 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 				"unavailable: no leading coordinator answered (%s); check that most coordinators are running and reachable", cause)
 		}
 	}
+}
+
+// expired reports whether time ran out. A long stream has no deadline, and is cancelled with that cause instead.
+func expired(ctx context.Context) bool {
+	return errors.Is(context.Cause(ctx), context.DeadlineExceeded)
 }
 
 // Invoke implements grpc.ClientConnInterface.
