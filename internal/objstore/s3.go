@@ -136,7 +136,11 @@ func (s *s3Store) get(ctx context.Context, name string, offset, length int64) (*
 	} else if offset > 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	return s.transport.RoundTrip(req)
+	resp, err := s.transport.RoundTrip(req)
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("the store at %s does not answer (%w): check that it is running and reachable", req.URL.Host, err)
+	}
+	return resp, err
 }
 
 // objectSize checks that resp is a body that starts at offset, and returns the whole object's size.
