@@ -31,6 +31,9 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
+	if description := os.Getenv(crampedVariable); description != "" {
+		return runCrampedNode(description)
+	}
 	dir, err := os.MkdirTemp("", "longshore-e2e-")
 	if err != nil {
 		return err
