@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/local"
 )
 
 const (
@@ -53,32 +55,36 @@ func (r *run) idleAndFailOver() error {
 	return nil
 }
 
-// tablesLedBy returns the tables whose first shard a node leads.
-func (r *run) tablesLedBy(name string) (tables []int, err error) {
-	var address string
-	for _, node := range r.Cluster.Nodes() {
-		if node.Name == name {
-			address = node.Advertise
-		}
-	}
+func (r *run) address(name string) string {
+	nodes := r.Cluster.Nodes()
+	return nodes[slices.IndexFunc(nodes, func(p local.Process) bool { return p.Name == name })].Advertise
+}
+
+// tablesLedBy returns one table for each shard that a node leads and in which a table begins.
+func (r *run) tablesLedBy(name string) ([]int, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeoutBase)
 	defer cancel()
+	d, address := r.backup.Dataset, r.address(name)
 	var mu sync.Mutex
+	byShard := map[uint64]int{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(locators)
-	for t := range r.backup.Dataset.Tables {
+	for t := range d.Tables {
+		if d.Keys(t) == 0 {
+			continue
+		}
 		group.Go(func() error {
-			reply, err := r.Directory.Locate(ctx, &api.LocateRequest{Table: r.backup.Dataset.TableName(t), Limit: 1})
+			reply, err := r.Directory.Locate(ctx, &api.LocateRequest{Table: d.TableName(t), Limit: 1})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, route := range reply.GetRoutes() {
 				if slices.Index(route.Addresses, address) == 0 {
-					tables = append(tables, t)
+					byShard[route.Shard] = t
 				}
 			}
 			return err
 		})
 	}
-	err = group.Wait()
-	return tables, err
+	err := group.Wait()
+	return slices.Collect(maps.Values(byShard)), err
 }

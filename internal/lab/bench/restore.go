@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	jobID = "bench"
+
 	pollInterval   = 100 * time.Millisecond
 	sampleInterval = 500 * time.Millisecond
 )
@@ -74,6 +76,9 @@ func (r *run) timeJob(submit submit) error {
 	if err := errors.Join(beside.Wait(), profiles()); err != nil {
 		return err
 	}
+	for figure, took := range r.timed {
+		r.set(figure, took.Seconds())
+	}
 	r.recordPolls(polls)
 	r.recordTraffic(before, after, job)
 	if err != nil && timedOut {
@@ -128,12 +133,20 @@ func (r *run) strikeOnTime(ctx context.Context, start time.Time, events []Event)
 
 // strike makes one event happen.
 func (r *run) strike(ctx context.Context, kind EventKind) error {
-	if kind == KillLeader {
-		name, err := r.LeadingCoordinator(ctx)
-		if err != nil {
-			return err
+	switch kind {
+	case KillLeader:
+		took, err := r.killLeader(ctx)
+		if err == nil {
+			r.timed[takeoverSeconds] = took
 		}
-		return r.kill(name)
+		return err
+	case SmallJob:
+		took, err := r.restoreOneTable(ctx)
+		if err == nil {
+			r.timed[oneTableSeconds] = took
+		}
+		return err
+	case SlowNode, DestroyNode:
 	}
 	name := r.victims[len(r.trouble.Exempt)]
 	r.trouble.Exempt = append(r.trouble.Exempt, name)
@@ -162,7 +175,7 @@ func (r *run) recordPolls(polls []Sample) {
 			r.Timeline = append(r.Timeline, poll)
 		}
 	}
-	r.set("slowest_status_seconds", slowest)
+	r.set(slowestStatus, slowest)
 	reached := func(percent int64) int {
 		return slices.IndexFunc(polls, func(s Sample) bool { return 100*s.TablesDone >= percent*r.Tables })
 	}

@@ -67,7 +67,8 @@ type run struct {
 	victims  []string // the nodes, in the order in which faults choose them
 	trouble  rig.Trouble
 	usage    usage
-	degraded bool // a node was killed after the restore, so some replicas cannot answer
+	timed    map[string]time.Duration // figures that events measure, while the restore runs
+	degraded bool                     // a node was killed after the restore, so some replicas cannot answer
 
 	stopWatchingDisk func()
 }
@@ -81,7 +82,7 @@ func Run(ctx context.Context, s Scenario, o Options) (_ Result, err error) {
 	s = s.Scaled(o.Scale)
 	s.Data.Seed, s.Store.Seed = o.Seed, o.Seed
 	request := restoreRequest(s, o)
-	r := &run{ctx: ctx, scenario: s, options: o, usage: usage{costs: map[string]cost{}}, trouble: rig.Trouble{Any: s.faulty()}, Result: Result{
+	r := &run{ctx: ctx, scenario: s, options: o, timed: map[string]time.Duration{}, usage: usage{costs: map[string]cost{}}, trouble: rig.Trouble{Any: s.faulty()}, Result: Result{
 		Scenario: s.Name, Policy: policyName(o, request), Seed: o.Seed, Scale: o.Scale, Nodes: s.Nodes, Figures: map[string]float64{},
 	}}
 	if s.PlanOnly {

@@ -56,6 +56,8 @@ const (
 	DestroyNode
 	// KillLeader kills the leading coordinator.
 	KillLeader
+	// SmallJob restores one small table in a second job.
+	SmallJob
 )
 
 // Goal bounds one of a result's figures.
@@ -111,7 +113,7 @@ func (s Scenario) Floor(bytes int64) time.Duration {
 		case DestroyNode:
 			rate -= link
 			left += link * when // what it had received is lost
-		case KillLeader:
+		case KillLeader, SmallJob:
 		}
 	}
 	return seconds(max(healthy, at+left/rate))

@@ -93,12 +93,19 @@ func Scenarios() (all []Scenario) {
 
 	s = capped(150, 2*mb, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 1_100_000})
 	s.Store.Requests = 10_000
-	add("tallowmere", "64,000 tables and 1.1 million files on 150 nodes", s,
-		atMost(floorRatio, 1.25), atMost(nodePeakMB, 256), atMost(coordinatorPeakMB, 1000))
+	s.after = (*run).restartNode
+	add("tallowmere", "64,000 tables and 1.1 million files on 150 nodes; then a node restarts", s,
+		atMost(floorRatio, 1.25), atMost(nodePeakMB, 256), atMost(coordinatorPeakMB, 1000), atMost(slowestStatus, 0.1), atMost(restartSeconds, 10))
 
-	manyTables := map[int][]Goal{64_000: {atMost(wallSeconds, 20)}, 1_000_000: {atMost(wallSeconds, 300), atMost(coordinatorPeakMB, 2000), atMost(nodePeakMB, 2000)}}
+	s.Events, s.after = []Event{{SmallJob, 0.1}, {KillLeader, 0.5}}, nil
+	add("takeover", "the same, with a small job beside it and the leading coordinator killed", s,
+		atMost(floorRatio, 1.25), atMost(takeoverSeconds, 5), atMost(oneTableSeconds, 10))
+
+	manyTables := map[int][]Goal{64_000: {atMost(wallSeconds, 20)}, 1_000_000: {atMost(wallSeconds, 300), atMost(coordinatorPeakMB, 2000), atMost(nodePeakMB, 2000), atMost(oneTableSeconds, 3)}}
 	for _, tables := range []int{2000, 10_000, 64_000, 1_000_000} {
-		add(fmt.Sprint("many-tables/", tables), units.Count(tables)+" tables of one tiny file", capped(12, 0, gen.TinyTables(tables, 0)), manyTables[tables]...)
+		s = capped(12, 0, gen.TinyTables(tables, 0))
+		s.after = (*run).timeOneTable
+		add(fmt.Sprint("many-tables/", tables), units.Count(tables)+" tables of one tiny file; then one of them again", s, manyTables[tables]...)
 	}
 
 	s = capped(150, 0, gen.TinyTables(140_000, 0))
