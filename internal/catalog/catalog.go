@@ -53,6 +53,7 @@ type Catalog struct {
 	shards *btree.BTreeG[*pb.Shard]       // by start key
 
 	// Indexes, rebuilt from the records above.
+	nodeList   []*pb.NodeRecord // by name
 	names      *btree.BTreeG[name]
 	shardByID  map[uint64]*pb.Shard
 	jobByID    map[string]*pb.JobRecord

@@ -55,7 +55,7 @@ func Read(from io.Reader) (*Catalog, error) {
 		case *pb.Record_Header:
 			c.header = k.Header
 		case *pb.Record_Node:
-			c.nodes[k.Node.Name] = k.Node
+			c.putNode(k.Node)
 		case *pb.Record_Job:
 			c.putJob(k.Job)
 		case *pb.Record_Table:

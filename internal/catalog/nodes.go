@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/pb"
@@ -21,11 +20,19 @@ type Holding struct {
 // Node returns a node's record, or nil.
 func (c *Catalog) Node(name string) *pb.NodeRecord { return c.nodes[name] }
 
-// Nodes returns every node's record, by name.
-func (c *Catalog) Nodes() []*pb.NodeRecord {
-	return slices.SortedFunc(maps.Values(c.nodes), func(a, b *pb.NodeRecord) int {
+// Nodes returns every node's record, by name. The caller must not change the list.
+func (c *Catalog) Nodes() []*pb.NodeRecord { return c.nodeList }
+
+func (c *Catalog) putNode(n *pb.NodeRecord) {
+	c.nodes[n.Name] = n
+	i, found := slices.BinarySearchFunc(c.nodeList, n, func(a, b *pb.NodeRecord) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
+	if found {
+		c.nodeList[i] = n
+	} else {
+		c.nodeList = slices.Insert(c.nodeList, i, n)
+	}
 }
 
 // Holding returns what a node holds. The caller must not change its sets.
@@ -52,7 +59,7 @@ func (c *Catalog) register(n *pb.NodeRecord) error {
 		}
 		n.State = pb.NodeRecord_ACTIVE
 	}
-	c.nodes[n.Name] = n
+	c.putNode(n)
 	if old == nil {
 		for _, job := range c.unfinished {
 			addExempt(job, n.Name)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/health"
@@ -16,6 +17,11 @@ const (
 	slowShare = 0.5
 	// margin is the least gain, in seconds, that is worth a move.
 	margin = 0.5
+	// evidence is the share of the time left for which a node must have been slow. Early in a
+	// job much is at stake and nothing is lost by waiting, as the others have work of their own.
+	evidence = 0.25
+	// stuck is how long a node must have been slow before it loses a replica that it has fetched whole.
+	stuck = 10 * time.Second
 )
 
 // pace is how fast the nodes load, and when each will be done.
@@ -44,14 +50,21 @@ func measure(v *health.View) pace {
 		p.eta[n.Name] = float64(v.Status(n.Name).Backlog()) / p.rate[n.Name]
 		etas = append(etas, p.eta[n.Name])
 	}
-	late := 1.5*median(etas) + 2*margin
+	left := median(etas)
+	span := time.Duration(min(evidence*left, health.Memory.Seconds()) * float64(time.Second))
 	for _, n := range nodes {
 		status := v.Status(n.Name)
-		if _, current := status.Rate(); current && !waiting(status) && p.rate[n.Name] < slowShare*p.median && p.eta[n.Name] > late {
+		if p.eta[n.Name] > 1.5*left+2*margin && !waiting(status) && p.lags(status, 0) && p.lags(status, span) {
 			p.slow = append(p.slow, n.Name)
 		}
 	}
 	return p
+}
+
+// lags reports whether a node has been slow over the last span.
+func (p pace) lags(status *health.Status, span time.Duration) bool {
+	rate, known := status.RateOver(span)
+	return known && rate < slowShare*p.median
 }
 
 // waiting reports whether a node's rate is set by the peers that it copies from, and so says nothing about it.
@@ -87,7 +100,7 @@ func Rescatter(r *balance.Round) {
 	}
 	p := measure(v)
 	for _, node := range p.slow {
-		moved := false
+		moved, isStuck := false, p.lags(v.Status(node), stuck)
 		for _, w := range unfinished(v, node, movable) {
 			done := func(t *balance.Target) float64 {
 				if r.Crowded(t) || v.Status(t.Name).Jobs[w.shard.Job].GetTrouble() != "" {
@@ -98,7 +111,7 @@ func Rescatter(r *balance.Round) {
 				}
 				return math.Inf(1)
 			}
-			if r.Full() || r.Busy(w.shard) {
+			if r.Full() || r.Busy(w.shard) || w.left == 1 && !isStuck {
 				continue
 			}
 			if t := r.Best(w.shard, w.replica, done); t != nil {
