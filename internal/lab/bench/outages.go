@@ -30,7 +30,7 @@ func (r *run) restoreOneTable(ctx context.Context) (time.Duration, error) {
 	}
 	start := time.Now()
 	request := &api.RestoreRequest{Id: "small", Url: r.backup.URL, Tables: []string{d.TableName(t)}, Prefix: smallPrefix}
-	if _, err := r.restore(ctx, request, func(*api.Job) {}); err != nil {
+	if _, err := r.follow(ctx, r.submitRestore(request), func(*api.Job) {}); err != nil {
 		return 0, fmt.Errorf("one table: %w", err)
 	}
 	took := time.Since(start)
