@@ -19,7 +19,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 )
@@ -155,50 +154,15 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	if s.drain {
 		w.Go(running, "removing a node", n.removeNode)
 	}
+	if s.lose {
+		w.Go(running, "giving up a node", n.loseNode)
+	}
 	n.run(running)
 	c.store.SetCaps(0, 0)
 	w.Finish(running)
 	stop()
 	<-watched
 	return nil
-}
-
-func (n *nemesis) addNode(ctx context.Context, random *rand.Rand, w *workload.Workload) error {
-	workload.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
-	spare := n.Nodes()[n.nodes]
-	n.record.Addf(history.Note, "add %s", spare.Name)
-	if err := n.Start(spare.Name); err != nil {
-		return err
-	}
-	n.mu.Lock()
-	n.members = append(n.members, spare)
-	n.mu.Unlock()
-	return workload.Retry(ctx, func() error { return w.FindNodes(ctx, spare.Name) })
-}
-
-// removeNode drains the last of the first nodes, and retires it.
-func (n *nemesis) removeNode(ctx context.Context, random *rand.Rand) error {
-	workload.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
-	name := n.Nodes()[n.nodes-1].Name
-	n.record.Addf(history.Note, "drain %s", name)
-	change := func(action api.ChangeNodeRequest_Action) error {
-		return workload.Retry(ctx, func() error {
-			reply, err := n.admin.ChangeNode(ctx, &api.ChangeNodeRequest{Action: action, Name: name})
-			if reply.GetReplicasLeft() > 0 {
-				return fmt.Errorf("%s still holds %d replicas", name, reply.ReplicasLeft)
-			}
-			return err
-		})
-	}
-	if err := change(api.ChangeNodeRequest_ACTION_DRAIN); err != nil {
-		return err
-	}
-	// A retired node may exit, so no fault and no watch applies to it from here on.
-	for len(n.hold([]string{name})) == 0 && ctx.Err() == nil {
-		workload.Sleep(ctx, 50*time.Millisecond)
-	}
-	defer n.record.Addf(history.Note, "removed %s", name)
-	return errors.Join(change(api.ChangeNodeRequest_ACTION_REMOVE), n.Kill(name))
 }
 
 // keep writes a run's history, and removes what is large and says little.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -88,7 +87,14 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 	case f.kind == powerCut:
 		return n.crash(targets, powercut.Cut, wait)
 	case f.kind == wipe:
-		return n.crash(targets, func(dir string) error { return errors.Join(os.RemoveAll(dir), powercut.Settle(dir)) }, wait)
+		return n.crash(targets, wipeDisk, wait)
+	case f.kind == corrupt:
+		return n.crash(targets, func(dir string) error { return n.spoil(dir, f.choice) }, wait)
+	case f.kind == fill:
+		inData := func(do func(string) error) error {
+			return each(targets, func(name string) error { return do(n.DataDir(name)) })
+		}
+		return errors.Join(inData(powercut.Fill), wait(), inData(powercut.Free))
 	case f.kind == rollBack:
 		return errors.Join(n.crash(targets, saveImage, nil), wait(), n.crash(targets, restoreImage, nil))
 	default:
@@ -135,18 +141,6 @@ func (n *nemesis) crash(names []string, change func(dir string) error, wait func
 	return errors.Join(err, each(names, n.Start))
 }
 
-// saveImage copies a disk as it is. An image from earlier in the run is kept half the time.
-func saveImage(dir string) error {
-	if _, err := os.Stat(dir + ".image"); err == nil && rand.N(2) == 0 {
-		return nil
-	}
-	return errors.Join(os.RemoveAll(dir+".image"), os.CopyFS(dir+".image", os.DirFS(dir)))
-}
-
-func restoreImage(dir string) error {
-	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(dir+".image")), powercut.Settle(dir))
-}
-
 func each(names []string, do func(string) error) error {
 	errs := make([]error, len(names))
 	var group sync.WaitGroup
@@ -174,7 +168,7 @@ func (n *nemesis) choose(ctx context.Context, f *fault) []string {
 		role = local.Coordinator
 	}
 	ofRole := n.matching(func(p local.Process) bool { return p.Role == role })
-	if f.kind == wipe || f.kind == rollBack || f.kind == ambush {
+	if f.kind == wipe || f.kind == corrupt || f.kind == rollBack || f.kind == ambush {
 		return []string{ofRole[n.victim%zones]}
 	}
 	switch f.aim {

@@ -20,6 +20,8 @@ const (
 	bridge    kind = "bridge" // cut off from half of the rest
 	wipe      kind = "wipe"
 	rollBack  kind = "roll back"
+	corrupt   kind = "corrupt" // a file has a wrong byte, or is missing
+	fill      kind = "fill"    // the disk has no room
 	// ambush is the roll-back that tempts a group to forget: the victim and one zone take writes
 	// without the other zone; then the first zone dies as the victim returns with an old disk.
 	ambush     kind = "ambush"
@@ -56,17 +58,18 @@ type round struct {
 
 // A schedule is all that a seed decides about the cluster.
 type schedule struct {
-	nodes      int
-	add, drain bool
-	lead       time.Duration // from the submit to the first fault
-	rounds     []round
-	length     time.Duration
+	nodes       int
+	add         bool
+	drain, lose bool          // a node is retired, or dies for good and is given up
+	lead        time.Duration // from the submit to the first fault
+	rounds      []round
+	length      time.Duration
 	// Disks are lost on one node and one coordinator only, so no group loses two.
 	victim uint64
 }
 
 var (
-	kinds = []kind{kill, kill, powerCut, powerCut, powerCut, pause, pause, partition, partition, deaf, mute, bridge, wipe, rollBack, ambush, storeFault}
+	kinds = []kind{kill, kill, powerCut, powerCut, powerCut, pause, pause, partition, partition, deaf, mute, bridge, wipe, rollBack, ambush, storeFault, corrupt, fill}
 	aims  = []aim{oneNode, oneNode, oneNode, oneCoordinator, leader, leader, leader, oneZone, oneZone, several, several, allNodes, allCoordinators, everything}
 
 	storeFaults = []emulator.Faults{
@@ -85,6 +88,7 @@ func newSchedule(seed uint64, length time.Duration, only []kind) schedule {
 	}
 	s := schedule{nodes: 3 + random.IntN(4), add: random.IntN(3) == 0, lead: between(0, 1200), victim: random.Uint64()}
 	s.drain = s.nodes > 3 && random.IntN(3) == 0
+	s.lose = s.nodes > 3 && !s.drain && random.IntN(3) == 0
 	for s.length = s.lead; s.length < length; {
 		r := round{calm: between(100, 900)}
 		if len(s.rounds) == 0 {

@@ -8,6 +8,12 @@ import (
 	"path/filepath"
 )
 
+// Fill makes every write to a data folder fail for lack of room, until Free is called.
+func Fill(dir string) error { return os.WriteFile(dir+".full", nil, 0o600) }
+
+// Free undoes Fill.
+func Free(dir string) error { return os.Remove(dir + ".full") }
+
 // Cut leaves only what was synced in the data folder of a process that is not running.
 func Cut(dir string) error {
 	if err := os.RemoveAll(dir); err != nil {

@@ -1,4 +1,4 @@
-// Package powercut lets a real process lose what it has not synced.
+// Package powercut lets a real process lose what it has not synced, or run out of room.
 //
 // The process works on its real files through an FS, which also keeps, in a second folder, what a
 // disk would be bound to hold: each file as of its last sync, and each folder's entries as of its
@@ -46,6 +46,11 @@ func (d disk) list(dir string) string {
 
 func (d disk) prepare() error {
 	return errors.Join(os.MkdirAll(d.shadow("held"), 0o700), os.MkdirAll(d.shadow("synced"), 0o700), os.MkdirAll(d.shadow("lists"), 0o700))
+}
+
+func (d disk) full() bool {
+	_, err := os.Stat(string(d) + ".full")
+	return err == nil
 }
 
 // hold returns a file's identity, which no other file will have.
@@ -178,6 +183,15 @@ func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCatego
 	return f.open(newName, func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
 }
 
+// GetDiskUsage implements vfs.FS.
+func (f *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if f.disk.full() {
+		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	}
+	return usage, err
+}
+
 // Rename implements vfs.FS, for files.
 func (f *FS) Rename(oldName, newName string) error {
 	f.mu.Lock()
@@ -215,6 +229,9 @@ func (f *file) Read(p []byte) (int, error) {
 }
 
 func (f *file) Write(p []byte) (int, error) {
+	if f.fs.disk.full() {
+		return 0, syscall.ENOSPC
+	}
 	n, err := f.File.Write(p)
 	f.inode.wrote(f.offset, n)
 	f.offset += int64(n)
@@ -222,6 +239,9 @@ func (f *file) Write(p []byte) (int, error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	if f.fs.disk.full() {
+		return 0, syscall.ENOSPC
+	}
 	n, err := f.File.WriteAt(p, offset)
 	f.inode.wrote(offset, n)
 	return n, err

@@ -16,8 +16,8 @@ import (
 const (
 	zipfClients = 8
 	hotKeys     = 64 // per table, spread over all its shards
-	fatValue    = 48 << 10
-	fatKeys     = 128
+	fatValue    = 96 << 10
+	fatKeys     = 64
 )
 
 // startClients starts the clients, which run until stop ends. Each has its own stream of choices.
@@ -33,14 +33,14 @@ func (w *Workload) startClients(ctx, stop context.Context) {
 	for range zipfClients {
 		every(15*time.Millisecond, w.useHotKey)
 	}
-	for range 3 {
-		every(15*time.Millisecond, w.poll)
+	for range 4 {
+		every(20*time.Millisecond, w.poll)
 	}
 	every(50*time.Millisecond, w.scanSome)
 	every(50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { w.list(ctx) })
 	every(2*time.Millisecond, w.climb)
 	if w.plan.Grow {
-		every(40*time.Millisecond, w.grow)
+		every(10*time.Millisecond, w.grow)
 	}
 	if w.plan.Churn {
 		every(20*time.Millisecond, w.useChurned)
@@ -102,6 +102,9 @@ func (w *Workload) poll(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	t := pick(random, tables)
+	if random.IntN(2) == 0 { // A large table is the longest time half loaded.
+		t = tables[zipf(random, len(tables))]
+	}
 	key := t.key(random.Int64N(1 << 32))
 	if t.readOnly || random.IntN(3) > 0 {
 		w.get(ctx, w.route(random), t, key)
@@ -165,10 +168,16 @@ func (w *Workload) climb(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// grow piles large values into one place, so that its shard must split.
+// grow piles large values into one place and later deletes them, over and over, so that shards must
+// split and merge.
 func (w *Workload) grow(ctx context.Context, random *rand.Rand) {
-	t := w.live.tables[0]
-	if n := w.grown; n < fatKeys && w.put(ctx, pick(random, w.clients), t, fmt.Sprintf("%s+fat%03d", t.key(t.size()/2), n), fatValue) == history.OK {
+	const rest = 150 // steps, for the shards' sizes to be noticed
+	t, via, step := w.live.tables[0], pick(random, w.clients), w.grown%(fatKeys+rest)
+	key := fmt.Sprintf("%s+fat%03d", t.key(t.size()/2), step)
+	switch filling := w.grown/(fatKeys+rest)%2 == 0; {
+	case step >= fatKeys,
+		filling && w.put(ctx, via, t, key, fatValue) == history.OK,
+		!filling && w.delete(ctx, via, t, key) == history.OK:
 		w.grown++
 	}
 }

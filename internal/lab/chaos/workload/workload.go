@@ -134,6 +134,9 @@ func (w *Workload) Start(ctx context.Context) {
 	if w.plan.Cancel {
 		w.Go(ctx, "the cancelled restore", w.runDoomed)
 	}
+	if w.plan.Backup {
+		w.Go(ctx, "the backup", w.backUp)
+	}
 	if w.plan.Churn {
 		w.Go(ctx, "changing tables", func(ctx context.Context, random *rand.Rand) error { return w.churn(ctx, churn, random) })
 	}
