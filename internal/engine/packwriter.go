@@ -3,11 +3,14 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const writeBackBytes = 1 << 20
 
 // packWriter writes and syncs one pack file. It creates the file on the first write, and has a
 // descriptor only while there are unsynced writes.
@@ -17,6 +20,9 @@ type packWriter struct {
 
 	mu   sync.RWMutex // shared by writes; held exclusively to set or take file
 	file vfs.File
+
+	unflushed atomic.Int64 // bytes written since writeBack last ran
+	flushing  sync.Mutex
 
 	syncs  batcher[struct{}]
 	listed bool // the directory entry is durable; guarded by syncs
@@ -35,13 +41,34 @@ func (w *packWriter) WriteAt(b []byte, offset int64) (int, error) {
 		w.mu.RLock()
 		if w.file != nil {
 			defer w.mu.RUnlock()
-			return w.file.WriteAt(b, offset)
+			n, err := w.file.WriteAt(b, offset)
+			w.writeBack(n)
+			return n, err
 		}
 		w.mu.RUnlock()
 		if err := w.open(); err != nil {
 			return 0, err
 		}
 	}
+}
+
+// writeBack hands the disk the pack's bytes a little at a time. Left to the final sync, they would
+// reach it in one burst, and every log write on that disk would wait behind them. It also waits
+// for the previous hand-over, so a slow disk slows the writer. It needs mu.
+func (w *packWriter) writeBack(written int) {
+	if w.unflushed.Add(int64(written)) < writeBackBytes || !w.flushing.TryLock() {
+		return
+	}
+	defer w.flushing.Unlock()
+	w.unflushed.Store(0)
+	// The kernel reports a failed write only once, so the final sync would not see it again.
+	if _, err := w.file.SyncTo(math.MaxInt64 >> 1); err != nil {
+		w.fail(err)
+	}
+}
+
+func (w *packWriter) fail(err error) {
+	w.failure.CompareAndSwap(nil, new(fmt.Errorf("sync %s: %w", w.path, err)))
 }
 
 func (w *packWriter) open() error {
@@ -76,7 +103,7 @@ func (w *packWriter) syncNow() error {
 			err, w.listed = w.store.dirSyncs.do(), true
 		}
 		if err != nil {
-			w.failure.CompareAndSwap(nil, new(fmt.Errorf("sync %s: %w", w.path, err)))
+			w.fail(err)
 		}
 	}
 	if failure := w.failure.Load(); failure != nil {
