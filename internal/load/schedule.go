@@ -24,9 +24,9 @@ const (
 
 	// Writes to one file take turns in the kernel, so beyond packRate bytes a second, requests go
 	// to the next shard.
-	packRate = 500e6
+	packRate = 700e6
 
-	lastShards = 6
+	lastShards = 9
 
 	// requestWeight is what a request counts for, in bytes, when jobs share the budget.
 	requestWeight = 16 << 10

@@ -123,6 +123,11 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 		s.Left += d.size - d.fetched.Load()
 		s.Backlog = s.Backlog || d.copy != nil && d.copy.sending.Load()
 	}
+	for q := range l.requests {
+		if q.since.Load() == 0 {
+			s.Local += 1 / float64(len(l.requests))
+		}
+	}
 	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
 		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
 	}

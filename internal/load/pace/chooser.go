@@ -53,6 +53,7 @@ type Chooser struct {
 	gap     time.Duration
 
 	store, peers tally
+	local        time.Duration
 	backlog      time.Duration
 	starved      bool    // in this sample
 	alone        float64 // the store's rate without copying
@@ -67,9 +68,11 @@ type Sample struct {
 	// Hungry says that requests to the store were waiting, and Leads that some of the shards being
 	// fetched are the node's own.
 	Hungry, Leads bool
-	Backlog       bool  // a peer had more to send than had arrived
-	Throttled     bool  // the store limits the request rate
-	Left          int64 // bytes still to fetch
+	// Local is the share of the requests in flight that were busy with this node's disk or CPU.
+	Local     float64
+	Backlog   bool  // a peer had more to send than had arrived
+	Throttled bool  // the store limits the request rate
+	Left      int64 // bytes still to fetch
 }
 
 // Mode returns what to do now.
@@ -92,6 +95,7 @@ func (c *Chooser) Tick(s Sample) {
 	c.spent += s.Time
 	c.store.add(s.Store, s.Time)
 	c.peers.add(s.Peers, s.Time)
+	c.local += time.Duration(s.Local * float64(s.Time))
 	if s.Backlog {
 		c.backlog += s.Time
 	}
@@ -101,15 +105,20 @@ func (c *Chooser) Tick(s Sample) {
 	}
 	store, peers, starved := c.store.rate(), c.peers.rate(), c.starved
 	fair := c.backlog.Seconds() >= fairTrial*c.store.time.Seconds() && peers > 0
-	c.store, c.peers, c.backlog, c.starved = tally{}, tally{}, 0, false
+	busy := c.local > c.store.time/2 // then more bytes would not help, wherever they came from
+	c.store, c.peers, c.backlog, c.local, c.starved = tally{}, tally{}, 0, 0, false
 	worth := float64(s.Left) > (store+peers)*worthwhile.Seconds()
 	switch c.mode {
 	case Measuring:
-		c.measure(store, starved, worth)
+		if busy {
+			c.decide(false, false)
+		} else {
+			c.measure(store, starved, worth)
+		}
 	case Trying:
 		c.try(store, peers, fair)
 	case Direct:
-		if c.spent >= c.gap && worth && !starved && (c.most == 0 || store < nearFull*c.most) {
+		if c.spent >= c.gap && worth && !starved && !busy && (c.most == 0 || store < nearFull*c.most) {
 			c.enter(Measuring)
 		}
 	case Shared:

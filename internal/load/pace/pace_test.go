@@ -186,11 +186,16 @@ func TestChooserIsNotMisledByLeadersThatLag(t *testing.T) {
 	}
 }
 
-func TestChooserMakesNoTrialNearTheEnd(t *testing.T) {
-	var c Chooser
-	for range 200 {
-		if c.Tick(Sample{Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e6}); c.Mode().Copies() {
-			t.Fatal("copies with a second's work left")
+func TestChooserMakesNoUselessTrial(t *testing.T) {
+	for why, s := range map[string]Sample{
+		"with a second's work left": {Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e6},
+		"with its disk behind":      {Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e12, Local: 0.8},
+	} {
+		var c Chooser
+		for range 200 {
+			if c.Tick(s); c.Mode().Copies() {
+				t.Fatal("copies", why)
+			}
 		}
 	}
 }
