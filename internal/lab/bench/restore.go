@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -66,7 +67,11 @@ func (r *run) timeJob(submit submit) error {
 	var polls []Sample
 	job, err := r.follow(besideCtx, submit, func(job *api.Job) {
 		now := r.count()
-		polls = append(polls, Sample{time.Since(start).Seconds(), job.TablesDone, job.BytesDone, now.store.Bytes - before.store.Bytes, now.received - before.received})
+		polls = append(polls, Sample{
+			Seconds: time.Since(start).Seconds(), TablesDone: job.TablesDone, BytesDone: job.BytesDone,
+			StoreBytes: now.store.Bytes - before.store.Bytes, ReceivedBytes: now.received - before.received,
+			SecondsLeft: job.SecondsLeft, Bottleneck: job.Bottleneck,
+		})
 		r.options.Progress(job)
 	})
 	r.Seconds = time.Since(start).Seconds()
@@ -88,6 +93,7 @@ func (r *run) timeJob(submit submit) error {
 		return nil
 	}
 	r.set(nodeGBPerSecond, s.copies()*float64(r.Bytes)/gb/float64(r.Nodes)/r.Seconds)
+	r.recordTimeLeft(polls)
 	if r.FloorSeconds != nil {
 		r.set(floorRatio, r.Seconds / *r.FloorSeconds)
 	}
@@ -186,6 +192,18 @@ func (r *run) recordPolls(polls []Sample) {
 	if i := reached(99); i >= 0 {
 		r.set("most_tables_seconds", polls[i].Seconds)
 	}
+}
+
+// recordTimeLeft records the worst estimate from a fifth of the way on. Against the true time left,
+// any error is unbounded at the very end, so in the last tenth it is measured against that tenth.
+func (r *run) recordTimeLeft(polls []Sample) {
+	var worst float64
+	for _, poll := range polls {
+		if left := r.Seconds - poll.Seconds; poll.Seconds >= r.Seconds/5 {
+			worst = max(worst, math.Abs(max(0, poll.SecondsLeft)-left)/max(left, r.Seconds/10))
+		}
+	}
+	r.set(timeLeftError, worst)
 }
 
 func (r *run) recordTraffic(before, after counters, job *api.Job) {

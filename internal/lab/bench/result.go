@@ -7,6 +7,7 @@ const (
 	wallSeconds            = "seconds"
 	floorRatio             = "floor_ratio"
 	halfTablesShare        = "half_tables_share"
+	timeLeftError          = "time_left_error"
 	cpuPerGB               = "cpu_seconds_per_gb"
 	nodeGBPerSecond        = "node_gb_per_second"
 	rcloneRatio            = "rclone_ratio"
@@ -63,6 +64,8 @@ type Sample struct {
 	BytesDone     int64   `json:"bytes_done"`
 	StoreBytes    int64   `json:"store_bytes"`              // of objects, sent by the store
 	ReceivedBytes int64   `json:"received_bytes,omitempty"` // through the nodes' links
+	SecondsLeft   float64 `json:"seconds_left"`             // as the job estimated; negative if it could not
+	Bottleneck    string  `json:"bottleneck,omitempty"`
 }
 
 // Verdict is a goal and how the run did. A goal whose figure could not be measured is not met.

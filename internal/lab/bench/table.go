@@ -42,7 +42,7 @@ func Scenarios() (all []Scenario) {
 		all = append(all, s)
 	}
 	even := capped(30, 5*mb, gen.Config{Bytes: 2 * gb, Tables: 2000, Files: 12_000})
-	add("even", "the nodes' links are the limit", even, atMost(floorRatio, 1.10), atMost(halfTablesShare, 0.1))
+	add("even", "the nodes' links are the limit", even, atMost(floorRatio, 1.10), atMost(halfTablesShare, 0.1), atMost(timeLeftError, 0.15))
 
 	s := capped(30, 20*mb, even.Data)
 	s.Store.Bandwidth = 50 * mb
@@ -54,7 +54,7 @@ func Scenarios() (all []Scenario) {
 
 	s = even
 	s.Events = []Event{{SlowNode, 0}, {SlowNode, 0.8}}
-	add("slow-node", "one link is slow from the start, and another near the end", s, atMost(floorRatio, 1.20))
+	add("slow-node", "one link is slow from the start, and another near the end", s, atMost(floorRatio, 1.20), atMost(timeLeftError, 0.15))
 
 	s = even
 	s.Events = []Event{{DestroyNode, 0.4}, {KillLeader, 0.6}}
