@@ -55,6 +55,7 @@ func newRootCommand(env *environment) *cobra.Command {
 	group("Operations", []*cobra.Command{
 		newNodesCommand(env),
 		newShardsCommand(env),
+		newUICommand(env),
 		newTableCommand(env),
 		newVerifyCommand(env),
 		newNodeCommand(env),

@@ -22,6 +22,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/objstore/objstoretest"
+	"github.com/longshore-db/longshore/internal/tooltest"
 )
 
 func must[T any](v T, err error) T {
@@ -99,7 +100,7 @@ func TestSDK(t *testing.T) {
 }
 
 func TestRclone(t *testing.T) {
-	rclone := objstoretest.Program(t, "rclone")
+	rclone := tooltest.Find(t, "rclone")
 	e, from, to := objstoretest.Emulator(t, emulator.Config{}), t.TempDir(), t.TempDir()
 	files := map[string]int{"empty": 0, "a b/é+%.sst": 5000, "a b/c/in parts": 11 << 20}
 	for name, size := range files {

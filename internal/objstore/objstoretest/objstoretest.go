@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/tooltest"
 )
 
 // Bucket exists in the server that SeaweedFS starts.
@@ -31,24 +32,11 @@ func SetEnv(t testing.TB) {
 	}
 }
 
-// Program returns the path of a program on PATH. Without one, the test is skipped, or fails if CI=true.
-func Program(t testing.TB, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "true" {
-		t.Fatalf("CI needs %s on PATH", name)
-	}
-	if err != nil {
-		t.Skipf("%s is not on PATH", name)
-	}
-	return path
-}
-
 // SeaweedFS runs a real S3 server on loopback until the test ends, and returns its endpoint. The server
 // has an empty Bucket and accepts only the credentials of SetEnv.
 func SeaweedFS(t testing.TB) string {
 	t.Helper()
-	weed, dir := Program(t, "weed"), t.TempDir()
+	weed, dir := tooltest.Find(t, "weed"), t.TempDir()
 	identities := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, emulator.AccessKeyID, emulator.SecretAccessKey)
 	if err := os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600); err != nil {

@@ -1,0 +1,28 @@
+// The table search's results.
+import { byId, count, counted, el, fill, named, pill, printable, size, span, tally } from "./dom.js";
+
+/** @typedef {{name: string, state: string, reason: string, keys: number, bytes: number, checksum: string}} Table */
+/** @typedef {{count: number, states: Record<string, number>, rows: Table[]}} Matches */
+
+/** A list older than this many seconds says so. */
+const OLD = 5;
+
+/** @param {import("./main.js").Reading<Matches>} reading */
+export function showTables({ value: found, age, error }) {
+  if (!found) return fill(byId("found"), printable(error) || "Listing the tables…");
+  fill(byId("table-count"), tally(found.states));
+  const rows = found.rows.map((table) =>
+    el(
+      "tr",
+      "",
+      el("td", "", named(table.name), table.reason && el("p", "quiet name", printable(table.reason))),
+      el("td", "", pill(table.state)),
+      el("td", "number", count(table.keys)),
+      el("td", "number", size(table.bytes)),
+      el("td", "number quiet", el("code", "", table.checksum)),
+    ),
+  );
+  fill(byId("tables"), ...rows);
+  const shown = rows.length < found.count ? `The first ${rows.length} of ` : "";
+  fill(byId("found"), shown + counted(found.count, "table") + (age > OLD ? `, as listed ${span(age)} ago` : ""));
+}

@@ -1,0 +1,78 @@
+// Uses the page as an operator would, on the fake cluster of fake_test.go.
+// Arguments: the browser's program, the page's address, and a folder for screenshots or "".
+import assert from "node:assert/strict";
+import { chromium } from "playwright-core";
+
+const [executablePath, url, screenshots] = process.argv.slice(2);
+const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+try {
+  const page = await browser.newPage({ viewport: { width: 1360, height: 900 } });
+  page.setDefaultTimeout(120_000);
+  /** @type {string[]} */
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+  page.on("request", (request) => request.url().startsWith(url) || problems.push(`a request for ${request.url()}`));
+  /**
+   * @param {string} selector
+   * @param {string | RegExp} hasText
+   */
+  const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  /** @param {string} name */
+  const snap = async (name) => screenshots && page.screenshot({ path: `${screenshots}/${name}.png`, fullPage: true });
+
+  await page.goto(url);
+  await shows("#job", "node-17 runs at 11% of its peers");
+  await shows("#job", "141 TB of 300 TB");
+  await shows("#throughput", "60 GB/s");
+  await shows("#shard-count", "100,000 serving, 1 loading; 1 small");
+  await shows("#found", "The first 100 of 1,000,000 tables");
+
+  assert.equal(await page.locator(".cell").count(), 1000);
+  assert.deepEqual(await page.locator(".cell.far-below, .cell.down").allTextContents(), ["node-17\n20 MB/s", "node-404\ndown"]);
+  assert.deepEqual((await page.locator("#outliers .name").allTextContents()).slice(0, 2), ["node-404", "node-17"]);
+  await page.hover("[data-node=node-17]");
+  await shows("#node", "n17.example:7400");
+  await snap("light");
+  await page.selectOption("#measure", "leaders");
+  await shows("#legend", "Leaders, against the median of 1,120");
+  await page.selectOption("#measure", "");
+
+  for (const [text, name] of [
+    ["654321", "depot-654321/orders"],
+    ["<img", `<img src=x onerror="document.title='run'">`],
+    ["&amp;", "<b>bold</b> &amp;"],
+    ["CAFÉ/o", "Café/ORDERS"],
+    ["evil", String.raw`evil\u202egnp.exe\u000a`],
+  ]) {
+    const began = Date.now();
+    await page.fill("#search", text);
+    await page.waitForFunction((name) => document.querySelector("#tables .name")?.textContent === name, name);
+    console.log(`found ${text} in ${Date.now() - began} ms`);
+    assert.equal(await page.locator("#tables tr").count(), 1);
+    assert.equal(await page.locator("#tables img, #tables b").count(), 0);
+  }
+  await page.fill("#search", "depot-0000");
+  await page.selectOption("#state", "restoring");
+  await shows("#tables", /^depot-000003\/orders/);
+
+  await page.getByRole("button", { name: "<i>drill</i>" }).click();
+  await shows("#job", "data/7.sst is damaged");
+  assert.equal(await page.locator("#job h2").textContent(), "<i>drill</i>");
+  await page.getByRole("button", { name: "monday" }).click();
+  await shows("#throughput", "60 GB/s");
+  await page.emulateMedia({ colorScheme: "dark" });
+  await snap("dark");
+
+  await fetch(new URL("/outage/on", url));
+  await shows("#trouble", "no coordinator leads");
+  await fetch(new URL("/outage/off", url));
+  await page.locator("#trouble").waitFor({ state: "hidden" });
+
+  await page.setViewportSize({ width: 420, height: 800 });
+  await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth);
+  await snap("narrow");
+  assert.deepEqual(problems, []);
+} finally {
+  await browser.close();
+}
