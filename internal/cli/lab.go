@@ -13,5 +13,6 @@ func newLabCommand(env *environment) *cobra.Command {
 	lab.AddCommand(newLabGenCommand(env))
 	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabRelayCommand(env))
 	lab.AddCommand(newLabChaosCommand(env), newLabServeCommand(env))
+	lab.AddCommand(newLabFetchCommand(env), newLabCheckCommand(env))
 	return lab
 }

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/units"
@@ -15,10 +18,10 @@ const genProgressInterval = 5 * time.Second
 
 func newLabGenCommand(env *environment) *cobra.Command {
 	var (
-		to                    string
-		manifestOnly, virtual bool
+		to           string
+		manifestOnly bool
 	)
-	config := gen.Config{Bytes: 100e6}
+	var config datasetFlags
 	command := &cobra.Command{
 		Use:   "gen --to URL",
 		Short: "Write a heavy-tailed synthetic backup",
@@ -26,34 +29,38 @@ func newLabGenCommand(env *environment) *cobra.Command {
 
 The largest 1% of tables (at least four) hold 90% of the bytes, and the largest one 25%. File sizes
 vary tenfold, and values compress about 2:1. The counts of tables and files are exact: with fewer
-files than tables, the smallest tables are empty. A file takes about 1 kB at least.`,
+files than tables, the smallest tables are empty. A file takes about 1 kB at least.
+
+With --distinct, the nth file of every table is a hard link to the same bytes, so a small machine can
+hold and serve a huge backup.`,
 		Example: `  longshore lab gen --to backups/one --tables 100 --files 500 --bytes 100MB --seed 1
   longshore lab gen --to backups/huge --tables 64000 --files 1100000 --bytes 36TB --manifest-only
   longshore lab gen --to backups/even --tables 3 --files 30 --bytes 960MB --uniform-tables --uniform-files`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if !command.Flags().Changed("files") {
-				config.Files = 5 * int64(config.Tables)
-			}
-			dataset, err := gen.New(config)
+			dataset, err := config.dataset()
 			if err != nil {
-				return usageError{err}
+				return err
 			}
 			if least := dataset.MinBytes(); config.Bytes < least {
 				env.logf("The backup will be larger than --bytes: %s cannot take less than %s.", counted(config.Files, "file"), units.Size(least))
 			}
-			mode := gen.Whole
-			if manifestOnly {
-				mode = gen.ManifestOnly
-			} else if virtual {
-				mode = gen.Virtual
-			}
 			return withBackupStore(command.Context(), to, func(store objstore.PatientStore, url string) error {
-				b, err := dataset.Write(command.Context(), store, mode, env.genProgress(config.Files))
+				var b *backup.Backup
+				switch ctx, progress := command.Context(), env.genProgress(config.Files); {
+				case manifestOnly:
+					b, err = dataset.Write(ctx, store, gen.ManifestOnly, progress)
+				case config.Distinct == 0:
+					b, err = dataset.Write(ctx, store, gen.Whole, progress)
+				case strings.Contains(to, "://"):
+					return usagef("--distinct makes hard links, so --to must be a folder's plain path")
+				default:
+					b, err = dataset.WriteLinked(ctx, store, to, progress)
+				}
 				if err != nil {
 					return fmt.Errorf("%s: %w", url, err)
 				}
-				if mode != gen.Whole {
+				if manifestOnly {
 					env.logf("Only the manifest is stored, not the files that it lists.")
 				}
 				return env.printWritten(url, b)
@@ -62,17 +69,38 @@ files than tables, the smallest tables are empty. A file takes about 1 kB at lea
 	}
 	flags := command.Flags()
 	flags.StringVar(&to, "to", "", "`URL` of the new backup: s3://bucket/prefix or a folder")
-	flags.IntVar(&config.Tables, "tables", 100, "number of tables")
-	flags.Int64Var(&config.Files, "files", 0, "number of data files (default five a table)")
-	flags.Var((*units.SizeFlag)(&config.Bytes), "bytes", "stored size of all the data files")
-	flags.Uint64Var(&config.Seed, "seed", 1, "chooses the data")
-	flags.BoolVar(&config.UniformTables, "uniform-tables", false, "give every table the same size")
-	flags.BoolVar(&config.UniformFiles, "uniform-files", false, "give every file the same size")
+	config.register(flags)
 	flags.BoolVar(&manifestOnly, "manifest-only", false, "write only a manifest, with invented digests: enough for plan, not for restore")
-	flags.BoolVar(&virtual, "virtual", false, "make every file but store only their true manifest, for a server that makes them again")
-	command.MarkFlagsMutuallyExclusive("manifest-only", "virtual")
 	cobra.CheckErr(command.MarkFlagRequired("to"))
 	return command
+}
+
+// datasetFlags are the flags that describe a synthetic backup.
+type datasetFlags struct {
+	gen.Config
+	flags *pflag.FlagSet
+}
+
+func (f *datasetFlags) register(flags *pflag.FlagSet) {
+	f.flags, f.Bytes = flags, 100e6
+	flags.IntVar(&f.Tables, "tables", 100, "number of tables")
+	flags.Int64Var(&f.Files, "files", 0, "number of data files (default five a table)")
+	flags.Var((*units.SizeFlag)(&f.Bytes), "bytes", "stored size of all the data files")
+	flags.Uint64Var(&f.Seed, "seed", 1, "chooses the data")
+	flags.BoolVar(&f.UniformTables, "uniform-tables", false, "give every table the same size")
+	flags.BoolVar(&f.UniformFiles, "uniform-files", false, "give every file the same size")
+	flags.Var((*units.SizeFlag)(&f.Distinct), "distinct", "let the tables share about this much data, which is also the most in one table")
+}
+
+func (f *datasetFlags) dataset() (*gen.Dataset, error) {
+	if !f.flags.Changed("files") {
+		f.Files = 5 * int64(f.Tables)
+	}
+	dataset, err := gen.New(f.Config)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return dataset, nil
 }
 
 // genProgress returns a function that counts finished files and now and then says how many there are.

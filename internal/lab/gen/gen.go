@@ -2,7 +2,7 @@
 //
 // A [Dataset] is a pure function of its [Config]. Any pair, and any data file
 // byte for byte, can be made again from the same Config, so a checker needs no
-// copy of the backup and an emulator can serve files that were never stored.
+// copy of the backup, and several machines can each make the same one.
 package gen
 
 import (
@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"path"
 	"sort"
 	"strconv"
 	"strings"
@@ -34,6 +33,10 @@ type Config struct {
 	UniformTables bool
 	// UniformFiles gives all files one size. By default a table's files vary tenfold.
 	UniformFiles bool
+	// Distinct, if not zero, makes the tables share their data: the nth file of every table has the
+	// same bytes, under a name of its own. No table is then much larger than Distinct, so a store
+	// holds only that much, however large the backup. Data in the wrong table may pass for right.
+	Distinct int64
 }
 
 // TinyTables describes tables of one file of about 2 kB each.
@@ -63,6 +66,8 @@ func (c Config) check() error {
 		return fmt.Errorf("the number of files must be from 0 to %d", maxFiles)
 	case c.Bytes < 0 || c.Bytes > maxBytes:
 		return errors.New("the size must be from 0 to 2 PiB")
+	case c.Distinct < 0 || c.Distinct > 0 && c.Distinct < c.Bytes/int64(c.Tables):
+		return errors.New("the distinct data must be at least as large as the mean table")
 	}
 	return nil
 }
@@ -130,12 +135,6 @@ func (d *Dataset) PairRange(t int, start, end int64) iter.Seq2[[]byte, []byte] {
 // FileName returns the object name of file n.
 func (d *Dataset) FileName(n int64) string { return backup.DataName(d.id, n) }
 
-// FileIndex returns the number of the file with that object name.
-func (d *Dataset) FileIndex(name string) (n int64, ok bool) {
-	n, err := strconv.ParseInt(strings.TrimSuffix(path.Base(name), ".sst"), 10, 64)
-	return n, err == nil && n >= 0 && n < d.Files && d.FileName(n) == name
-}
-
 // WriteFile writes the bytes of file n, the same every time, and returns its entry.
 func (d *Dataset) WriteFile(w io.Writer, n int64) (backup.File, error) {
 	t, start, end := d.locate(n)
@@ -149,7 +148,12 @@ func (d *Dataset) locate(n int64) (t int, start, end int64) {
 	return t, d.firstPair[n] - base, d.firstPair[n+1] - base
 }
 
-func (d *Dataset) tableSeed(t int) uint64 { return mix(mix(d.Seed) + uint64(t)) }
+func (d *Dataset) tableSeed(t int) uint64 {
+	if d.Distinct > 0 {
+		t = 0
+	}
+	return mix(mix(d.Seed) + uint64(t))
+}
 
 func writeFile(out io.Writer, name string, pairs iter.Seq2[[]byte, []byte]) (backup.File, error) {
 	w := backup.NewFileWriter(out)

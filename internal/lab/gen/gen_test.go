@@ -110,10 +110,10 @@ func TestFixedFilesHaveOneSizeAndCompressByHalf(t *testing.T) {
 func TestSeedGivesThePairsAndFilesAgain(t *testing.T) {
 	c := gen.Config{Tables: 30, Files: 100, Bytes: 2e6, Seed: 7}
 	w := write(t, c, gen.Whole)
-	again := write(t, c, gen.Virtual)
+	again := write(t, c, gen.Whole)
 	stored := w.store.Objects()
 	if !bytes.Equal(stored[backup.RootName], again.store.Objects()[backup.RootName]) {
-		t.Error("the virtual manifest differs from the whole backup's")
+		t.Error("the same seed gave another manifest")
 	}
 	for _, table := range w.tables {
 		index, ok := again.TableIndex(table.Name)
@@ -128,10 +128,9 @@ func TestSeedGivesThePairsAndFilesAgain(t *testing.T) {
 			t.Errorf("%s: made %v and %v, want %v", table.Name, streamed, picked, table.Totals)
 		}
 	}
-	for _, f := range w.files {
+	for n, f := range w.files {
 		var data bytes.Buffer
-		n, ok := again.FileIndex(f.Name)
-		if _, err := again.WriteFile(&data, n); !ok || err != nil || !bytes.Equal(data.Bytes(), stored[f.Name]) {
+		if _, err := again.WriteFile(&data, int64(n)); err != nil || !bytes.Equal(data.Bytes(), stored[f.Name]) {
 			t.Errorf("%s was not made again: %v", f.Name, err)
 		}
 	}

@@ -13,6 +13,9 @@ const (
 // layOut decides how many files each table has, and how many pairs each file.
 func (d *Dataset) layOut() {
 	bytes := d.tableBytes(int(min(int64(d.Tables), d.Files)))
+	if d.Distinct > 0 {
+		level(bytes, float64(d.Distinct))
+	}
 	files := shareFiles(bytes, d.Files)
 	if d.UniformFiles { // whole files cannot follow the shares exactly
 		for rank := range bytes {
@@ -22,8 +25,18 @@ func (d *Dataset) layOut() {
 	random := rand.New(rand.NewPCG(d.Seed, 0))
 	d.firstFile = append(make([]int64, 0, d.Tables+1), 0)
 	d.firstPair = append(make([]int64, 0, d.Files+1), 0)
+	var shared []int64
+	if d.Distinct > 0 {
+		shared = d.sharedFiles(random, files)
+	}
 	for _, rank := range random.Perm(d.Tables) {
-		if rank < len(bytes) {
+		switch {
+		case rank >= len(bytes):
+		case d.Distinct > 0:
+			for _, pairs := range shared[:files[rank]] {
+				d.addFile(pairs)
+			}
+		default:
 			d.addFiles(random, bytes[rank], files[rank])
 		}
 		d.firstFile = append(d.firstFile, int64(len(d.firstPair)-1))
@@ -92,9 +105,7 @@ func (d *Dataset) addFiles(random *rand.Rand, bytes float64, files int64) {
 	weights := make([]float64, files)
 	var sum float64
 	for i := range weights {
-		if weights[i] = 1; !d.UniformFiles {
-			weights[i] += (fileSpread - 1) * random.Float64()
-		}
+		weights[i] = d.fileWeight(random)
 		sum += weights[i]
 	}
 	// Where the full spread would go below the smallest possible file, every
@@ -105,7 +116,22 @@ func (d *Dataset) addFiles(random *rand.Rand, bytes float64, files int64) {
 	}
 	for _, weight := range weights {
 		size := base + (bytes-base*float64(files))*weight/sum
-		pairs := max(1, int64(d.sizes.pairs(size)+random.Float64())) // rounds without bias
-		d.firstPair = append(d.firstPair, d.firstPair[len(d.firstPair)-1]+pairs)
+		d.addFile(d.pairsFor(random, size))
 	}
+}
+
+func (d *Dataset) fileWeight(random *rand.Rand) float64 {
+	if d.UniformFiles {
+		return 1
+	}
+	return 1 + (fileSpread-1)*random.Float64()
+}
+
+// pairsFor returns the pairs in a file of that size, rounded without bias.
+func (d *Dataset) pairsFor(random *rand.Rand, size float64) int64 {
+	return max(1, int64(d.sizes.pairs(size)+random.Float64()))
+}
+
+func (d *Dataset) addFile(pairs int64) {
+	d.firstPair = append(d.firstPair, d.firstPair[len(d.firstPair)-1]+pairs)
 }

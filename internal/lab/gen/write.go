@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/parallel"
@@ -17,9 +16,6 @@ type Mode int
 const (
 	// Whole stores the data files and the manifest.
 	Whole Mode = iota
-	// Virtual makes every file but stores only the manifest, which is true. It can
-	// be restored from a server that answers with [Dataset.WriteFile].
-	Virtual
 	// ManifestOnly makes no files. The manifest is valid and can be planned, but its
 	// sizes are estimates and its digests and checksums match no data.
 	ManifestOnly
@@ -29,23 +25,44 @@ const (
 	maxWriters   = 128
 	writeBudget  = 1 << 30 // bytes of files held in memory at once
 	maxWholeFile = 2 << 30
-	inventBatch  = 1024 // entries are too cheap to invent one goroutine apiece
+	cheapBatch   = 1024 // for entries that are too cheap to make one goroutine apiece
 )
 
 // Write stores the dataset as a backup, making its files in parallel. It returns
 // [backup.ErrExists] rather than overwrite one. progress, if not nil, receives
 // each file's size as the file is done.
 func (d *Dataset) Write(ctx context.Context, store backup.Store, mode Mode, progress func(size int64)) (*backup.Backup, error) {
-	id, batch, writers := d.id, int64(1), int64(maxWriters)
-	switch largest := d.largestFile(); {
-	case mode == ManifestOnly:
-		id, batch = backup.NewID(), inventBatch // its pages differ from the true ones
-	case mode == Whole && largest > maxWholeFile:
-		return nil, fmt.Errorf("the largest file would have %d bytes, and the limit is 2 GiB; ask for more files", largest)
-	case mode == Whole:
-		writers = min(max(writeBudget/largest, 1), maxWriters)
+	if mode == ManifestOnly {
+		invent := func(_ context.Context, n int64) (backup.File, error) { return d.inventFile(n), nil }
+		return d.write(ctx, store, maker{backup.NewID(), cheapBatch, maxWriters, invent}, progress) // its pages differ from the true ones
 	}
-	manifest, err := backup.Create(ctx, store, id)
+	writers, err := d.writers()
+	if err != nil {
+		return nil, err
+	}
+	whole := func(ctx context.Context, n int64) (backup.File, error) { return d.storeFile(ctx, store, n) }
+	return d.write(ctx, store, maker{d.id, 1, writers, whole}, progress)
+}
+
+// A maker makes the files of one attempt at a backup: each of its writers, a batch at a time.
+type maker struct {
+	id      string
+	batch   int64
+	writers int
+	file    func(ctx context.Context, n int64) (backup.File, error)
+}
+
+// writers returns how many files may be made at once.
+func (d *Dataset) writers() (int, error) {
+	largest := d.largestFile()
+	if largest > maxWholeFile {
+		return 0, fmt.Errorf("the largest file would have %d bytes, and the limit is 2 GiB; ask for more files", largest)
+	}
+	return int(min(max(writeBudget/largest, 1), maxWriters)), nil
+}
+
+func (d *Dataset) write(ctx context.Context, store backup.Store, m maker, progress func(size int64)) (*backup.Backup, error) {
+	manifest, err := backup.Create(ctx, store, m.id)
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +84,9 @@ func (d *Dataset) Write(ctx context.Context, store backup.Store, mode Mode, prog
 		return nil
 	}
 	produce := func(ctx context.Context, i int) ([]backup.File, error) {
-		return d.makeFiles(ctx, store, mode, int64(i)*batch, min(int64(i+1)*batch, d.Files))
+		return m.files(ctx, int64(i)*m.batch, min(int64(i+1)*m.batch, d.Files))
 	}
-	err = parallel.Ordered(ctx, int((d.Files+batch-1)/batch), int(writers), produce, func(_ int, files []backup.File) error {
+	err = parallel.Ordered(ctx, int((d.Files+m.batch-1)/m.batch), m.writers, produce, func(_ int, files []backup.File) error {
 		for _, f := range files {
 			if err := endTables(); err != nil {
 				return err
@@ -94,24 +111,13 @@ func (d *Dataset) Write(ctx context.Context, store backup.Store, mode Mode, prog
 	return manifest.Commit(ctx)
 }
 
-// makeFiles makes the files numbered from start to end-1.
-func (d *Dataset) makeFiles(ctx context.Context, sink backup.Sink, mode Mode, start, end int64) ([]backup.File, error) {
-	files := make([]backup.File, end-start)
-	for i := range files {
-		var err error
-		switch n := start + int64(i); mode {
-		case Whole:
-			files[i], err = d.storeFile(ctx, sink, n)
-		case Virtual:
-			files[i], err = d.WriteFile(io.Discard, n)
-		case ManifestOnly:
-			files[i] = d.inventFile(n)
-		}
-		if err != nil {
-			return nil, err
-		}
+// files makes the files numbered from start to end-1.
+func (m maker) files(ctx context.Context, start, end int64) (files []backup.File, err error) {
+	files = make([]backup.File, end-start)
+	for i := 0; i < len(files) && err == nil; i++ {
+		files[i], err = m.file(ctx, start+int64(i))
 	}
-	return files, nil
+	return files, err
 }
 
 func (d *Dataset) storeFile(ctx context.Context, sink backup.Sink, n int64) (backup.File, error) {

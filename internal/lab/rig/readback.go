@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math/bits"
 	"runtime"
 	"strings"
 
@@ -26,9 +27,58 @@ const (
 // ReadBack reads, through the client, every table of a backup that was restored with the prefix. It
 // fails unless each is ready and holds exactly the pairs that the backup's seed gives.
 func (r *Rig) ReadBack(ctx context.Context, b Backup, prefix string) error {
-	d := b.Dataset
+	_, err := ReadBack(ctx, r.Client, b.Dataset, prefix, Part{0, 1})
+	return err
+}
+
+// A Part is one of Count even shares of some work, so that several machines can do it. Index is from 0.
+type Part struct{ Index, Count int64 }
+
+// Has reports whether the part has the item at a position, of those from 0 to total-1. A part's
+// items are neighbours.
+func (p Part) Has(position, total int64) bool {
+	high, low := bits.Mul64(uint64(position), uint64(p.Count))
+	index, _ := bits.Div64(high, low, uint64(total))
+	return int64(index) == p.Index
+}
+
+// ReadBack is one part of [Rig.ReadBack], on any cluster. It returns the number of pairs that it
+// compared. The first part also checks the list of tables.
+func ReadBack(ctx context.Context, c *client.Client, d *gen.Dataset, prefix string, part Part) (pairs int64, _ error) {
+	if part.Index == 0 {
+		if err := checkListed(ctx, c, d, prefix); err != nil {
+			return 0, err
+		}
+	}
+	// A scan weighs one more than its pairs, so that those of empty tables have places too.
+	var position, total int64
+	for t := range d.Tables {
+		total += d.Keys(t) + max(1, (d.Keys(t)+pairsPerScan-1)/pairsPerScan)
+	}
+	scans, scanCtx := errgroup.WithContext(ctx)
+	scans.SetLimit(scansPerCore * runtime.GOMAXPROCS(0))
+	for t := 0; t < d.Tables && scanCtx.Err() == nil; t++ {
+		for start := int64(0); start == 0 || start < d.Keys(t); start += pairsPerScan {
+			end := min(start+pairsPerScan, d.Keys(t))
+			if part.Has(position, total) {
+				pairs += end - start
+				scans.Go(func() error {
+					name := prefix + d.TableName(t)
+					if err := compare(c.Scan(scanCtx, name, span(d, t, start, end)), d, t, start, end); err != nil {
+						return fmt.Errorf("read back %s: %w", name, err)
+					}
+					return nil
+				})
+			}
+			position += end - start + 1
+		}
+	}
+	return pairs, cmp.Or(scans.Wait(), ctx.Err())
+}
+
+func checkListed(ctx context.Context, c *client.Client, d *gen.Dataset, prefix string) error {
 	var listed int
-	for table, err := range r.Client.Tables(ctx, prefix+tableGlob) {
+	for table, err := range c.Tables(ctx, prefix+tableGlob) {
 		if err != nil {
 			return fmt.Errorf("list the tables: %w", err)
 		}
@@ -40,21 +90,7 @@ func (r *Rig) ReadBack(ctx context.Context, b Backup, prefix string) error {
 	if listed != d.Tables {
 		return fmt.Errorf("%d tables are listed, and the backup has %d", listed, d.Tables)
 	}
-
-	scans, scanCtx := errgroup.WithContext(ctx)
-	scans.SetLimit(scansPerCore * runtime.GOMAXPROCS(0))
-	for t := 0; t < d.Tables && scanCtx.Err() == nil; t++ {
-		for start := int64(0); start == 0 || start < d.Keys(t); start += pairsPerScan {
-			scans.Go(func() error {
-				name, end := prefix+d.TableName(t), min(start+pairsPerScan, d.Keys(t))
-				if err := compare(r.Client.Scan(scanCtx, name, span(d, t, start, end)), d, t, start, end); err != nil {
-					return fmt.Errorf("read back %s: %w", name, err)
-				}
-				return nil
-			})
-		}
-	}
-	return cmp.Or(scans.Wait(), ctx.Err())
+	return nil
 }
 
 // VerifyReplicas has the cluster recompute the checksums of a restored backup on every replica, which
