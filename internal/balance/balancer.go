@@ -27,6 +27,10 @@ const (
 
 // Balancer remembers the little that the view does not.
 type Balancer struct {
+	// Yield is called between the pieces of a pass over every shard. The view may change during
+	// the call: the catalog checks each command when it is applied, as it must anyway.
+	Yield func()
+
 	ailing  map[uint64]struct{}  // shards with a ruined replica
 	frozen  map[uint64]time.Time // since when, by shard
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
@@ -37,7 +41,7 @@ type Balancer struct {
 
 // New returns a balancer for a new leader.
 func New() *Balancer {
-	return &Balancer{ailing: map[uint64]struct{}{}, frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{}}
+	return &Balancer{Yield: func() {}, ailing: map[uint64]struct{}{}, frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{}}
 }
 
 // Step returns what should follow a change to s or to its reports, or nil.

@@ -10,8 +10,12 @@ import (
 	"github.com/longshore-db/longshore/internal/plan"
 )
 
-// tightMean is the mean replica count from which P5's tighter bound applies.
-const tightMean = 32
+const (
+	// tightMean is the mean replica count from which P5's tighter bound applies.
+	tightMean = 32
+	// pieceShards is how many shards a census counts before it yields.
+	pieceShards = 2048
+)
 
 // member is one usable node's share of the shards in a census.
 type member struct {
@@ -37,6 +41,7 @@ type entry struct {
 // that P4 and P5 are about.
 type census struct {
 	*Round
+	yield   func()
 	entries []*entry // in key order
 	members []*member
 	byName  map[string]*member
@@ -46,15 +51,15 @@ type census struct {
 	moving bool
 }
 
-func newCensus(r *Round, settling []*pb.JobRecord) *census {
+func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	v := r.View
-	c := &census{Round: r, byName: map[string]*member{}, settling: len(settling) > 0}
+	c := &census{Round: r, yield: yield, byName: map[string]*member{}, settling: len(settling) > 0}
 	for _, t := range r.Targets {
 		owed := slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return !slices.Contains(job.ExemptNodes, t.Name) })
 		c.byName[t.Name] = &member{Target: t, exempt: c.settling && !owed}
 		c.members = append(c.members, c.byName[t.Name])
 	}
-	for s := range v.ShardsFrom(nil) {
+	for s := range v.ShardsInPieces(nil, pieceShards, yield) {
 		job := v.Job(s.Job)
 		if s.Published && (job == nil || job.State != pb.JobRecord_RUNNING || catalog.Loaded(job)) {
 			c.add(s)
@@ -153,7 +158,7 @@ type Verdict struct {
 // Even orders the merges and moves that make the cluster compact and
 // balanced. settling lists the jobs that wait for that.
 func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
-	c := newCensus(r, settling)
+	c := newCensus(r, settling, b.Yield)
 	verdict := Verdict{Balance: &api.Balance{
 		ReplicaSkew: c.skew(replicas), LeaderSkew: c.skew(leading),
 		ByteSkew: c.skew(func(m *member) int { return int(m.bytes) }),

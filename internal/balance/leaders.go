@@ -24,6 +24,7 @@ func (c *census) spreadLeaders() {
 		for _, from := range order {
 			if from.leads-fewest >= 2 && !dead[from] && c.passLead(from, b, dead, changed) {
 				again = true
+				c.yield()
 			}
 		}
 	}

@@ -103,6 +103,9 @@ func (c *Catalog) newShard(job *pb.JobRecord, spec *pb.NewShard) *pb.Shard {
 		Job: job.GetNumber(), KeepSmall: job.GetRequest().GetPolicy().GetAllowSmallShards(),
 		SplitSize: size + size/2,
 	}
+	if s.KeepSmall {
+		s.SplitSize = 0 // it is never split, so its leader need not measure it
+	}
 	for _, node := range spec.Nodes {
 		s.Replicas = append(s.Replicas, c.newReplica(node))
 	}

@@ -32,6 +32,24 @@ func (c *Catalog) ShardsFrom(key []byte) iter.Seq[*pb.Shard] {
 	}
 }
 
+// ShardsInPieces is ShardsFrom, but calls between after every size shards. The catalog may
+// change during that call.
+func (c *Catalog) ShardsInPieces(key []byte, size int, between func()) iter.Seq[*pb.Shard] {
+	return func(yield func(*pb.Shard) bool) {
+		for from, count := key, size; count == size; between() {
+			count = 0
+			for s := range c.ShardsFrom(from) {
+				if !yield(s) {
+					return
+				}
+				if from, count = s.End, count+1; count == size {
+					break
+				}
+			}
+		}
+	}
+}
+
 // ShardsIn yields, in key order, the shards that overlap span.
 func (c *Catalog) ShardsIn(span keys.Span) iter.Seq[*pb.Shard] {
 	return func(yield func(*pb.Shard) bool) {

@@ -66,6 +66,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 		sessions: map[string]*session{}, runs: map[uint64]*run{}, probes: map[uint64]*probe{},
 		backups: map[uint64]*backupRun{},
 	}
+	l.balancer.Yield = l.yield
 	l.ctx, l.resign = context.WithCancel(ctx)
 	defer l.resign()
 	// This entry also settles the fate of every proposal from an earlier spell.
@@ -103,6 +104,12 @@ func (l *leader) lock() (unlock func()) {
 	l.mu.Lock()
 	l.view.Now = time.Now()
 	return l.mu.Unlock
+}
+
+// yield lets others have the lock, which the caller holds, and takes it again.
+func (l *leader) yield() {
+	l.mu.Unlock()
+	l.lock()
 }
 
 // rlock takes the lock for reading, and returns the function that releases it.

@@ -18,6 +18,8 @@ const (
 	tick = 200 * time.Millisecond
 	// idleCensus is how often a cluster in which nothing happens is looked over.
 	idleCensus = 5 * time.Second
+	// censusPatience is how long a job that only waits to finish gives way to other work.
+	censusPatience = 500 * time.Millisecond
 	// stepShards bounds the shards looked at under one hold of the lock.
 	stepShards = 2048
 )
@@ -40,6 +42,8 @@ type schedule struct {
 	repair, census chore
 	// stale means that something has changed since the last census.
 	stale bool
+	// calm is when the loop last had nothing more pressing than a census.
+	calm time.Time
 }
 
 // loop turns changes into catalog writes until the spell ends. Whatever
@@ -75,6 +79,11 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 	defer l.lock()()
 	v := l.view
 	l.updateOrders()
+	// A large job may always have a next step, which must not keep a small one from ending.
+	if time.Since(s.calm) > censusPatience && restore.NeedsCensus(v, false) {
+		l.wake.send()
+		return l.survey(s)
+	}
 
 	shards, more := v.Touched(stepShards)
 	if more {
@@ -98,7 +107,13 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 	if len(commands) > 0 || more {
 		return commands, tick
 	}
+	return l.survey(s)
+}
 
+// survey is decide for what only a look at the whole cluster shows.
+func (l *leader) survey(s *schedule) (commands []*pb.Command, wait time.Duration) {
+	defer func() { s.calm = time.Now() }()
+	v := l.view
 	if !restore.NeedsCensus(v, s.stale || time.Since(s.census.next) > idleCensus) {
 		return nil, tick
 	}
