@@ -20,6 +20,9 @@ const (
 	// evidence is the share of the time left for which a node must have been slow. Early in a
 	// job much is at stake and nothing is lost by waiting, as the others have work of their own.
 	evidence = 0.25
+	// firstVerdict is how long a node with a clean record must have been slow, and how late it must
+	// look. The verdict loosens P5 for the whole job, which a second or two is not worth.
+	firstVerdict = 3 * time.Second
 	// stuck is how long a node must have been slow before it loses a replica that it has fetched whole.
 	stuck = 10 * time.Second
 )
@@ -54,7 +57,12 @@ func measure(v *health.View) pace {
 	span := time.Duration(min(evidence*left, health.Memory.Seconds()) * float64(time.Second))
 	for _, n := range nodes {
 		status := v.Status(n.Name)
-		if p.eta[n.Name] > 1.5*left+2*margin && !waiting(status) && p.lags(status, 0) && p.lags(status, span) {
+		if p.eta[n.Name] <= 1.5*left+2*margin || waiting(status) || !p.lags(status, 0) || !p.lags(status, span) {
+			continue
+		}
+		rate, known := status.RateOver(firstVerdict)
+		late := known && rate < slowShare*p.median && float64(status.Backlog()) > rate*(1.5*left+firstVerdict.Seconds())
+		if late || slices.ContainsFunc(v.Running(), func(job *pb.JobRecord) bool { return slices.Contains(job.ExemptNodes, n.Name) }) {
 			p.slow = append(p.slow, n.Name)
 		}
 	}

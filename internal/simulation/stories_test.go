@@ -214,3 +214,22 @@ func TestEveryJobOfASeriesEndsWithinP5(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlyHiccupsMoveNothing(t *testing.T) {
+	w := newWorld(t, 11, 12, 3)
+	job := w.submit("a", slices.Repeat([]int64{200 << 20}, 10))
+	for step := 0; job.State == pb.JobRecord_RUNNING; step++ {
+		// Each node in turn all but stops for two seconds. Near the end, that would look like a slow node.
+		for i, name := range w.names {
+			if w.nodes[name].speed = 4 << 20; i == step/4 {
+				w.nodes[name].speed /= 20
+			}
+		}
+		if w.step(); step > 2000 {
+			t.Fatal("the job does not end")
+		}
+	}
+	if job.Moved > 0 {
+		t.Errorf("%d replicas moved, away from %v", job.Moved, job.ExemptNodes)
+	}
+}
