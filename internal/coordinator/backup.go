@@ -99,7 +99,7 @@ func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupReco
 	if err := backup.CheckAbsent(ctx, store); err != nil {
 		return err
 	}
-	folder := cut.Folders(b)[0]
+	folder := cut.DataFolder(b)
 	if err := store.List(ctx, folder, func(objstore.Entry) {}); err != nil {
 		return err
 	}

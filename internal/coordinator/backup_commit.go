@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/cut"
 	"github.com/longshore-db/longshore/internal/objstore"
@@ -48,46 +50,64 @@ func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (er
 // writeManifest stores the pages of a copied cut, and records its root in the catalog.
 func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) error {
 	tables := cut.Join(r.work.held, r.work.copied)
-	if err := r.checkStored(ctx, store, tables); err != nil {
+	var commit *pb.StepBackup_Commit
+	var strays bool
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		strays, err = checkStored(ctx, store, r.job.Backup, tables)
+		return err
+	})
+	group.Go(func() (err error) {
+		commit, err = writePages(ctx, store, cut.WriterID(r.job.Backup), tables)
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	keeper, id := &rootKeeper{Store: store}, cut.WriterID(r.job.Backup)
+	commit.Traffic, commit.Strays = r.work.tally.Traffic, strays
+	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: commit}})
+}
+
+func writePages(ctx context.Context, store backup.Store, id string, tables []*cut.Table) (*pb.StepBackup_Commit, error) {
+	keeper := &rootKeeper{Store: store}
 	w, err := backup.Create(ctx, keeper, id)
 	if err != nil {
-		return fatalIf(err, backup.ErrExists)
+		return nil, fatalIf(err, backup.ErrExists)
 	}
 	defer w.Abort()
 	for _, t := range tables {
 		if err := w.AddTable(t.Name, t.Totals, t.Files); err != nil {
-			return keeper.blame(err)
+			return nil, keeper.blame(err)
 		}
 	}
 	b, err := w.Commit(ctx)
 	if err != nil {
-		return keeper.blame(err)
+		return nil, keeper.blame(err)
 	}
 	sum := b.Summary
-	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: &pb.StepBackup_Commit{
-		Root: keeper.root, Pages: id, Files: sum.Files, Bytes: sum.StoredBytes, Traffic: r.work.tally.Traffic,
+	return &pb.StepBackup_Commit{
+		Root: keeper.root, Pages: id, Files: sum.Files, Bytes: sum.StoredBytes,
 		Totals: &pb.Totals{Keys: sum.Keys, Bytes: sum.Bytes, Checksum: sum.Checksum},
-	}}})
+	}, nil
 }
 
-// checkStored fails unless the coordinator sees every file that the nodes wrote.
-func (r *backupRun) checkStored(ctx context.Context, store objstore.PatientStore, tables []*cut.Table) error {
+// checkStored fails unless the coordinator sees every file that the nodes
+// wrote, and reports whether there are others.
+func checkStored(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, tables []*cut.Table) (strays bool, err error) {
 	sizes := map[string]int64{}
-	if err := store.List(ctx, cut.Folders(r.job.Backup)[0], func(e objstore.Entry) { sizes[e.Name] = e.Size }); err != nil {
-		return err
+	if err := store.List(ctx, cut.DataFolder(b), func(e objstore.Entry) { sizes[e.Name] = e.Size }); err != nil {
+		return false, err
 	}
 	for _, t := range tables {
 		for _, f := range t.Files {
 			if sizes[f.Name] != f.Size {
-				return fatal{fmt.Errorf("a node wrote %s, but the coordinator does not find it whole; "+
+				return false, fatal{fmt.Errorf("a node wrote %s, but the coordinator does not find it whole; "+
 					"give every process the same store or mount, and delete nothing there while the job runs", f.Name)}
 			}
+			delete(sizes, f.Name)
 		}
 	}
-	return nil
+	return len(sizes) > 0, nil
 }
 
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
@@ -112,6 +132,10 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 
 // tidy deletes what failed copies, earlier attempts and earlier leaders left.
 func tidy(ctx context.Context, store objstore.PatientStore, record *pb.BackupRecord, b *backup.Backup) error {
+	err := store.Sweep(ctx, cut.PageFolder(record), func(name string) bool { return strings.HasPrefix(name, "pages/"+record.Pages+"/") })
+	if err != nil || !record.Strays {
+		return err
+	}
 	tables, err := b.Tables(ctx, backup.Selection{})
 	if err != nil {
 		return err
@@ -121,10 +145,8 @@ func tidy(ctx context.Context, store objstore.PatientStore, record *pb.BackupRec
 		named[f.Name] = true
 		return nil
 	})
-	for _, folder := range cut.Folders(record) {
-		if err == nil {
-			err = store.Sweep(ctx, folder, func(name string) bool { return named[name] || strings.HasPrefix(name, "pages/"+record.Pages+"/") })
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return store.Sweep(ctx, cut.DataFolder(record), func(name string) bool { return named[name] })
 }

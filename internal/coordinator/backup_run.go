@@ -153,7 +153,7 @@ func (r *backupRun) sweep(ctx context.Context, store objstore.PatientStore) erro
 		_, err := node.Release(ctx, &pb.CutName{Cut: b.Cut})
 		return err
 	})
-	for _, folder := range cut.Folders(b) {
+	for _, folder := range []string{cut.DataFolder(b), cut.PageFolder(b)} {
 		if err == nil {
 			err = store.Sweep(ctx, folder, func(name string) bool { return cut.Later(b, name) })
 		}

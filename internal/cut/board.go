@@ -12,6 +12,8 @@ const (
 	copiesPerNode = 3
 	// fileCost is what a file's request and manifest entry are worth, in bytes.
 	fileCost = 1 << 10
+	// fileWait is what the wait for its answer is worth. It uses no link, so it only sets the order.
+	fileWait = 64 << 10
 	// rest is how long a node gets no work after a failure.
 	rest = time.Second
 	// patience is how long a piece waits for nodes that do not answer, before the cut is given up.
@@ -40,7 +42,7 @@ type task struct {
 
 type worker struct {
 	name    string
-	tasks   []*task // that it holds, largest first
+	tasks   []*task // that it holds, longest first
 	backlog int64   // bytes that it has yet to write
 	running int
 	resting time.Time // until then
@@ -89,9 +91,14 @@ func NewBoard(held []*Held) *Board {
 			}
 		}
 	}
+	for _, w := range b.workers {
+		slices.SortStableFunc(w.tasks, func(x, y *task) int { return cmp.Compare(y.length(), x.length()) })
+	}
 	b.names = slices.Sorted(maps.Keys(b.workers))
 	return b
 }
+
+func (t *task) length() int64 { return t.size + fileWait*int64(len(t.Tables)) }
 
 func (t *task) lightest() *worker {
 	return slices.MinFunc(t.holders, func(x, y *worker) int { return cmp.Compare(x.backlog, y.backlog) })
@@ -171,7 +178,7 @@ func (w *worker) overtake(now time.Time) *task {
 		if w.running > 0 || w.pace == 0 || t.copy == nil || t.overtaken {
 			continue
 		}
-		taken, afresh := now.Sub(t.copy.began).Seconds(), w.pace*float64(t.size)+1
+		taken, afresh := now.Sub(t.copy.began).Seconds(), w.pace*float64(t.length())+1
 		if taken > afresh && taken*float64(t.size-t.copy.sent) > 2*afresh*float64(t.copy.sent) {
 			return t
 		}
@@ -195,7 +202,7 @@ func (b *Board) Sent(c *Copy, bytes int64) {
 func (b *Board) Finish(c *Copy, now time.Time) {
 	t := b.tasks[c.Piece]
 	if t.size > 0 {
-		t.owner.pace = now.Sub(c.began).Seconds() / float64(t.size)
+		t.owner.pace = now.Sub(c.began).Seconds() / float64(t.length())
 	}
 	t.stop()
 	t.give(nil)

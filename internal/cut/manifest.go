@@ -15,8 +15,11 @@ import (
 // Every copy of a piece and every try at the manifest is a writer of its own,
 // so no object is ever replaced, whoever is late.
 
-// Folders returns the folders that hold all of a job's objects but the root. The data's is first.
-func Folders(b *pb.BackupRecord) []string { return []string{"data/" + b.Folder, "pages/" + b.Folder} }
+// DataFolder returns the folder of a job's data files.
+func DataFolder(b *pb.BackupRecord) string { return "data/" + b.Folder }
+
+// PageFolder returns the folder of a job's manifest pages.
+func PageFolder(b *pb.BackupRecord) string { return "pages/" + b.Folder }
 
 // WriterID returns a new writer's id, for backup.DataName or backup.Create.
 func WriterID(b *pb.BackupRecord) string {

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -84,7 +85,9 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 	written := make(chan error)
 	go func() {
 		var err error
-		tables, err = writeFiles(ctx, p.pin.view, p.Piece, first.Order, objstore.Patient(meter), pace)
+		tables, err = writeFiles(ctx, p.pin.view, p.Piece, first.Order, objstore.Patient(meter), func(ctx context.Context, n int) error {
+			return cmp.Or(pace.wait(ctx, n), s.clients.wait(ctx, n))
+		})
 		written <- err
 	}()
 	for ticks := time.Tick(reportEvery); ; {

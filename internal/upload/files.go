@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
@@ -16,13 +15,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	// A copy uploads this many full files at once, or more small ones, while it makes the next.
-	fullUploads  = 3
-	smallUploads = 24
-	// undoPatience bounds the time that a failed copy spends deleting its files.
-	undoPatience = 2 * time.Second
-)
+// undoPatience bounds the time that a failed copy spends deleting its files.
+const undoPatience = 2 * time.Second
 
 var errUnreadable = errors.New("the replica's pairs cannot be read")
 
@@ -31,14 +25,17 @@ type pairs interface {
 	Each(ctx context.Context, span keys.Span, visit func(key, value []byte) error) error
 }
 
+// A waiter returns once n more bytes may be written.
+type waiter func(ctx context.Context, n int) error
+
 // A fileMaker turns one piece's pairs into stored files.
 type fileMaker struct {
 	ctx     context.Context // ends with the first failure
 	order   *pb.CopyOrder
 	store   objstore.PatientStore
-	pace    *pacer
+	pace    waiter
 	uploads *errgroup.Group
-	room    *semaphore.Weighted // bytes being uploaded
+	window  *window
 
 	made   int64
 	file   *backup.FileWriter // nil between files
@@ -46,8 +43,8 @@ type fileMaker struct {
 }
 
 // writeFiles stores a piece, and returns the entries of its tables that have pairs.
-func writeFiles(ctx context.Context, from pairs, p *pb.Piece, order *pb.CopyOrder, store objstore.PatientStore, pace *pacer) (tables []*pb.CopiedTable, err error) {
-	m := &fileMaker{order: order, store: store, pace: pace, room: semaphore.NewWeighted(fullUploads * order.FileSize)}
+func writeFiles(ctx context.Context, from pairs, p *pb.Piece, order *pb.CopyOrder, store objstore.PatientStore, pace waiter) (tables []*pb.CopiedTable, err error) {
+	m := &fileMaker{order: order, store: store, pace: pace, window: newWindow(order.FileSize)}
 	m.uploads, m.ctx = errgroup.WithContext(ctx)
 	m.uploads.Go(func() error {
 		for _, t := range p.Tables {
@@ -95,7 +92,7 @@ func (m *fileMaker) writeTable(from pairs, span keys.Span, table *pb.CopiedTable
 // the upload, paces the disk and the CPU too.
 func (m *fileMaker) Write(block []byte) (int, error) {
 	m.buffer = append(m.buffer, block...)
-	return len(block), m.pace.wait(m.ctx, len(block))
+	return len(block), m.pace(m.ctx, len(block))
 }
 
 func (m *fileMaker) endFile(table *pb.CopiedTable) error {
@@ -105,17 +102,13 @@ func (m *fileMaker) endFile(table *pb.CopiedTable) error {
 	if err != nil {
 		return err
 	}
-	room := fullUploads * m.order.FileSize
-	weight := min(max(f.Size, room/smallUploads), m.order.FileSize)
-	if f.Size > 2*m.order.FileSize { // one huge value
-		weight = min(f.Size, room)
-	}
-	if err := m.room.Acquire(m.ctx, weight); err != nil {
+	if err := m.window.enter(m.ctx, f.Size); err != nil {
 		return err
 	}
 	m.made++
 	m.uploads.Go(func() error {
-		defer m.room.Release(weight)
+		began := time.Now()
+		defer func() { m.window.leave(f.Size, time.Since(began)) }()
 		return m.store.Put(m.ctx, f.Name, bytes.NewReader(data))
 	})
 	table.Files = append(table.Files, &pb.CopiedFile{

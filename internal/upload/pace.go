@@ -6,12 +6,10 @@ import (
 	"time"
 )
 
-const (
-	// slack is how far a copy may make up for time lost, and the longest it goes without a look at its pace.
-	slack = 100 * time.Millisecond
-)
+// slack is how far a copy may make up for time lost, and the longest it goes without a look at its pace.
+const slack = 100 * time.Millisecond
 
-// A pacer holds one copy to its share of the job's rate. It starts paused, and
+// A pacer holds writers to a rate. It starts paused, and
 // with no credit, so that many small copies cannot add up to more.
 type pacer struct {
 	mu      sync.Mutex

@@ -1,6 +1,7 @@
 // Package upload is a node's part in a backup. It pins its replicas' pairs at a
 // cut (steps.go), and writes pieces of them to the store as sorted files
-// (copy.go, files.go) at a set pace (pace.go).
+// (copy.go, files.go) at a pace that the job (pace.go), the node's clients
+// (clients.go) and its link (window.go) allow.
 //
 // Nothing here is durable. A node that restarts has lost its part of every cut,
 // and says so; the other replicas still have theirs.
@@ -45,8 +46,9 @@ type Config struct {
 // Server implements pb.BackupsServer.
 type Server struct {
 	pb.UnimplementedBackupsServer
-	config Config
-	ending sync.WaitGroup // cuts that are not yet closed
+	config  Config
+	clients *clients
+	ending  sync.WaitGroup // cuts that are not yet closed
 
 	mu   sync.Mutex // also guards the cuts' pins and pieces
 	cuts map[uint64]*cut
@@ -81,7 +83,9 @@ type piece struct {
 }
 
 // New returns a Server that holds no cut.
-func New(config Config) *Server { return &Server{config: config, cuts: map[uint64]*cut{}} }
+func New(config Config) *Server {
+	return &Server{config: config, clients: newClients(), cuts: map[uint64]*cut{}}
+}
 
 // Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.
 func (s *Server) Keep(revision uint64, needed []uint64) {
