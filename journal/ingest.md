@@ -70,7 +70,7 @@ hot 8 MB again had no misses.
 One live file keeps its whole pack, and what is left of an excised local table keeps that table. Pebble's `Download`
 handles only the first, at about four syncs per file. Punching holes would bypass the file system seam, and frees only
 whole files. So one mechanism serves both: two seconds after a removal, the live pairs of any file that is at least half
-dead are rewritten, 8 MiB at a time. A lease's writers wait for each step and its readers do not. A pass over 22,000 files
+dead are rewritten, 8 MiB at a time. A lease's writers wait for each step, and its readers for the swap that ends it (see chaos.md). A pass over 22,000 files
 took 42 ms. Up to half of a file can stay dead for good.
 
 ## What Pebble does with damage

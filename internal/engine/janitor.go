@@ -176,7 +176,7 @@ func (j *janitor) lookAgain() {
 	j.removed = true
 }
 
-// rewrite moves the lease's pairs in span to new files, in steps. Readers carry on meanwhile.
+// rewrite moves the lease's pairs in span to new files, in steps. Readers wait only for each swap.
 func (l *Lease) rewrite(span keys.Span) error {
 	e := l.engine
 	step := func() error {
@@ -204,6 +204,8 @@ func (l *Lease) rewrite(span keys.Span) error {
 			return err
 		}
 		span.Start = part.End
+		l.swapping.Lock()
+		defer l.swapping.Unlock()
 		return e.ingestOver(part, staging.paths, nil)
 	}
 	for !isEmpty(span) {

@@ -26,6 +26,8 @@ func (l *Lease) withKey(key []byte, use func() error) error {
 // Get returns a copy of key's value.
 func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 	err = l.withKey(key, func() error {
+		l.swapping.RLock()
+		defer l.swapping.RUnlock()
 		stored, closer, err := l.engine.data.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
 			return nil
@@ -63,6 +65,8 @@ func (l *Lease) write(key []byte, apply func() error) error {
 // if there is any. next is the first key left out, or nil if there is none.
 func (l *Lease) Scan(span keys.Span, maxPairs, maxBytes int) (pairs []Pair, next []byte, err error) {
 	err = l.shared(func() error {
+		l.swapping.RLock()
+		defer l.swapping.RUnlock()
 		size := 0
 		return l.engine.read(span.Intersect(l.Span()), func(key, value []byte) error {
 			size += len(key) + len(value)

@@ -20,6 +20,9 @@ type Lease struct {
 	released bool
 	// writing is shared by Put and Delete, and taken after mu. A rewrite holds it exclusively.
 	writing sync.RWMutex
+	// swapping is shared by readers, and taken last. A rewrite holds it exclusively to put its files
+	// in place, because Pebble takes the old pairs away a moment before it shows the new ones.
+	swapping sync.RWMutex
 	// span changes only with both mu and the lease map's lock held.
 	span atomic.Pointer[keys.Span]
 	// untouched means that the span holds nothing, not even after a power loss.

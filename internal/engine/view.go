@@ -23,6 +23,8 @@ type View struct {
 // View captures the lease's contents. It reads nothing, so it is cheap.
 func (l *Lease) View() (view *View, err error) {
 	err = l.shared(func() error {
+		l.swapping.RLock()
+		defer l.swapping.RUnlock()
 		origin, err := l.engine.data.NewIter(nil)
 		if err != nil {
 			return err
