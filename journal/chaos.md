@@ -1,0 +1,67 @@
+# Fault tests
+
+The promises are about what clients see, so `lab chaos` judges only that: real processes, a record of every request
+and answer, and a checker that has nothing else to go on. The same record and checker serve for real machines.
+
+## Choices
+
+**Losing unsynced writes.** A kill -9 loses nothing, since the page cache survives it. The first idea was a file
+system that keeps unsynced data in the process's memory. We did not build it: every kill would be a power cut, so it
+could never show a process that restarts, trusts a file that its last run had not synced, and then loses power, and it
+says nothing about folder entries. Instead, writes go to the real files, and each sync copies what it covers to a second
+folder. A power cut rebuilds the data folder from that copy. It drops everything unsynced, and does not yet keep a
+random part, as a real disk may.
+
+**Values as labels.** Recording values would make a scan of a table as large as the table. The recorder names a value
+"original" if it is the backup's, and records a scan as its range and its differences. The checker then needs no data,
+and a key that nobody wrote needs no search.
+
+**Writes of unknown outcome.** About one write in ten ends so, and each would stay open to the end of Porcupine's
+search. Every put has its own value, so one that was read has taken effect by the first such read, and one that never
+was can be left out. No search has come near its limit of a minute.
+
+**Backups.** A backup is checked as a read of every key, at a time no earlier than the start of the latest write that it
+holds. That is the one-cut promise, and it uses all clients' writes, not only those of the client with rising numbers.
+
+**Names.** Nodes cache what a name means, so three names that are created, dropped and renamed are one Porcupine object.
+
+**P4 and P5** are checked once all jobs have ended, with 60 s allowed, and not at the moment of success. Clients split
+and empty shards all the time, so a look just after the success would not show what was true at it.
+
+**Pacing.** Of the first 48 seeds with a rate limit alone, a quarter did not count: the loader of that day ignored the
+limit, and 60 MB arrived in 0.3 s, before the first fault. The local store's bandwidth is now capped as well.
+
+## Planted bugs
+
+Each is an edit to a copy of one or two files, built with `go build -overlay`. An ordinary test run checks that the
+edits still apply. Seeds are tried from 0; this is one run of the test.
+
+| Bug | Faults | Caught by seed | As |
+|---|---|---|---|
+| Tables turn ready when their first shard is sealed | all | 2 | P1: a reported table's shard is loading |
+| Nodes are told that a restoring table is ready | all | 8 | P2: data, and then "being restored" |
+| A shard's last file is skipped, and the read-back lies | all | 0 | P1: a key is missing |
+| Files are attached again after 3 s | all | 0 | P7: a write is undone |
+| A restarted replica votes at once | ambush | 0 | P7: a stale read |
+| Raft entries are not synced | power cut | 0 | P2: a reported table is gone |
+
+The first two are the hard ones. A loading shard answers "unavailable", so publishing early is invisible to reads; it
+needs the shard listing. The second shows only if a poller meets a sealed piece of an unreported table, so pollers now
+favour large tables.
+
+## Seeds that failed
+
+A seed fixes the faults but not the interleaving, so a kept seed is a weak regression test. Where the cause could be
+isolated, it has its own test too.
+
+| Seed | Seen | Cause | Fix |
+|---|---|---|---|
+| 23, 25, 29, 34 | P4 and P5 never held; shard ids passed 300 in a minute | A split judged its halves by the whole shard's compression. With incompressible writes beside restored pairs, one half was 0.8 MiB, was merged back, and split again. A pending merge holds up all balancing | Each half is measured |
+| 16 | "no such table" after a submit had returned | The leader lost power between opening the job and writing its tables, and the repeated submit attached at once | Names that such a job may claim are "unavailable" |
+| 1055 | One get said "no such key" for a restored key; the gets before and after were right | It came 2 s after a drop, when the engine rewrites mostly dead files. Pebble's `IngestAndExcise` removes the old pairs before the new ones become visible. A view taken then would have filled a replica or a backup without them | Readers are held off during the swap. `TestReadersMissNothingDuringARewrite` fails in 0.4 s without that |
+
+Seeds 49 and 51 were still waiting at the end of the batch that found the endless splits when their folders were deleted
+by mistake. They passed once that was fixed.
+
+Seed 16 also showed a rule that was stricter than P2: the checker took a table's absence from a listing as "no such
+table". It now does so only once the table has been seen. Reads and writes are held to the submit.
