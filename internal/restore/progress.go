@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -54,7 +53,8 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	if p.Reason = pauseReason(v, job, notes); p.Reason != "" {
 		p.State = "paused"
 	} else if p.Phase == "load" {
-		estimate(v, job, p)
+		p.Rate, p.SecondsLeft = estimate(v, job)
+		p.Bottleneck = bottleneck(v, job)
 	}
 	return p
 }
@@ -102,40 +102,6 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 		return fmt.Sprintf("%s (on %s)", trouble, Some(troubled))
 	}
 	return ""
-}
-
-// estimate fills in a loading job's rate, time left and bottleneck.
-func estimate(v *health.View, job *pb.JobRecord, p *api.Job) {
-	flow := v.Flow(job.Number)
-	var total float64
-	for _, n := range v.Usable() {
-		status := v.Status(n.Name)
-		if rate, current := status.Rate(); current {
-			total += rate * float64(status.Left[job.Number]) / float64(max(1, status.Backlog()))
-		}
-		if trouble := status.Jobs[job.Number].GetTrouble(); trouble != "" && status.Left[job.Number] > 0 {
-			p.Bottleneck = n.Name + ": " + trouble
-		}
-	}
-	if p.Rate = total / catalog.Copies; total > 0 {
-		p.SecondsLeft = float64(flow.Left) / total
-	}
-	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
-	const recent = 3 * time.Second
-	switch pace := measure(v); {
-	case p.Bottleneck != "":
-	case len(absent) > 0:
-		p.Bottleneck = Some(absent) + " away; moving the work"
-	case len(pace.slow) > 0:
-		node := pace.slow[0]
-		p.Bottleneck = fmt.Sprintf("%s runs at %.0f%% of its peers; moving its work", node, 100*pace.rate[node]/pace.median)
-	case v.Now.Sub(flow.Throttled) < recent:
-		p.Bottleneck = "the store is throttling"
-	case job.RateLimit > 0:
-		p.Bottleneck = "held to the job's rate limit"
-	case v.Now.Sub(flow.Retried) < recent:
-		p.Bottleneck = "the store is failing some requests; retrying"
-	}
 }
 
 // Some lists the first few names, and counts the rest.

@@ -47,6 +47,14 @@ func TestOnlyTheWholeAddressOpensThePage(t *testing.T) {
 	}
 }
 
+func TestIsLoopback(t *testing.T) {
+	for address, want := range map[string]bool{"127.0.0.1:0": true, "[::1]:80": true, ":80": false, "0.0.0.0:80": false, "[::]:80": false, "192.0.2.1:80": false} {
+		if IsLoopback(address) != want {
+			t.Errorf("IsLoopback(%q) is not %v", address, want)
+		}
+	}
+}
+
 func TestALongJobKeepsItsWholeChartInBoundedSpace(t *testing.T) {
 	var h history
 	const seconds = 4 * 3600

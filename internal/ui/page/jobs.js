@@ -34,7 +34,7 @@ export function showJob(job) {
   if (!job) return fill(byId("job"), el("p", "quiet", "No jobs yet. Start one with ", el("code", "", "longshore restore URL"), "."));
   const done = el("div", "");
   done.style.width = `${percent(job)}%`;
-  const notice = job.reason || job.bottleneck;
+  const notice = job.reason || (job.bottleneck && `Bottleneck: ${job.bottleneck}`);
   fill(
     byId("job"),
     el("div", "title", el("h2", "", named(job.id)), pill(job.state), el("p", "quiet", `${job.kind}, `, named(job.url))),
@@ -49,7 +49,7 @@ export function showJob(job) {
       ...(job.kind === "restore" ? [figure(count(job.keys_verified), "keys verified")] : []),
       figure(count(job.traffic?.retries), `retries; ${count(job.moved)} replicas moved`),
     ),
-    notice ? el("p", `notice ${job.state === "failed" ? "failed" : "paused"}`, printable(notice)) : "",
+    notice ? el("p", `notice ${job.state}`, printable(notice)) : "",
   );
 }
 

@@ -1,0 +1,89 @@
+package restore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// recent is how long trouble is named for after it was last seen, and how long a lag must last to be named.
+const recent = 3 * time.Second
+
+// estimate returns a loading job's rate, and its time left or -1. Work moves to whichever node
+// will finish it soonest, so the nodes count as one pool.
+func estimate(v *health.View, job *pb.JobRecord) (rate, secondsLeft float64) {
+	left, now := float64(v.Flow(job.Number).Left), totalRate(v, job, 0)
+	if now == 0 {
+		return 0, -1
+	}
+	// The further off the end, the longer the past that predicts it, so that hours do not jump about.
+	span := time.Duration(min(left/now/10, health.Memory.Seconds()) * float64(time.Second))
+	return now / catalog.Copies, left / max(totalRate(v, job, span), now/2)
+}
+
+// totalRate sums the job's share of each node's rate over the last span, or of late if that is unknown.
+func totalRate(v *health.View, job *pb.JobRecord, span time.Duration) (total float64) {
+	for _, n := range v.Usable() {
+		status := v.Status(n.Name)
+		rate, known := status.RateOver(span)
+		if !known {
+			rate, known = status.Rate()
+		}
+		if known {
+			total += rate * float64(status.Left[job.Number]) / float64(max(1, status.Backlog()))
+		}
+	}
+	return total
+}
+
+// bottleneck says what holds a loading job up, the most urgent cause first.
+func bottleneck(v *health.View, job *pb.JobRecord) string {
+	nodes, flow, pace := v.Usable(), v.Flow(job.Number), measure(v)
+	var working, lagging []string
+	starved := 0
+	for _, n := range nodes {
+		status := v.Status(n.Name)
+		if status.Left[job.Number] == 0 {
+			continue
+		}
+		if trouble := status.Jobs[job.Number].GetTrouble(); trouble != "" {
+			return n.Name + ": " + trouble
+		}
+		if working = append(working, n.Name); waiting(status) {
+			starved++
+		} else if pace.lags(status, 0) && pace.lags(status, recent) {
+			lagging = append(lagging, n.Name)
+		}
+	}
+	lag := func(node string) string {
+		return fmt.Sprintf("%s runs at %.0f%% of its peers", node, 100*pace.rate[node]/pace.median)
+	}
+	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
+	switch {
+	case len(absent) > 0:
+		return Some(absent) + " away; moving the work"
+	case len(pace.slow) > 0:
+		return lag(pace.slow[0]) + "; moving its work"
+	case v.Now.Sub(flow.Throttled) < recent:
+		return "the store is throttling"
+	case job.RateLimit > 0 && 2*starved > len(working):
+		return "held to the job's rate limit"
+	case len(lagging) > 0 && slices.Contains(job.ExemptNodes, lagging[0]):
+		return lag(lagging[0]) + "; others have taken over work from it"
+	case len(lagging) > 0:
+		return lag(lagging[0])
+	case v.Now.Sub(flow.Retried) < recent:
+		return "the store is failing some requests; retrying"
+	case len(working) == 0 || pace.median == 0:
+		return ""
+	case 2*len(working) < len(nodes):
+		return "the last shards are loading on " + Some(working)
+	case 2*starved > len(working):
+		return "the nodes are waiting for the store"
+	}
+	return "the nodes' own links or disks are the limit"
+}
