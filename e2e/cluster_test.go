@@ -48,21 +48,25 @@ type (
 		Note         string   `json:"note"`
 	}
 	member struct {
-		Name   string `json:"name"`
-		Role   string `json:"role"`
-		Zone   string `json:"zone"`
-		State  string `json:"state"`
-		Live   bool   `json:"live"`
-		Leader bool   `json:"leader"`
+		Name    string `json:"name"`
+		Role    string `json:"role"`
+		Zone    string `json:"zone"`
+		Address string `json:"address"`
+		State   string `json:"state"`
+		Live    bool   `json:"live"`
+		Leader  bool   `json:"leader"`
 	}
 	plan struct {
-		Tables      int     `json:"tables"`
-		Files       int64   `json:"files"`
-		Shards      int     `json:"shards"`
-		SmallShards int     `json:"small_shards"`
-		ReplicaSkew float64 `json:"replica_skew"`
-		LeaderSkew  float64 `json:"leader_skew"`
-		ByteSkew    float64 `json:"byte_skew"`
+		Tables          int     `json:"tables"`
+		Files           int64   `json:"files"`
+		Shards          int     `json:"shards"`
+		SmallShards     int     `json:"small_shards"`
+		ReplicaSkew     float64 `json:"replica_skew"`
+		LeaderSkew      float64 `json:"leader_skew"`
+		ByteSkew        float64 `json:"byte_skew"`
+		DiskNeeded      int64   `json:"disk_needed"`
+		DiskFree        int64   `json:"disk_free"`
+		ExpectedSeconds float64 `json:"expected_seconds"`
 	}
 )
 

@@ -9,16 +9,17 @@ func metric(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	leadingMetric       = metric("coordinator_leading", "1 on the leading coordinator, which alone has the cluster's and the jobs' metrics.")
-	catalogBytesMetric  = metric("catalog_written_bytes_total", "Bytes of catalog log and checkpoints written.")
-	nodesMetric         = metric("cluster_nodes", "Active nodes.", "state")
-	tablesMetric        = metric("cluster_tables", "Tables in any state.")
-	shardsMetric        = metric("cluster_shards", "Shards in any state.")
-	jobBytesMetric      = metric("job_bytes", "Stored bytes of a running job.", "job")
-	jobBytesDoneMetric  = metric("job_done_bytes", "Stored bytes that a running job has done.", "job")
-	jobTablesMetric     = metric("job_tables", "Tables of a running job.", "job")
-	jobTablesDoneMetric = metric("job_done_tables", "Tables that a running job has reported.", "job")
-	jobPausedMetric     = metric("job_paused", "1 while a job is paused.", "job")
+	leadingMetric        = metric("coordinator_leading", "1 on the leading coordinator, which alone has the cluster's and the jobs' metrics.")
+	catalogBytesMetric   = metric("catalog_written_bytes_total", "Bytes of catalog log and checkpoints written.")
+	nodesMetric          = metric("cluster_nodes", "Active nodes.", "state")
+	tablesMetric         = metric("cluster_tables", "Tables in any state.")
+	shardsMetric         = metric("cluster_shards", "Shards in any state.")
+	jobBytesMetric       = metric("job_bytes", "Stored bytes of a running job.", "id")
+	jobBytesDoneMetric   = metric("job_done_bytes", "Stored bytes that a running job has done.", "id")
+	jobTablesMetric      = metric("job_tables", "Tables of a running job.", "id")
+	jobTablesDoneMetric  = metric("job_done_tables", "Tables that a running job has reported.", "id")
+	jobSecondsLeftMetric = metric("job_seconds_left", "Expected time until a running job ends, or -1 if it is unknown.", "id")
+	jobPausedMetric      = metric("job_paused", "1 while a job is paused.", "id")
 )
 
 // collector reads the metrics from the catalog's counters when they are asked for.
@@ -48,6 +49,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobBytesDoneMetric, job.BytesDone, job.Id)
 			gauge(jobTablesMetric, job.Tables, job.Id)
 			gauge(jobTablesDoneMetric, job.TablesDone, job.Id)
+			gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)
 			gauge(jobPausedMetric, flag[job.State == "paused"], job.Id)
 		}
 		unlock()
