@@ -1,4 +1,4 @@
 version: v2
 modules:
   - path: .
-    excludes: [tools]
+    excludes: [node_modules, tools]

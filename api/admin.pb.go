@@ -545,8 +545,12 @@ type Plan struct {
 	// From a short probe of the store. Zero if there was none.
 	ExpectedSeconds float64  `protobuf:"fixed64,12,opt,name=expected_seconds,json=expectedSeconds,proto3" json:"expected_seconds,omitempty"`
 	Notes           []string `protobuf:"bytes,13,rep,name=notes,proto3" json:"notes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What sets the expected time, in words.
+	ExpectedLimit string `protobuf:"bytes,14,opt,name=expected_limit,json=expectedLimit,proto3" json:"expected_limit,omitempty"`
+	// Why a restore would be refused: taken names, or too little disk.
+	Refusals      []string `protobuf:"bytes,15,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -666,6 +670,20 @@ func (x *Plan) GetExpectedSeconds() float64 {
 func (x *Plan) GetNotes() []string {
 	if x != nil {
 		return x.Notes
+	}
+	return nil
+}
+
+func (x *Plan) GetExpectedLimit() string {
+	if x != nil {
+		return x.ExpectedLimit
+	}
+	return ""
+}
+
+func (x *Plan) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
 	}
 	return nil
 }
@@ -2331,7 +2349,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fRestoreResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.longshore.v1.JobR\x03job\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.longshore.v1.PlanR\x04plan\x12\x1a\n" +
-	"\battached\x18\x03 \x01(\bR\battached\"\x89\x03\n" +
+	"\battached\x18\x03 \x01(\bR\battached\"\xcc\x03\n" +
 	"\x04Plan\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -2349,7 +2367,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"diskNeeded\x12\x1b\n" +
 	"\tdisk_free\x18\v \x01(\x03R\bdiskFree\x12)\n" +
 	"\x10expected_seconds\x18\f \x01(\x01R\x0fexpectedSeconds\x12\x14\n" +
-	"\x05notes\x18\r \x03(\tR\x05notes\"j\n" +
+	"\x05notes\x18\r \x03(\tR\x05notes\x12%\n" +
+	"\x0eexpected_limit\x18\x0e \x01(\tR\rexpectedLimit\x12\x1a\n" +
+	"\brefusals\x18\x0f \x03(\tR\brefusals\"j\n" +
 	"\aBalance\x12!\n" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +

@@ -122,7 +122,7 @@ func TestRefusalsChangeNothing(t *testing.T) {
 		o.startRestore(s.url, flags...).exits(2).prints("")
 	}
 	o.fail("job", "wait", "nothing").says("no such job")
-	if p := decodeOne[plan](o.run("restore", s.url, "--dry-run", "--json")); p.Tables != 3 || p.Shards != 1 {
+	if p := decodeOne[plan](o.run("restore", s.url, "--dry-run", "--json")); p.Tables != 3 || p.Shards != 1 || p.ExpectedSeconds <= 0 {
 		t.Errorf("the plan is %+v", p)
 	}
 	o.kill("node-3")
@@ -140,6 +140,13 @@ func TestRefusalsChangeNothing(t *testing.T) {
 	o.fail("restore", other.url, "--id", "monday").says("monday", "--id")
 	o.fail("restore", s.url).says(`"users"`, "taken")
 	o.fail("restore", s.url, "--tables", "users").says(`"users"`, "taken")
+	if p := decodeOne[plan](o.fail("restore", s.url, "--dry-run", "--json").says(`"users"`, "taken")); p.Tables != 3 || p.DiskFree == 0 {
+		t.Errorf("beside a taken name, the plan is %+v", p)
+	}
+	tight := o.fail("plan", s.url, "--nodes", "3", "--disk", "100B", "--json").says("disks are too small")
+	if p := decodeOne[plan](tight); p.DiskNeeded <= 100 || p.DiskFree != 100 || p.ExpectedSeconds <= 0 {
+		t.Errorf("beside too little disk, the plan is %+v", p)
+	}
 	newer, err := os.ReadFile(other.path(backup.RootName))
 	o.must(err)
 	o.edit(s.path(backup.RootName), func([]byte) []byte { return newer })

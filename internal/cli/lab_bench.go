@@ -50,6 +50,7 @@ Scenarios:` + catalogue.String(),
 	flags.Float64Var(&options.Scale, "scale", 1, "shrink the nodes, data and store caps by this `factor`")
 	flags.DurationVar(&options.Timeout, "timeout", 0, "give the restore up after this long (default: 15 floors and 10m)")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
+	flags.BoolVar(&options.DryRun, "with-dry-run", false, "make a dry run first, and compare its expected time with the real one")
 	flags.BoolVar(&options.Keep, "keep", false, "leave the data and logs behind")
 	flags.StringVar(&options.Profiles, "profile", "", "save CPU and heap profiles of a node and the leading coordinator in this `folder`")
 	command.RunE = func(command *cobra.Command, args []string) error {

@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/probe"
 	"github.com/longshore-db/longshore/internal/units"
 )
 
@@ -15,12 +20,14 @@ const mostPlannedNodes = 10_000
 
 func newPlanCommand(env *environment) *cobra.Command {
 	var request manifest.Request
-	zones, disk := 1, int64(0)
+	zones, disk, noProbe := 1, int64(0), false
 	command := &cobra.Command{
 		Use:   "plan URL --nodes N",
 		Short: "Plan a restore from the manifest alone, with no cluster",
 		Long: `Split and scatter a backup as a restore into an empty cluster would, and print
-the result. A skew is the most that any node gets, divided by the mean.`,
+the result. A skew is the most that any node gets, divided by the mean.
+
+The expected time comes from reading a sample of the data files for two seconds.`,
 		Example: `  longshore plan s3://backups/monday --nodes 150 --zones 3
   longshore plan ./backup --nodes 12 --tables 'billing/*' --disk 500GB --json`,
 		Args: cobra.ExactArgs(1),
@@ -45,11 +52,16 @@ the result. A skew is the most that any node gets, divided by the mean.`,
 				return err
 			}
 			placement, err := plan.Scatter(m.Split.Shards, nodes, plan.ScatterOptions{})
-			if err != nil {
+			if err != nil && !errors.Is(err, plan.ErrNoRoom) {
 				return err
 			}
 			summary := manifest.Summary(m, nodes, placement)
-			summary.DiskFree = disk
+			if summary.DiskFree = disk; err != nil {
+				summary.Refusals = []string{err.Error()}
+			}
+			if !noProbe && len(m.Sample.Pieces) > 0 {
+				expectFromHere(command.Context(), summary, &pb.Probe{Url: request.URL, Sample: m.Sample.Pieces, MostBytes: probe.Share(summary)})
+			}
 			return env.printPlan(summary)
 		},
 	}
@@ -61,5 +73,18 @@ the result. A skew is the most that any node gets, divided by the mean.`,
 	flags.StringArrayVar(&request.Selection.Include, "tables", nil, "only tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.Selection.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.First, "first", nil, "restore tables that match this `glob` before the others (repeatable)")
+	flags.BoolVar(&noProbe, "no-probe", false, "read no data file, and give no expected time")
 	return command
+}
+
+// expectFromHere gives a plan the time that it would take if every node were like this machine.
+func expectFromHere(ctx context.Context, summary *api.Plan, order *pb.Probe) {
+	rate, err := probe.Read(ctx, order, nil)
+	if err != nil {
+		summary.Notes = append(summary.Notes, "there is no expected time, because the probe failed: "+err.Error())
+		return
+	}
+	probe.Expect(summary, probe.Rates{Alone: rate, Together: rate * float64(summary.Nodes)}, nil)
+	summary.Notes = append(summary.Notes, "the time assumes that every node reads as fast as this machine did, and that the store keeps up; "+
+		"`restore --dry-run` measures both")
 }

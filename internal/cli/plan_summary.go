@@ -9,12 +9,18 @@ import (
 	"github.com/longshore-db/longshore/internal/units"
 )
 
-// printPlan prints a restore's plan. As JSON, the skews stand beside the other fields.
+// printPlan prints a restore's plan, and fails if the restore would be refused. As JSON, the skews
+// stand beside the other fields.
 func (env *environment) printPlan(plan *api.Plan) error {
-	if env.json {
-		fields := slices.DeleteFunc(objectOf(plan), func(m member) bool { return m.name == "balance" })
-		return env.printJSON(append(fields, objectOf(plan.Balance)...))
+	fields := slices.DeleteFunc(objectOf(plan), func(m member) bool { return m.name == "balance" })
+	err := env.result(append(fields, objectOf(plan.Balance)...), "%s", summarizePlan(plan))
+	if err == nil && len(plan.Refusals) > 0 {
+		return fmt.Errorf("the restore would be refused:\n  %s", strings.Join(plan.Refusals, "\n  "))
 	}
+	return err
+}
+
+func summarizePlan(plan *api.Plan) facts {
 	var f facts
 	f.add("Backup", "%s, %s, %s", counted(plan.Tables, "table"), counted(plan.Files, "file"), units.Size(plan.Bytes))
 	f.add("Shards", "%s of about %s on %s; %s small",
@@ -29,12 +35,12 @@ func (env *environment) printPlan(plan *api.Plan) error {
 		f.add("Disk", "%s needed on the fullest node", units.Size(plan.DiskNeeded))
 	}
 	if plan.ExpectedSeconds > 0 {
-		f.add("Time", "about %s, from a short probe of the store", span(plan.ExpectedSeconds))
+		f.add("Time", "about %s if the disks keep up, as %s (from a short probe)", span(plan.ExpectedSeconds), plan.ExpectedLimit)
 	}
 	for _, note := range plan.Notes {
 		f.add("Note", "%s", note)
 	}
-	return env.printf("%s", f)
+	return f
 }
 
 func describeBalance(b *api.Balance) string {

@@ -46,7 +46,7 @@ attaches to its unfinished job.`,
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster reads from the store, such as 500MB/s")
 	flags.StringVar(&source, "source", "auto", "where replicas get files: store, peers (one download for each shard) or auto")
 	flags.StringVar(&request.Id, "id", "", "the job's `name`; the same name attaches to that job")
-	flags.BoolVar(&request.DryRun, "dry-run", false, "check everything and print the plan, changing nothing")
+	flags.BoolVar(&request.DryRun, "dry-run", false, "check everything, time the store and print the plan, changing nothing")
 	follow.add(command)
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
 

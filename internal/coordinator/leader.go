@@ -35,7 +35,7 @@ type leader struct {
 	runs     map[uint64]*run // by job
 	backups  map[uint64]*backupRun
 	orders   []*pb.JobOrder
-	probes   map[uint64]*probe
+	probes   map[uint64]*survey
 }
 
 // signal wakes one waiter. Signals that it has not yet seen count as one.
@@ -63,7 +63,7 @@ func (c *coordinator) lead(ctx context.Context) {
 func (c *coordinator) leadOnce(ctx context.Context) {
 	l := &leader{
 		coordinator: c, wake: newSignal(), balancer: balance.New(),
-		sessions: map[string]*session{}, runs: map[uint64]*run{}, probes: map[uint64]*probe{},
+		sessions: map[string]*session{}, runs: map[uint64]*run{}, probes: map[uint64]*survey{},
 		backups: map[uint64]*backupRun{},
 	}
 	l.balancer.Yield = l.yield

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/restore"
 )
@@ -15,33 +17,37 @@ import (
 // probeTimeout is how long a node may take to read a backup's root.
 const probeTimeout = 45 * time.Second
 
-// probe is a question put to every live node: can you read this backup?
-type probe struct {
+// survey is a probe put to live nodes: can you read this backup, or how fast?
+type survey struct {
 	waiting map[string]*session
 	errors  map[string]string
+	rate    float64 // summed over the nodes that have answered
 	done    signal
 }
 
-// answer records a node's result. The probe may be nil, if it is over.
-func (p *probe) answer(node, problem string) {
+// answer records a node's result. The survey may be nil, if it is over.
+func (p *survey) answer(node string, result *pb.ProbeResult) {
 	if p == nil || p.waiting[node] == nil {
 		return
 	}
-	if problem != "" {
-		p.errors[node] = problem
+	if p.rate += result.Rate; result.Error != "" {
+		p.errors[node] = result.Error
 	}
 	if delete(p.waiting, node); len(p.waiting) == 0 {
 		p.done.send()
 	}
 }
 
-// probeNodes fails, naming the nodes, unless every one that stays live can read the backup's root.
-func (l *leader) probeNodes(ctx context.Context, url string, digest []byte) error {
-	order := &pb.Probe{Id: rand.Uint64(), Url: url, Digest: digest}
+// probeNodes fails, naming the nodes, unless every chosen one that stays live can carry out the probe.
+// It returns the sum of their rates.
+func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(node string) bool) (rate float64, err error) {
+	order = proto.CloneOf(order)
+	order.Id = rand.Uint64()
 	unlock := l.lock()
-	p := &probe{waiting: maps.Clone(l.sessions), errors: map[string]string{}, done: newSignal()}
+	p := &survey{waiting: maps.Clone(l.sessions), errors: map[string]string{}, done: newSignal()}
+	maps.DeleteFunc(p.waiting, func(node string, _ *session) bool { return !chosen(node) })
 	l.probes[order.Id] = p
-	for _, s := range l.sessions {
+	for _, s := range p.waiting {
 		s.probes = append(s.probes, order)
 		s.wake.send()
 	}
@@ -56,22 +62,22 @@ func (l *leader) probeNodes(ctx context.Context, url string, digest []byte) erro
 		case <-p.done:
 		case <-time.After(tick):
 		case <-ctx.Done():
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 		if over, err := l.checkProbe(p, time.Now().After(deadline)); over {
-			return err
+			return p.rate, err
 		}
 	}
 }
 
-func (l *leader) checkProbe(p *probe, late bool) (over bool, err error) {
+func (l *leader) checkProbe(p *survey, late bool) (over bool, err error) {
 	defer l.lock()()
 	for node, s := range p.waiting {
 		switch {
 		case l.sessions[node] != s:
 			delete(p.waiting, node)
 		case late:
-			p.answer(node, "the store did not answer")
+			p.answer(node, &pb.ProbeResult{Error: "the store did not answer"})
 		}
 	}
 	if len(p.waiting) > 0 || len(p.errors) == 0 {

@@ -135,7 +135,7 @@ func (l *leader) take(s *session, report *pb.Report) {
 	}
 	l.view.Take(s.node, report)
 	for _, result := range report.Probes {
-		l.probes[result.Id].answer(s.node, result.Error)
+		l.probes[result.Id].answer(s.node, result)
 	}
 	if len(report.Replicas) > 0 {
 		l.wake.send()

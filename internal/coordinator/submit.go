@@ -84,6 +84,9 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 			l.closeManifest(m)
 		}
 	}()
+	if r.DryRun {
+		return l.dryRun(ctx, r, m)
+	}
 
 	l.planning.Lock()
 	defer l.planning.Unlock()
@@ -97,9 +100,6 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	p, err := l.scatter(r, m.Split.Shards)
 	if err != nil {
 		return nil, err
-	}
-	if r.DryRun {
-		return &api.RestoreResponse{Plan: manifest.Summary(m, p.nodes, p.placement)}, nil
 	}
 
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
@@ -141,7 +141,10 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifes
 		return nil, 0, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return l.probeNodes(ctx, r.Url, digest) })
+	group.Go(func() error {
+		_, err := l.probeNodes(ctx, &pb.Probe{Url: r.Url, Digest: digest}, func(string) bool { return true })
+		return err
+	})
 	group.Go(func() (err error) {
 		m, err = l.loadManifest(ctx, r, digest, nodes)
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/probe"
 )
 
 // ErrChanged means that the backup at a URL is not the one that a job pinned.
@@ -44,6 +45,8 @@ type Manifest struct {
 	// Tables are in plan order, to which the shards' positions refer.
 	Tables []backup.Table
 	Split  plan.Split
+	// Sample is for a probe of the store. It alone is random.
+	Sample probe.Sampler
 
 	spool *spool
 }
@@ -118,6 +121,7 @@ func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.
 	current := -1
 	err := b.Files(ctx, tables, func(table int, f backup.File) error {
 		splitter.Add(table, plan.File{Stored: f.Size, Logical: int64(f.Bytes), FirstKey: f.FirstKey, LastKey: f.LastKey})
+		m.Sample.Add(f.Name, f.Size)
 		if m.spool == nil {
 			return nil
 		}

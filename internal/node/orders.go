@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/probe"
 )
 
 // clusterKey is where the log database holds the id of the catalog that the disk follows.
@@ -89,8 +90,15 @@ func (n *node) Vitals() *pb.Report {
 }
 
 // Probe implements session.Node.
-func (n *node) Probe(ctx context.Context, probe *pb.Probe) *pb.ProbeResult {
-	return n.loader.Probe(ctx, probe)
+func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
+	if len(order.Sample) == 0 {
+		return n.loader.Probe(ctx, order)
+	}
+	rate, err := probe.Read(ctx, order, n.cfg.Dial)
+	if err != nil {
+		return &pb.ProbeResult{Id: order.Id, Error: err.Error()}
+	}
+	return &pb.ProbeResult{Id: order.Id, Rate: rate}
 }
 
 // Follow implements session.Node.

@@ -887,10 +887,13 @@ func (x *JobOrder) GetReadBack() bool {
 
 // Probe asks a node to read a backup's root and check its digest.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Url    string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Digest []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If set, the node times its reading of these pieces instead, up to most_bytes.
+	Sample        []*FileRange `protobuf:"bytes,4,rep,name=sample,proto3" json:"sample,omitempty"`
+	MostBytes     int64        `protobuf:"varint,5,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,17 +949,93 @@ func (x *Probe) GetDigest() []byte {
 	return nil
 }
 
-type ProbeResult struct {
+func (x *Probe) GetSample() []*FileRange {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *Probe) GetMostBytes() int64 {
+	if x != nil {
+		return x.MostBytes
+	}
+	return 0
+}
+
+type FileRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	File          string                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRange) Reset() {
+	*x = FileRange{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRange) ProtoMessage() {}
+
+func (x *FileRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
+func (*FileRange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FileRange) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *FileRange) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FileRange) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+type ProbeResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Error string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Of reading the sample, in bytes a second.
+	Rate          float64 `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1047,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1060,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -998,6 +1077,13 @@ func (x *ProbeResult) GetError() string {
 	return ""
 }
 
+func (x *ProbeResult) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 type ManifestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1008,7 +1094,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1106,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1119,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -1061,7 +1147,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1159,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1172,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -1109,7 +1195,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1207,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1220,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -1171,7 +1257,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1269,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1282,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *File) GetName() string {
@@ -1247,7 +1333,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1345,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1358,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -1305,7 +1391,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1403,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1416,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -1353,7 +1439,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1451,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1464,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -1486,14 +1572,22 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"rate_limit\x18\x04 \x01(\x03R\trateLimit\x12,\n" +
 	"\x06source\x18\x05 \x01(\x0e2\x14.longshore.v1.SourceR\x06source\x12,\n" +
 	"\x06policy\x18\x06 \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x1b\n" +
-	"\tread_back\x18\a \x01(\bR\breadBack\"A\n" +
+	"\tread_back\x18\a \x01(\bR\breadBack\"\x97\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"3\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x125\n" +
+	"\x06sample\x18\x04 \x03(\v2\x1d.longshore.internal.FileRangeR\x06sample\x12\x1d\n" +
+	"\n" +
+	"most_bytes\x18\x05 \x01(\x03R\tmostBytes\"O\n" +
+	"\tFileRange\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"G\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"=\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\"=\n" +
 	"\x0fManifestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"F\n" +
@@ -1542,7 +1636,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(ReplicaReport_State)(0), // 0: longshore.internal.ReplicaReport.State
 	(*Hello)(nil),            // 1: longshore.internal.Hello
@@ -1555,54 +1649,56 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*Peer)(nil),             // 8: longshore.internal.Peer
 	(*JobOrder)(nil),         // 9: longshore.internal.JobOrder
 	(*Probe)(nil),            // 10: longshore.internal.Probe
-	(*ProbeResult)(nil),      // 11: longshore.internal.ProbeResult
-	(*ManifestRequest)(nil),  // 12: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),     // 13: longshore.internal.ManifestPart
-	(*TableFiles)(nil),       // 14: longshore.internal.TableFiles
-	(*File)(nil),             // 15: longshore.internal.File
-	(*ChecksumRequest)(nil),  // 16: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil), // 17: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),      // 18: longshore.internal.ReplicaSums
-	nil,                      // 19: longshore.internal.ReplicaSums.TablesEntry
-	(*Totals)(nil),           // 20: longshore.internal.Totals
-	(*api.Traffic)(nil),      // 21: longshore.v1.Traffic
-	(*Shard)(nil),            // 22: longshore.internal.Shard
-	(api.Source)(0),          // 23: longshore.v1.Source
-	(*api.Policy)(nil),       // 24: longshore.v1.Policy
+	(*FileRange)(nil),        // 11: longshore.internal.FileRange
+	(*ProbeResult)(nil),      // 12: longshore.internal.ProbeResult
+	(*ManifestRequest)(nil),  // 13: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),     // 14: longshore.internal.ManifestPart
+	(*TableFiles)(nil),       // 15: longshore.internal.TableFiles
+	(*File)(nil),             // 16: longshore.internal.File
+	(*ChecksumRequest)(nil),  // 17: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil), // 18: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),      // 19: longshore.internal.ReplicaSums
+	nil,                      // 20: longshore.internal.ReplicaSums.TablesEntry
+	(*Totals)(nil),           // 21: longshore.internal.Totals
+	(*api.Traffic)(nil),      // 22: longshore.v1.Traffic
+	(*Shard)(nil),            // 23: longshore.internal.Shard
+	(api.Source)(0),          // 24: longshore.v1.Source
+	(*api.Policy)(nil),       // 25: longshore.v1.Policy
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	1,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	3,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	6,  // 2: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	11, // 3: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	12, // 3: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
 	0,  // 4: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	20, // 5: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	21, // 5: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	5,  // 6: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	4,  // 7: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	21, // 8: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	22, // 9: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	22, // 8: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	23, // 9: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
 	8,  // 10: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
 	9,  // 11: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
 	10, // 12: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	23, // 13: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	24, // 14: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	14, // 15: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	20, // 16: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	15, // 17: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	18, // 18: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	19, // 19: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	20, // 20: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	2,  // 21: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	12, // 22: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	16, // 23: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	7,  // 24: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	13, // 25: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	17, // 26: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	24, // [24:27] is the sub-list for method output_type
-	21, // [21:24] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 13: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	25, // 14: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	11, // 15: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	15, // 16: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	21, // 17: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	16, // 18: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	19, // 19: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	20, // 20: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	21, // 21: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	2,  // 22: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	13, // 23: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	17, // 24: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	7,  // 25: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	14, // 26: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	18, // 27: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -1617,7 +1713,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

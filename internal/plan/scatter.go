@@ -62,6 +62,8 @@ type Placement struct {
 //     shares a shard with whom, and who leads (quotas.go, teams.go).
 //  3. Shards are matched to teams so that bytes, files and tables come out even.
 //     No matching can upset the counts or the zones (match.go).
+//
+// With ErrNoRoom it still returns the placement that does not fit.
 func Scatter(shards []Shard, nodes []Node, o ScatterOptions) (Placement, error) {
 	if len(nodes) < Copies {
 		return Placement{}, fmt.Errorf("%w: %d replicas need %d live nodes, and there are %d; start more nodes",
@@ -186,10 +188,7 @@ func (c *cluster) measure(shards []Shard, teams []team) (Placement, error) {
 	}
 	p.ReplicaSkew, p.LeaderSkew = skew(replicas), skew(leaders)
 	p.ByteSkew, p.FileSkew, p.LeaderByteSkew = skew(bytes), skew(files), skew(leaderBytes)
-	if err := c.checkRoom(bytes); err != nil {
-		return Placement{}, err
-	}
-	return p, nil
+	return p, c.checkRoom(bytes)
 }
 
 // skew is the largest value over the mean, and 1 when all are zero.

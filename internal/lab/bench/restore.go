@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -38,6 +39,19 @@ func (r *run) count() counters {
 		}
 	}
 	return c
+}
+
+// expect returns the seconds that a dry run under the scenario's caps expects.
+func (r *run) expect(request *api.RestoreRequest) (float64, error) {
+	r.SetNodeRate(r.scenario.NodeRate)
+	request = proto.CloneOf(request)
+	request.DryRun = true
+	reply, err := r.Admin.Restore(r.ctx, request)
+	if err != nil {
+		return 0, fmt.Errorf("dry run: %w", err)
+	}
+	r.options.Logf("A dry run expects %.1f s: %s.", reply.Plan.ExpectedSeconds, reply.Plan.ExpectedLimit)
+	return reply.Plan.ExpectedSeconds, nil
 }
 
 // timeJob runs the job under the scenario's caps and events. It notes a job that does not succeed.

@@ -33,6 +33,7 @@ type Options struct {
 	Timeout  time.Duration // for the restore; zero chooses one
 	Dir      string        // where to keep data; empty is the temporary folder
 	Keep     bool          // leave the data and logs behind
+	DryRun   bool          // make a dry run first, and compare its expected time with the real one
 	Profiles string        // a folder for CPU and heap profiles of the restore; empty is none
 
 	Logf     func(format string, args ...any)
@@ -148,8 +149,17 @@ func (r *run) measure(request *api.RestoreRequest) error {
 		}
 		submit = r.submitBackup
 	}
+	var expected float64
+	if r.options.DryRun && !s.Backup {
+		if expected, err = r.expect(request); err != nil {
+			return err
+		}
+	}
 	if err := timeJob(submit); err != nil || len(r.Problems) > 0 {
 		return err
+	}
+	if expected > 0 {
+		r.set("expected_ratio", expected/r.Seconds)
 	}
 	if s.Backup {
 		r.note(r.checkBackup())

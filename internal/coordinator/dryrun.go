@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/probe"
+)
+
+// dryRun returns the plan with everything that would refuse it, and its expected time.
+func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.Manifest) (*api.RestoreResponse, error) {
+	p, noRoom := l.scatter(r, m.Split.Shards)
+	if noRoom != nil && !errors.Is(noRoom, plan.ErrNoRoom) {
+		return nil, noRoom
+	}
+	summary := manifest.Summary(m, p.nodes, p.placement)
+	_, taken := l.checkNames(r.Prefix, m.Tables)
+	for _, err := range []error{taken, noRoom} {
+		if err != nil {
+			summary.Refusals = append(summary.Refusals, err.Error())
+		}
+	}
+	if len(m.Sample.Pieces) > 0 {
+		order := &pb.Probe{Url: r.Url, Sample: m.Sample.Pieces, MostBytes: probe.Share(summary)}
+		if rates, err := l.timeStore(ctx, order, p.nodes); err != nil {
+			summary.Notes = append(summary.Notes, "there is no expected time, because "+err.Error())
+		} else {
+			probe.Expect(summary, rates, r)
+		}
+	}
+	return &api.RestoreResponse{Plan: summary}, ctx.Err()
+}
+
+// timeStore has all the nodes read the sample, and then one alone. The two rates tell the store's
+// limit from the nodes' own.
+func (l *leader) timeStore(ctx context.Context, order *pb.Probe, nodes []plan.Node) (rates probe.Rates, err error) {
+	rates.Together, err = l.probeNodes(ctx, order, func(name string) bool {
+		return slices.ContainsFunc(nodes, func(n plan.Node) bool { return n.Name == name })
+	})
+	if err != nil {
+		return rates, err
+	}
+	if rates.Together == 0 {
+		return rates, errors.New("the nodes went away during the probe")
+	}
+	rates.Alone, err = l.probeNodes(ctx, order, func(name string) bool { return name == nodes[0].Name })
+	return rates, err
+}
