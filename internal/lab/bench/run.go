@@ -151,6 +151,7 @@ func (r *run) measure(request *api.RestoreRequest) error {
 	}
 	var expected float64
 	if r.options.DryRun && !s.Backup {
+		var err error
 		if expected, err = r.expect(request); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package objstoretest
 import (
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -16,6 +17,9 @@ type Emulated struct {
 	URL      string // of the whole bucket
 	Dir      string // holds the bucket's objects as files, which the test may change
 }
+
+// A test that forgets SetEnv must fail without the AWS SDK asking a metadata address for credentials.
+func init() { _ = os.Setenv("AWS_EC2_METADATA_DISABLED", "true") }
 
 // Emulator runs the store emulator on loopback until the test ends. Its clients need SetEnv.
 func Emulator(t testing.TB, c emulator.Config) Emulated {
