@@ -140,14 +140,21 @@ func (o *operator) storedBytes(s sample, tables ...string) (total int64) {
 func TestDisksThatAreTooSmallOrFillUp(t *testing.T) {
 	o := newOperator(t)
 	s := o.generate("b", medium)
-	setRoom := o.upCramped(3, 10*mib, "node-1", "node-2", "node-3")
+	setRoom := o.upCramped(3, 1<<30, "node-1", "node-2", "node-3")
+	awaitDryRun := func(status int) {
+		o.eventually(func() error {
+			dry := o.start("restore", s.url, "--dry-run")
+			return unless(dry.status() == status, "%s", dry)
+		})
+	}
+	awaitDryRun(0)
+	setRoom(10 * mib) // within the nodes' reserve, so they report none
+	awaitDryRun(1)
 	o.fail("restore", s.url).says("disks are too small", "72 MiB", "node-1")
 	o.checkUntouched()
 
 	setRoom(1 << 30)
-	o.eventually(func() error {
-		return unless(o.start("restore", s.url, "--dry-run").status() == 0, "the restore is refused")
-	})
+	awaitDryRun(0)
 	restore := o.startHeld(s)
 	ready := o.tablesIn("ready")[0]
 	setRoom(0)

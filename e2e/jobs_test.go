@@ -123,3 +123,17 @@ func TestRivalJobsNeverShareAName(t *testing.T) {
 	o.must(unless(winner >= 0, "every job was refused"))
 	o.checkData(backups[winner].contents)
 }
+
+func TestSteeringAJob(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	o.up(3)
+	restore := o.startRestore(s.url, "--id", "j", "--rate-limit", "10kB/s", "--first", s.names()[0]) // would take hours
+	o.awaitJob("j", func(j job) bool { return j.BytesDone > 0 })
+	o.fail("job", "first", "j", "nothing*").says("nothing*")
+	o.run("job", "first", "j", s.largest())
+	o.kill(o.leadingCoordinator())
+	o.run("job", "limit", "j", "0")
+	o.succeeds(restore)
+	o.checkData(s.contents)
+}

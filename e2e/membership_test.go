@@ -3,12 +3,14 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/local"
 )
 
 // small is a backup that makes some six shards.
@@ -301,5 +303,26 @@ func TestALostMajority(t *testing.T) {
 	}
 	o.restore(s.url, flags...)
 	o.awaitWhole()
+	o.checkData(s.contents)
+}
+
+func TestNodesReturnAtNewAddresses(t *testing.T) {
+	o := newOperator(t)
+	s := o.restored(3, small)
+	o.overwrite(s, "before")
+	stop := o.keepBusy(s.contents, 100, s.largest())
+	// Three more nodes are laid out, and never started, to lend their ports.
+	var spare string
+	cluster, err := local.Open(o.dir, local.Options{Nodes: 6, Binary: binary, Launch: func(_ local.Process, cmd *exec.Cmd) {
+		cmd.Args = append(cmd.Args, "--listen", spare, "--advertise", spare)
+	}})
+	o.must(err)
+	o.kill(nodeNames(3)...)
+	for i, name := range nodeNames(3) {
+		spare = cluster.Nodes()[3+i].Listen
+		o.must(cluster.Start(name))
+	}
+	o.awaitWhole()
+	stop()
 	o.checkData(s.contents)
 }

@@ -116,9 +116,7 @@ func (v *View) Take(node string, report *pb.Report) {
 			v.Touch(r.Shard)
 		}
 	}
-	if report.FreeBytes != 0 {
-		n.Free = report.FreeBytes
-	}
+	n.Free = report.FreeBytes
 	if len(report.Jobs) > 0 {
 		v.takeJobs(n, report.Jobs)
 	}
