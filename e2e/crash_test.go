@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -72,4 +74,24 @@ func TestAJobOutlivesItsCommand(t *testing.T) {
 	}
 	o.checkShape()
 	o.checkData(s.contents)
+}
+
+// TestKillWhileThePlanIsWritten has a plan that takes many catalog writes, and kills the leader as soon as the job exists.
+func TestKillWhileThePlanIsWritten(t *testing.T) {
+	o := newOperator(t)
+	want := contents{}
+	for i := range 100_000 {
+		want[fmt.Sprint(strings.Repeat("long name ", 10), i)] = map[string]string{}
+	}
+	s := o.importData("b", want)
+	o.up(3)
+	leader := o.leadingCoordinator()
+	restore := o.startRestore(s.url, "--id", "j")
+	for restore.running() && o.start("job", "show", "j").status() != 0 {
+		continue
+	}
+	o.kill(leader)
+	o.succeeds(restore)
+	o.must(o.inShape(faults))
+	o.checkTotals(want)
 }

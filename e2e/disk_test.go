@@ -179,16 +179,52 @@ func TestOneFullDiskDoesNotHoldUpAJob(t *testing.T) {
 	o.checkData(s.contents)
 }
 
+func scribble(b []byte) []byte {
+	for i := 100; i < len(b); i += 4096 {
+		b[i] ^= 0x10
+	}
+	return b
+}
+
+// damageDisk kills a process, and changes its files that match a glob.
+func (o *operator) damageDisk(name, files string, damage func([]byte) []byte) {
+	o.Helper()
+	o.kill(name)
+	paths, err := filepath.Glob(filepath.Join(o.dir, name, files))
+	o.must(errors.Join(err, unless(len(paths) > 0, "%s has no %s to damage", name, files)))
+	for _, path := range paths {
+		o.edit(path, damage)
+	}
+}
+
+// awaitRepair waits until no replica is damaged. Verify finds what no client has met, and may say so.
+func (o *operator) awaitRepair() {
+	o.Helper()
+	o.eventually(func() error {
+		verify := o.start("verify")
+		return unless(verify.status() == 0, "%s", verify)
+	})
+	o.awaitWhole()
+}
+
+func TestLocalDamageInMidRestore(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	o.up(3)
+	restore := o.startHeld(s)
+	o.awaitJob("j", func(j job) bool { return j.BytesDone > j.Bytes/2 })
+	o.damageDisk("node-1", "packs/*", scribble)
+	o.up(3)
+	o.finishHeld()
+	o.succeeds(restore)
+	o.checkExport(s.contents)
+	o.awaitRepair()
+}
+
 // TestDamagedLocalFiles checks that reads stay right, and that the replicas are rebuilt with no operator step.
 func TestDamagedLocalFiles(t *testing.T) {
 	o := newOperator(t)
 	s := o.restored(3, gen.Config{Tables: 12, Files: 40, Bytes: 6 * mib, Seed: 4})
-	scribble := func(b []byte) []byte {
-		for i := 100; i < len(b); i += 4096 {
-			b[i] ^= 0x10
-		}
-		return b
-	}
 	for i, c := range []struct {
 		process, files string
 		damage         func([]byte) []byte
@@ -202,20 +238,10 @@ func TestDamagedLocalFiles(t *testing.T) {
 		{"coordinator-1", "log/*", scribble},
 	} {
 		t.Logf("damaging %s of %s", c.files, c.process)
-		o.kill(c.process)
-		paths, err := filepath.Glob(filepath.Join(o.dir, c.process, c.files))
-		o.must(errors.Join(err, unless(len(paths) > 0, "there is nothing to damage")))
-		for _, path := range paths {
-			o.edit(path, c.damage)
-		}
+		o.damageDisk(c.process, c.files, c.damage)
 		o.up(3)
 		o.checkExport(s.contents)
-		// Damage that no client has met is found by verify, which may say so.
-		o.eventually(func() error {
-			verify := o.start("verify")
-			return unless(verify.status() == 0, "%s", verify)
-		})
-		o.awaitWhole()
+		o.awaitRepair()
 		o.overwrite(s, fmt.Sprint(i))
 	}
 	o.checkData(s.contents)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -136,4 +137,31 @@ func TestSteeringAJob(t *testing.T) {
 	o.run("job", "limit", "j", "0")
 	o.succeeds(restore)
 	o.checkData(s.contents)
+}
+
+func TestCancelAtAnyMoment(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", small)
+	o.up(4)
+	o.store.SetCaps(20*mib, 0)
+	o.store.hold(s.key(s.lastFile()))
+	for i := range int64(6) {
+		id := fmt.Sprint("job", i)
+		o.run("restore", s.url, "--id", id, "--prefix", id+"/", "--detach")
+		o.awaitJob(id, func(j job) bool { return j.BytesDone >= j.Bytes*i/10 })
+		o.run("job", "cancel", id)
+		if i%3 == 2 { // before it has cleaned up
+			o.kill(o.leadingCoordinator(), "node-1")
+			o.up(4)
+		}
+	}
+	o.awaitWhole()
+	want, stored := contents{}, int64(0)
+	for _, t := range o.tables() {
+		_, name, _ := strings.Cut(t.Name, "/")
+		want[t.Name], stored = s.contents[name], stored+o.storedBytes(s, name)
+	}
+	o.checkTotals(want)
+	o.checkData(want)
+	o.awaitDisk(3*stored*3/2, nodeNames(4)...)
 }

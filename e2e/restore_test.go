@@ -57,12 +57,17 @@ func TestAwkwardData(t *testing.T) {
 		"../../a/*[b]\t\"表\"":                    {"<&>\u2028": "\ufeff\ufffd"},
 		strings.Repeat("n", backup.MaxTableName): {"k": "v"},
 	}
+	// Each of these fills a file and a shard, and no key lies between two of them.
+	data["neighbours"] = map[string]string{}
+	for i := range 4 {
+		data["neighbours"]["k"+strings.Repeat("\x00", i)] = noise(uint64(i), 5*mib)
+	}
 	for b := range 256 {
 		data["binary"][string([]byte{byte(b), 0, byte(b)})] = string([]byte{byte(b)})
 	}
 	s := o.importData("odd", data, "--file-size", "1MiB")
 	o.up(3)
-	o.restore(s.url)
+	o.restore(s.url, "--shard-size", "2MiB")
 	o.checkShape()
 	o.checkTotals(data)
 	o.checkData(data)

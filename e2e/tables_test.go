@@ -81,22 +81,28 @@ func TestManyCreatedTablesShareAShard(t *testing.T) {
 	o.checkData(want)
 }
 
-func TestShardsSplitUnderLoad(t *testing.T) {
+func TestShardsSplitUnderLoadBesideARestore(t *testing.T) {
 	o := newOperator(t)
 	want := contents{"a": {"k": "v"}, "b": {"k": "v"}, "c": {}}
 	o.up(4)
 	o.restore(o.importData("b", want).url, "--shard-size", "2MiB")
+	beside := o.generate("beside", small)
+	restore := o.startHeld(beside)
 	stop := o.keepBusy(want, 32<<10, "a", "b", "c")
+	before := len(o.shards()) - 1
 	awaitShards := func(least int) {
+		least += before
 		o.eventually(func() error { return unless(len(o.shards()) >= least, "there are under %d shards", least) })
 	}
 	awaitShards(2)
 	o.kill(o.shards()[0].Replicas[0], o.leadingCoordinator())
 	o.up(4)
-	awaitShards(5)
+	awaitShards(4)
+	o.finishHeld()
+	o.succeeds(restore)
 	stop()
 	o.awaitWhole()
-	o.checkData(want)
+	o.checkData(want.add("", beside.contents))
 }
 
 func TestAnOversizedFileIsSplitAfterItsRestore(t *testing.T) {
