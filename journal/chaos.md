@@ -9,8 +9,8 @@ and answer, and a checker that has nothing else to go on. The same record and ch
 system that keeps unsynced data in the process's memory. We did not build it: every kill would be a power cut, so it
 could never show a process that restarts, trusts a file that its last run had not synced, and then loses power, and it
 says nothing about folder entries. Instead, writes go to the real files, and each sync copies what it covers to a second
-folder. A power cut rebuilds the data folder from that copy. It drops everything unsynced, and does not yet keep a
-random part, as a real disk may.
+folder. A power cut rebuilds the data folder from that copy. Half the cuts first keep a random prefix of each file's
+unsynced bytes. None reorders writes within a file, or keeps some of a folder's unsynced changes, as a real disk may.
 
 **Values as labels.** Recording values would make a scan of a table as large as the table. The recorder names a value
 "original" if it is the backup's, and records a scan as its range and its differences. The checker then needs no data,

@@ -182,7 +182,7 @@ func keep(dir string, events []history.Event) error {
 	return errors.Join(err, out.Flush(), file.Close())
 }
 
-var crashLine = regexp.MustCompile(`(?m)^(panic|fatal error|longshore|Error).*$`)
+var crashLine = regexp.MustCompile(`(?m)^(panic|fatal error|WARNING: DATA RACE|longshore|Error).*$`)
 
 // lastWords returns what a log says about why its process ended.
 func lastWords(path string) string {

@@ -78,7 +78,7 @@ func (c *cluster) place(p *local.Process) error {
 // launch turns `serve` into `lab serve`, whose disk can lose power.
 func (c *cluster) launch(p local.Process, command *exec.Cmd) {
 	command.Args = append(slices.Insert(command.Args, 1, "lab"), "--outbound-ip", c.hosts[p.Name].IP.String(), "--log-level", "debug")
-	command.Env = slices.Concat(command.Env, emulator.Environ(), []string{"GOMAXPROCS=2"})
+	command.Env = slices.Concat(command.Env, emulator.Environ(), []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"})
 }
 
 func (c *cluster) close() (err error) {

@@ -25,6 +25,16 @@ func restoreImage(dir string) error {
 	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(dir+".image")), powercut.Settle(dir))
 }
 
+// cutPower loses all that was not synced or, half the time, a part of it.
+func cutPower(dir string, choice uint64) error {
+	if random := rand.New(rand.NewPCG(choice, 0)); random.IntN(2) == 0 {
+		if err := powercut.Tear(dir, random); err != nil {
+			return err
+		}
+	}
+	return powercut.Cut(dir)
+}
+
 func wipeDisk(dir string) error { return errors.Join(os.RemoveAll(dir), powercut.Settle(dir)) }
 
 // spoil changes one byte of a file, or deletes the file.

@@ -85,7 +85,7 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 	case f.kind == kill:
 		return n.crash(targets, func(string) error { return nil }, wait)
 	case f.kind == powerCut:
-		return n.crash(targets, powercut.Cut, wait)
+		return n.crash(targets, func(dir string) error { return cutPower(dir, f.choice) }, wait)
 	case f.kind == wipe:
 		return n.crash(targets, wipeDisk, wait)
 	case f.kind == corrupt:

@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Fill makes every write to a data folder fail for lack of room, until Free is called.
@@ -23,6 +25,25 @@ func Cut(dir string) error {
 		return err
 	}
 	return Settle(dir)
+}
+
+// Tear syncs a random part of what has been written to each file and not synced. Before Cut, it
+// stands for a disk that had got partway.
+func Tear(dir string, random *rand.Rand) error {
+	d := disk(dir)
+	held, err := os.ReadDir(d.shadow("held"))
+	for _, entry := range held {
+		info, infoErr := entry.Info()
+		if err = errors.Join(err, infoErr); infoErr != nil || info.Sys().(*syscall.Stat_t).Nlink == 1 {
+			continue // deleted
+		}
+		var from int64
+		if synced, err := os.Stat(d.shadow("synced", entry.Name())); err == nil && synced.Size() < info.Size() {
+			from = synced.Size()
+		}
+		err = errors.Join(err, d.syncFile(entry.Name(), []extent{{from, random.Int64N(info.Size() - from + 1)}}))
+	}
+	return err
 }
 
 func (d disk) rebuild(dir string) error {
