@@ -59,6 +59,8 @@ isolated, it has its own test too.
 | 23, 25, 29, 34 | P4 and P5 never held; shard ids passed 300 in a minute | A split judged its halves by the whole shard's compression. With incompressible writes beside restored pairs, one half was 0.8 MiB, was merged back, and split again. A pending merge holds up all balancing | Each half is measured |
 | 16 | "no such table" after a submit had returned | The leader lost power between opening the job and writing its tables, and the repeated submit attached at once | Names that such a job may claim are "unavailable" |
 | 1055 | One get said "no such key" for a restored key; the gets before and after were right | It came 2 s after a drop, when the engine rewrites mostly dead files. Pebble's `IngestAndExcise` removes the old pairs before the new ones become visible. A view taken then would have filled a replica or a backup without them | Readers are held off during the swap. `TestReadersMissNothingDuringARewrite` fails in 0.4 s without that |
+| 2129, 2170 | Shards waited for good to hear from a node that was live | It had been wiped, so it held no shard and was told no addresses. The other two replicas had restarted and needed its answer before they could elect a leader, which is what would have given it a shard | A link tells its sender's address. `TestAWitnessAnswersHostsThatItDoesNotKnow` |
+| 502, 505, 506, 509 to 511, built with `-race` | A data race | A backup read the length of a buffer that Pebble's writer was filling on another goroutine | The writer's own size is used |
 
 Seeds 49 and 51 were still waiting at the end of the batch that found the endless splits when their folders were deleted
 by mistake. They passed once that was fixed.

@@ -32,6 +32,7 @@ type cluster struct {
 	syncTime time.Duration
 	byteTime time.Duration // on each link
 	manual   bool          // the test starts replicas and gives orders itself
+	stranger atomic.Value  // the name of a node that knows no addresses
 
 	sent, installs, replaced atomic.Int64
 	onInstall                atomic.Pointer[func(*process)]

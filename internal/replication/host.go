@@ -39,6 +39,9 @@ type Config struct {
 	// Resolve returns a node's address, or "" if it is not known yet. It is asked
 	// again whenever a connection fails.
 	Resolve func(node string) string
+	// Address, if set, is told to the hosts that this one links to. One that has lost its disk may
+	// share no group with this one, and so not know it, and must still answer as a witness.
+	Address string
 	// SyncData makes durable all that machines have applied or installed. It is
 	// called concurrently, and may be nil if they are all Checkpointers.
 	SyncData func() error

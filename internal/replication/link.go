@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,10 @@ func (p *peer) sendLoop() {
 
 func (p *peer) runLink(first bool) error {
 	h := p.host
-	addr := h.config.Resolve(p.node)
+	p.mu.Lock()
+	given := p.address
+	p.mu.Unlock()
+	addr := cmp.Or(h.config.Resolve(p.node), given)
 	if addr == "" {
 		return errors.New("its address is not known")
 	}
@@ -63,6 +67,7 @@ func (p *peer) runLink(first bool) error {
 	}
 	opening := p.frame(nil)
 	opening.From, opening.To, opening.Incarnation = h.config.Name, p.node, h.incarnation
+	opening.FromAddress = h.config.Address
 	if err := stream.Send(opening); err != nil {
 		return err
 	}

@@ -204,3 +204,15 @@ func TestAnOldDiskDoesNotUpholdADeposedLeader(t *testing.T) {
 	})
 	c.expectNoReadFrom("a")
 }
+
+// A wiped node is told of no group, and so of no other node.
+func TestAWitnessAnswersHostsThatItDoesNotKnow(t *testing.T) {
+	c := three(t, 3)
+	c.put(1, "second")
+	c.powerOff("c")
+	c.stranger.Store("c")
+	c.restart("a")
+	c.restart("b")
+	c.boot("c", vfs.NewCrashableMem())
+	c.expect(1, "second")
+}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,8 @@ type peer struct {
 
 	mu       sync.Mutex
 	watchers map[*Group]struct{}
-	silent   int // beats since its last frame
+	address  string // as its newest link gave it
+	silent   int    // beats since its last frame
 	// What its last frame said.
 	wantsBeats, deaf, stalled bool
 
@@ -162,6 +164,7 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 		p.beatDue = true
 		signal(p.wake)
 	}
+	p.address = cmp.Or(frame.FromAddress, p.address)
 	p.silent, p.wantsBeats, p.deaf, p.stalled = 0, frame.WantsBeats, frame.Deaf, frame.Stalled
 	p.judgeLocked(lost || frame.Lost, restarted)
 }

@@ -73,7 +73,13 @@ func (c *cluster) boot(node string, fs *vfs.MemFS) *process {
 	log := c.log.With("node", node)
 	p.server, p.pool = rpc.NewServer(c.folder, slog.New(slog.DiscardHandler)), rpc.NewPool(c.folder, p.dial)
 	p.host, err = Open(Config{
-		Name: node, DB: p.logs, Server: p.server, Pool: p.pool, Resolve: c.resolve, Log: log, Beat: c.beat,
+		Name: node, DB: p.logs, Server: p.server, Pool: p.pool, Address: p.addr, Log: log, Beat: c.beat,
+		Resolve: func(other string) string {
+			if c.stranger.Load() == node {
+				return ""
+			}
+			return c.resolve(other)
+		},
 		SyncData: func() error { return p.data.LogData(nil, pebble.Sync) },
 	})
 	c.check(err)

@@ -46,7 +46,7 @@ func mustPass(t *testing.T, options chaos.Options) {
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{16, 23, 1055} {
+	for _, seed := range []uint64{16, 23, 1055, 2129} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			mustPass(t, chaos.Options{Seed: seed})

@@ -128,6 +128,7 @@ type Frame struct {
 	From        string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To          string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	FromAddress string `protobuf:"bytes,9,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	// The sender has a group that needs to know whether the receiver lives.
 	WantsBeats bool `protobuf:"varint,4,opt,name=wants_beats,json=wantsBeats,proto3" json:"wants_beats,omitempty"`
 	// The sender does not hear the receiver.
@@ -191,6 +192,13 @@ func (x *Frame) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Frame) GetFromAddress() string {
+	if x != nil {
+		return x.FromAddress
+	}
+	return ""
 }
 
 func (x *Frame) GetWantsBeats() bool {
@@ -754,11 +762,12 @@ var File_internal_replication_wire_wire_proto protoreflect.FileDescriptor
 const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"$internal/replication/wire/wire.proto\x12\x17longshore.internal.raft\"\t\n" +
-	"\aLinkEnd\"\xc4\x01\n" +
+	"\aLinkEnd\"\xe7\x01\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1f\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12!\n" +
+	"\ffrom_address\x18\t \x01(\tR\vfromAddress\x12\x1f\n" +
 	"\vwants_beats\x18\x04 \x01(\bR\n" +
 	"wantsBeats\x12\x12\n" +
 	"\x04deaf\x18\x05 \x01(\bR\x04deaf\x12\x18\n" +
