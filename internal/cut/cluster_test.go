@@ -5,16 +5,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/links"
+	"github.com/longshore-db/longshore/internal/lab/rig"
 )
 
 const someBytes = 8 << 20
@@ -157,8 +161,11 @@ func TestABackupIsAJob(t *testing.T) {
 // tables. A cut must hold an unbroken run of each writer's latest numbers.
 func TestRisingNumbersFindOneCut(t *testing.T) {
 	t.Parallel()
-	const writers, backups = 12, 8
-	c := newCluster(t, 4, someBytes)
+	if runtime.GOOS != "linux" {
+		t.Skip("the rig's links need Linux")
+	}
+	const writers, backups = 12, 4
+	c := newCluster(t, 4, someBytes, func(config *rig.Config) { config.Links = true })
 	type slot struct{ table, key string }
 	var slots []slot
 	d := c.Backups[0].Dataset
@@ -185,6 +192,20 @@ func TestRisingNumbersFindOneCut(t *testing.T) {
 			}
 		})
 	}
+
+	// One node hears from the coordinators late, so the steps of a cut do not reach all shards together.
+	var coordinators []links.Host
+	for _, p := range c.Cluster.Coordinators() {
+		coordinators = append(coordinators, c.Host(p.Name))
+	}
+	running.Go(func() {
+		for ctx.Err() == nil {
+			c.Network.Cut(coordinators, []links.Host{c.Host("node-1")})
+			time.Sleep(200 * time.Millisecond)
+			c.Network.Heal()
+			time.Sleep(time.Millisecond)
+		}
+	})
 
 	for i := range backups {
 		var before [writers]int

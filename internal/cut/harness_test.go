@@ -50,13 +50,16 @@ type cluster struct {
 }
 
 // newCluster starts a cluster and, if bytes is not zero, restores that much into it.
-func newCluster(t *testing.T, nodes int, bytes int64) *cluster {
+func newCluster(t *testing.T, nodes int, bytes int64, options ...func(*rig.Config)) *cluster {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	config := rig.Config{Parent: t.TempDir(), Nodes: nodes}
 	if bytes > 0 {
 		config.Backups = []gen.Config{{Tables: 12, Files: 60, Bytes: bytes, Seed: 7}}
+	}
+	for _, option := range options {
+		option(&config)
 	}
 	r, err := rig.Start(ctx, config)
 	if err != nil {

@@ -81,13 +81,16 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 	}()
 
 	meter := &meter{Store: store}
+	maker := &fileMaker{
+		order: first.Order, store: objstore.Patient(meter), window: newWindow(first.Order.FileSize, int(c.width.Load())),
+		pace: func(ctx context.Context, n int) error { return cmp.Or(pace.wait(ctx, n), s.clients.wait(ctx, n)) },
+	}
 	var tables []*pb.CopiedTable
 	written := make(chan error)
 	go func() {
 		var err error
-		tables, err = writeFiles(ctx, p.pin.view, p.Piece, first.Order, objstore.Patient(meter), func(ctx context.Context, n int) error {
-			return cmp.Or(pace.wait(ctx, n), s.clients.wait(ctx, n))
-		})
+		tables, err = maker.writeFiles(ctx, p.pin.view, p.Piece)
+		c.width.Store(int64(maker.window.width))
 		written <- err
 	}()
 	for ticks := time.Tick(reportEvery); ; {

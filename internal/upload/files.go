@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -20,31 +21,22 @@ const undoPatience = 2 * time.Second
 
 var errUnreadable = errors.New("the replica's pairs cannot be read")
 
-// pairs is what is needed of an engine.View.
-type pairs interface {
-	Each(ctx context.Context, span keys.Span, visit func(key, value []byte) error) error
-}
-
-// A waiter returns once n more bytes may be written.
-type waiter func(ctx context.Context, n int) error
-
 // A fileMaker turns one piece's pairs into stored files.
 type fileMaker struct {
-	ctx     context.Context // ends with the first failure
-	order   *pb.CopyOrder
-	store   objstore.PatientStore
-	pace    waiter
-	uploads *errgroup.Group
-	window  *window
+	order  *pb.CopyOrder
+	store  objstore.PatientStore
+	pace   func(ctx context.Context, n int) error // returns once n more bytes may be written
+	window *window
 
-	made   int64
-	file   *backup.FileWriter // nil between files
-	buffer []byte
+	ctx     context.Context // ends with the first failure
+	uploads *errgroup.Group
+	made    int64
+	file    *backup.FileWriter // nil between files
+	buffer  []byte
 }
 
 // writeFiles stores a piece, and returns the entries of its tables that have pairs.
-func writeFiles(ctx context.Context, from pairs, p *pb.Piece, order *pb.CopyOrder, store objstore.PatientStore, pace waiter) (tables []*pb.CopiedTable, err error) {
-	m := &fileMaker{order: order, store: store, pace: pace, window: newWindow(order.FileSize)}
+func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Piece) (tables []*pb.CopiedTable, err error) {
 	m.uploads, m.ctx = errgroup.WithContext(ctx)
 	m.uploads.Go(func() error {
 		for _, t := range p.Tables {
@@ -64,7 +56,7 @@ func writeFiles(ctx context.Context, from pairs, p *pb.Piece, order *pb.CopyOrde
 	return tables, err
 }
 
-func (m *fileMaker) writeTable(from pairs, span keys.Span, table *pb.CopiedTable) error {
+func (m *fileMaker) writeTable(from *engine.View, span keys.Span, table *pb.CopiedTable) error {
 	var source backup.Totals
 	var failed error
 	err := from.Each(m.ctx, span, func(key, value []byte) error {

@@ -136,7 +136,7 @@ func TestAPacerGivesNoMoreThanItsRate(t *testing.T) {
 }
 
 func TestAWindowWidensOnAQuickLinkAndNarrowsOnASlowOne(t *testing.T) {
-	w := newWindow(1000)
+	w := newWindow(1000, 1)
 	round := func(size int64, took time.Duration) (count int) {
 		for w.admit(size) {
 			count++

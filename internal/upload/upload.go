@@ -11,6 +11,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -67,6 +68,7 @@ type cut struct {
 
 	opening sync.Mutex
 	store   objstore.Store // opened by the first copy
+	width   atomic.Int64   // of the last copy's window
 }
 
 // A pin is one shard's pairs at the cut.

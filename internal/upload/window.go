@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -24,8 +25,9 @@ type window struct {
 	bytes        int64
 }
 
-func newWindow(fileSize int64) *window {
-	return &window{room: fullUploads * fileSize, width: 1, left: make(chan struct{}, 1)}
+// newWindow returns a window that begins at the width which an earlier copy reached, if that is not zero.
+func newWindow(fileSize int64, width int) *window {
+	return &window{room: fullUploads * fileSize, width: cmp.Or(width, 2), left: make(chan struct{}, 1)}
 }
 
 // enter waits until an upload may start. A file of any size may go alone.
