@@ -201,9 +201,9 @@ func TestRisingNumbersFindOneCut(t *testing.T) {
 	running.Go(func() {
 		for ctx.Err() == nil {
 			c.Network.Cut(coordinators, []links.Host{c.Host("node-1")})
-			time.Sleep(200 * time.Millisecond)
+			time.Sleep(30 * time.Millisecond)
 			c.Network.Heal()
-			time.Sleep(time.Millisecond)
+			time.Sleep(4 * time.Millisecond)
 		}
 	})
 

@@ -65,7 +65,7 @@ func (m *fileMaker) writeTable(from *engine.View, span keys.Span, table *pb.Copi
 		if m.file == nil {
 			m.file = backup.NewFileWriter(m)
 		}
-		if failed = m.file.Add(key, value); failed == nil && int64(len(m.buffer)) >= m.order.FileSize {
+		if failed = m.file.Add(key, value); failed == nil && m.file.Size() >= m.order.FileSize {
 			failed = m.endFile(table)
 		}
 		return failed
