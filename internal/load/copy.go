@@ -18,8 +18,8 @@ const (
 	// copiesAtOnce bounds a job's copies from peers. Most of them only wait for their leader.
 	copiesAtOnce = 8
 
-	// A peer is dead after peerSilence without a byte. It is slow if this node has had nothing to
-	// fetch from the store for slowAfter, and usually fetches slowFactor times as fast.
+	// A peer is dead after peerSilence without a byte. It is slow if, for slowAfter, it has had files
+	// to send, this node has had nothing else to fetch, and the store was slowFactor times as fast.
 	peerSilence = 2 * time.Second
 	slowAfter   = 2 * time.Second
 	slowFactor  = 4
@@ -31,7 +31,7 @@ const (
 
 var (
 	errPeerSilent = errors.New("the peer has stopped sending")
-	errPeerSlow   = errors.New("the peer is much slower than this node")
+	errPeerSlow   = errors.New("the peer is much slower than the store")
 )
 
 // peerCopy is one request to a shard's leader for all the files that a download lacks. It takes
@@ -39,9 +39,8 @@ var (
 type peerCopy struct {
 	watch
 	peer    string
-	began   time.Time
-	sending atomic.Bool           // files are arriving, so the limit is not the leader's download
-	leader  atomic.Pointer[speed] // the leader's own speed, as it last said
+	sending atomic.Bool // files are arriving, so the limit is not the leader's own download
+	waited  time.Time   // when it was last seen not sending
 }
 
 // shun keeps a job away from a peer that has failed.
@@ -83,22 +82,18 @@ func (l *Loader) steerCopies(j *job, now time.Time) {
 	}
 }
 
-// judgeCopies ends the copies from dead and slow peers. Behind a full store every leader looks
-// slow, so the measure is what this node itself gets from that store.
+// judgeCopies ends the copies from dead and slow peers. A leader that is slow to download is waited
+// for: behind a full store all are, and the shard cannot be sealed without it in any case.
 func (l *Loader) judgeCopies(j *job, now time.Time) {
+	slow := j.idle > slowAfter && j.copySpeed*slowFactor < j.usualSpeed && l.yieldRate == 0
 	for _, d := range j.fetching {
-		c := d.copy
-		if c == nil {
-			continue
-		}
-		slow := j.copySpeed*slowFactor < j.usual.bytes && l.yieldRate == 0
-		if leader := c.leader.Load(); leader != nil && !c.sending.Load() {
-			slow = leader.bytes*slowFactor < j.usual.bytes && leader.files*slowFactor < j.usual.files
-		}
-		switch {
+		switch c := d.copy; {
+		case c == nil:
 		case c.silence(now) > peerSilence+l.window.Patience():
 			c.cancel(errPeerSilent)
-		case slow && j.idle > slowAfter && now.Sub(c.began) > slowAfter:
+		case !c.sending.Load():
+			c.waited = now
+		case slow && now.Sub(c.waited) > slowAfter:
 			c.cancel(errPeerSlow)
 		}
 	}
@@ -106,7 +101,7 @@ func (l *Loader) judgeCopies(j *job, now time.Time) {
 
 func (l *Loader) startCopy(d *download, peer string, now time.Time) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
-	c := &peerCopy{watch: watch{cancel: cancel}, peer: peer, began: now}
+	c := &peerCopy{watch: watch{cancel: cancel}, peer: peer, waited: now}
 	wanted := make([]byte, (len(d.files)+7)/8)
 	for i := d.cursor; i < len(d.files); i++ {
 		if f := &d.files[i]; f.next == 0 {
@@ -175,9 +170,6 @@ func (l *Loader) copy(ctx context.Context, d *download, c *peerCopy, url string,
 		index := binary.BigEndian.Uint32(header[:])
 		switch {
 		case index == waitFrame:
-			var leader [2]float64
-			err = binary.Read(in, binary.BigEndian, &leader)
-			c.leader.Store(&speed{leader[0], leader[1]})
 			c.sending.Store(false)
 		case int64(index) < int64(len(d.files)):
 			c.sending.Store(true)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -143,22 +142,28 @@ func TestFollowersOutliveTheirLeader(t *testing.T) {
 	}
 }
 
-func TestASlowLeaderIsLeft(t *testing.T) {
+func TestALeaderThatSendsSlowlyIsLeft(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	followed := w.shard(1, 1, 2, 2)
-	w.shard(2, 1, 30, 2)
+	followed := w.shard(1, 1, 2, 200)
+	w.shard(2, 1, 30, 20)
 	led := w.change(2, func(s *pb.Shard) { s.Leader = 2 })
 	leader, follower := w.node(1), w.node(2)
-	w.setFault(func(ctx context.Context, name string, _ int, _ []byte) (io.Reader, error) {
-		if strings.HasPrefix(name, "t100") && follower.traffic().Requests <= 30 {
-			return nil, objstore.ErrDenied
+	leader.share(followed)
+	leader.outcome(followed)
+	leader.serveWith(func(out http.ResponseWriter, r *http.Request) {
+		right := httptest.NewRecorder()
+		leader.ServeHTTP(right, r)
+		for sleep(r.Context(), tickEvery) {
+			_, _ = out.Write(right.Body.Next(2))
+			_ = http.NewResponseController(out).Flush()
 		}
+	})
+	w.setFault(func(ctx context.Context, _ string, _ int, _ []byte) (io.Reader, error) {
 		sleep(ctx, 2*tickEvery) // long enough to be measured
 		return nil, nil
 	})
 	follower.share(followed, led)
-	leader.share(followed)
 	follower.seal(followed)
 }
 

@@ -238,7 +238,6 @@ func (l *Loader) check(d *download, f *file) {
 		return
 	}
 	d.job.failures = streak{}
-	d.job.files++
 	f.checked = true
 	d.settle(f)
 }

@@ -51,14 +51,13 @@ type job struct {
 	chooser                  pace.Chooser
 	shunned                  map[string]shun // by peer
 
-	hungry       bool          // it has a request for the store, and waits for budget
-	idle         time.Duration // since it was last hungry
-	speed, usual speed         // from the store: now, and when it was last hungry
-	waited       float64       // the recent share of time in which something other than this node was the limit
-	copySpeed    float64
-	ticked       struct{ store, peers, files int64 } // the counters at the last tick
+	hungry bool          // it has a request for the store, and waits for budget
+	idle   time.Duration // since it was last hungry
+	waited float64       // the recent share of time in which this node was not the limit
+	// Recent bytes a second. usualSpeed is storeSpeed when the job was last hungry.
+	storeSpeed, usualSpeed, copySpeed float64
+	ticked                            struct{ store, peers int64 } // the counters at the last tick
 
-	files                                int64 // fetched from the store
 	storeBytes, peerBytes                atomic.Int64
 	requests, retries, throttled, hedged int64
 }

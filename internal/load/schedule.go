@@ -28,6 +28,10 @@ const (
 
 	lastShards = 9
 
+	// While sharing, a node starts only among its first maxLead unfinished shards. One that wins
+	// more than its part of the store thus waits for its leaders, and they get the store instead.
+	maxLead = 10
+
 	// requestWeight is what a request counts for, in bytes, when jobs share the budget.
 	requestWeight = 16 << 10
 
@@ -160,8 +164,8 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	// leaves no read-back for last.
 	ownFirst := mode == pace.Measuring && !j.chooser.Sharing() || mode == pace.Direct && j.tokens() == 0 && len(j.queue) <= lastShards
 	var second *download // to be taken if nothing better follows
-	for _, d := range j.fetching {
-		if !d.wants() || !l.mayStart(d) {
+	for i, d := range j.fetching {
+		if !d.wants() || !l.mayStart(d) || mode == pace.Shared && i >= maxLead && !d.started {
 			continue
 		}
 		own := len(d.again) > 0 || d.replica.leads() || mode != pace.Direct && l.source(d, now) == ""

@@ -15,8 +15,8 @@ import (
 
 // A copy names a shard, its epoch and its digest in the query. Its body has a bit for each wanted
 // file. The answer is a series of frames, each starting with four bytes: a file's position,
-// followed by the file; or waitFrame, followed by the sender's bytes and files a second from the
-// store, as two float64. Files come as the sender checks them. The answer ends when no more will.
+// followed by the file; or waitFrame, which says that the sender is alive and has no more for now.
+// Files come as the sender checks them. The answer ends when no more will.
 const (
 	copyPath = "/load/copy"
 	// CopyPattern is where a node serves its Loader to other nodes.
@@ -73,7 +73,7 @@ func parseOffer(w http.ResponseWriter, r *http.Request) (*offer, error) {
 func (l *Loader) serve(ctx context.Context, w http.ResponseWriter, o *offer) error {
 	var spoke time.Time
 	for ctx.Err() == nil {
-		files, changed, own, more := l.collect(o)
+		files, changed, more := l.collect(o)
 		if err := sendFiles(w, o.download, files); err != nil || !more {
 			return err
 		}
@@ -89,9 +89,7 @@ func (l *Loader) serve(ctx context.Context, w http.ResponseWriter, o *offer) err
 			}
 			continue
 		}
-		frame := binary.BigEndian.AppendUint32(nil, waitFrame)
-		frame, _ = binary.Append(frame, binary.BigEndian, [2]float64{own.bytes, own.files})
-		_, err := w.Write(frame)
+		_, err := w.Write(binary.BigEndian.AppendUint32(nil, waitFrame))
 		if err = errors.Join(err, http.NewResponseController(w).Flush()); err != nil {
 			return err
 		}
@@ -103,21 +101,21 @@ func (l *Loader) serve(ctx context.Context, w http.ResponseWriter, o *offer) err
 
 // collect returns the wanted files that have been checked since the last call, and whether more may
 // follow. If there is a download, changed is closed at its next file.
-func (l *Loader) collect(o *offer) (files []*file, changed <-chan struct{}, own speed, more bool) {
+func (l *Loader) collect(o *offer) (files []*file, changed <-chan struct{}, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.replicas[o.shard]
 	if r == nil || r.shard == nil || r.job.order == nil || r.epoch() < o.epoch {
-		return nil, nil, own, time.Since(o.began) < orderLag
+		return nil, nil, time.Since(o.began) < orderLag
 	}
-	own, d := r.job.speed, r.download
+	d := r.download
 	switch {
 	case r.epoch() > o.epoch:
-		return nil, nil, own, false
+		return nil, nil, false
 	case d == nil || d.epoch != o.epoch:
-		return nil, nil, own, r.pending() && !r.loaded() && o.download == nil
+		return nil, nil, r.pending() && !r.loaded() && o.download == nil
 	case !bytes.Equal(d.digest, o.digest) || o.download != nil && o.download != d:
-		return nil, nil, own, false
+		return nil, nil, false
 	}
 	o.download = d
 	for _, f := range d.checked[o.seen:] {
@@ -129,7 +127,7 @@ func (l *Loader) collect(o *offer) (files []*file, changed <-chan struct{}, own 
 	if d.changed == nil {
 		d.changed = make(chan struct{})
 	}
-	return files, d.changed, own, d.left > 0 && d.ctx.Err() == nil
+	return files, d.changed, d.left > 0 && d.ctx.Err() == nil
 }
 
 // sendFiles writes checked files as frames, filling a buffer for each write.

@@ -48,14 +48,6 @@ func (c *clients) tick(dt time.Duration, inflow float64, downloading bool) float
 	return c.yield.Rate()
 }
 
-// speed is how fast a node fetches from a store.
-type speed struct{ bytes, files float64 }
-
-func (s *speed) smooth(bytes, files int64, dt time.Duration) {
-	s.bytes = pace.Smooth(s.bytes, float64(bytes)/dt.Seconds(), dt, speedMemory)
-	s.files = pace.Smooth(s.files, float64(files)/dt.Seconds(), dt, speedMemory)
-}
-
 // keepTime ticks when a tick is due, for as long as there is something to fetch.
 func (l *Loader) keepTime(now time.Time) {
 	fetching := false
@@ -109,11 +101,11 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	store, peers := j.storeBytes.Load(), j.peerBytes.Load()
 	s := pace.Sample{Time: dt, Store: store - j.ticked.store, Peers: peers - j.ticked.peers, Hungry: j.hungry}
-	j.speed.smooth(s.Store, j.files-j.ticked.files, dt)
+	j.storeSpeed = pace.Smooth(j.storeSpeed, float64(s.Store)/dt.Seconds(), dt, speedMemory)
 	j.copySpeed = pace.Smooth(j.copySpeed, float64(s.Peers)/dt.Seconds(), dt, speedMemory)
-	j.ticked.store, j.ticked.peers, j.ticked.files = store, peers, j.files
+	j.ticked.store, j.ticked.peers = store, peers
 	if j.idle += dt; j.hungry {
-		j.usual, j.idle = j.speed, 0
+		j.usualSpeed, j.idle = j.storeSpeed, 0
 	}
 
 	j.throttle.Tick(dt)

@@ -122,7 +122,7 @@ func (c *Chooser) Tick(s Sample) {
 			c.enter(Measuring)
 		}
 	case Shared:
-		if c.spent >= c.gap && worth && !starved {
+		if c.spent >= c.gap && worth && s.Leads {
 			c.enter(Measuring)
 		}
 	}

@@ -9,12 +9,14 @@ const (
 	lateMargin    = 10 * time.Millisecond
 
 	yieldStep = 250 * time.Millisecond
-	// Downloads slow down while more than this share of requests is late.
-	lateShare   = 0.05
-	yieldMemory = time.Second
+	// Downloads slow down while more than lateShare of requests is late, and at least one a second.
+	lateShare   = 0.015
+	yieldMemory = 2 * time.Second
 	// What the share of bandwidth loses, or regains, in a step.
 	yieldDown, yieldUp = 0.04, 0.01
-	// minShare keeps a restore going when clients are slow for some other reason.
+	// Clients may be slow for some other reason, so downloads give up at most price times the share
+	// of late requests, and keep minShare.
+	price    = 4
 	minShare = 0.5
 	// Past freeShare of the rate that there was, the limit is lifted.
 	freeShare = 1.2
@@ -61,11 +63,11 @@ func (y *Yield) Tick(dt time.Duration, rate float64) {
 	y.recentAll = Smooth(y.recentAll, float64(y.all)/y.elapsed.Seconds(), y.elapsed, yieldMemory)
 	y.recently = Smooth(y.recently, float64(y.late)/y.elapsed.Seconds(), y.elapsed, yieldMemory)
 	switch {
-	case y.late > 0 && y.recently > max(lateShare*y.recentAll, 2):
+	case y.late > 0 && y.recently > max(lateShare*y.recentAll, 1):
 		if y.full == 0 || rate > y.full {
 			y.full, y.share = rate, 1
 		}
-		y.share = max(y.share-yieldDown, minShare)
+		y.share = max(y.share-yieldDown, 1-price*y.recently/y.recentAll, minShare)
 	case y.share < freeShare:
 		y.share += yieldUp
 	default:
