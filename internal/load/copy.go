@@ -18,11 +18,11 @@ const (
 	// copiesAtOnce bounds a job's copies from peers. Most of them only wait for their leader.
 	copiesAtOnce = 8
 
-	// A peer is dead after peerSilence without a byte. It is slow if, for slowAfter, it has had files
-	// to send, this node has had nothing else to fetch, and the store was slowFactor times as fast.
-	peerSilence = 2 * time.Second
-	slowAfter   = 2 * time.Second
-	slowFactor  = 4
+	// A peer is dead after peerGrace without a byte. It is slow if, for that long, it has had files to
+	// send, this node has had nothing else to fetch, and the store was slowFactor times as fast. A
+	// leader also waits that long for its orders to catch up with a follower's.
+	peerGrace  = 2 * time.Second
+	slowFactor = 4
 
 	// A peer that fails is left alone for firstShun, and twice as long after each further failure.
 	firstShun = 250 * time.Millisecond
@@ -85,15 +85,15 @@ func (l *Loader) steerCopies(j *job, now time.Time) {
 // judgeCopies ends the copies from dead and slow peers. A leader that is slow to download is waited
 // for: behind a full store all are, and the shard cannot be sealed without it in any case.
 func (l *Loader) judgeCopies(j *job, now time.Time) {
-	slow := j.idle > slowAfter && j.copySpeed*slowFactor < j.usualSpeed && l.yieldRate == 0
+	slow := j.idle > l.grace && j.copySpeed*slowFactor < j.usualSpeed && l.yieldRate == 0
 	for _, d := range j.fetching {
 		switch c := d.copy; {
 		case c == nil:
-		case c.silence(now) > peerSilence+l.window.Patience():
+		case c.silence(now) > l.grace+l.window.Patience():
 			c.cancel(errPeerSilent)
 		case !c.sending.Load():
 			c.waited = now
-		case slow && now.Sub(c.waited) > slowAfter:
+		case slow && now.Sub(c.waited) > l.grace:
 			c.cancel(errPeerSlow)
 		}
 	}

@@ -91,6 +91,7 @@ func TestABadPeerOnlyCostsTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
+			w.grace = reportEvery
 			s := w.shard(1, 2, 2, 2)
 			leader, follower := w.node(1), w.node(2)
 			leader.share(s)
@@ -145,6 +146,7 @@ func TestFollowersOutliveTheirLeader(t *testing.T) {
 func TestALeaderThatSendsSlowlyIsLeft(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
+	w.grace = reportEvery
 	followed := w.shard(1, 1, 2, 200)
 	w.shard(2, 1, 30, 20)
 	led := w.change(2, func(s *pb.Shard) { s.Leader = 2 })

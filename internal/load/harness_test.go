@@ -54,6 +54,7 @@ type world struct {
 	objstore.Store   // only Read and Close are used
 	pb.ControlClient // only Manifest is used
 	t                *testing.T
+	grace            time.Duration
 
 	mu        sync.Mutex
 	objects   map[string][]byte
@@ -73,7 +74,7 @@ type fault func(ctx context.Context, name string, nth int, body []byte) (io.Read
 
 func newWorld(t *testing.T) *world {
 	return &world{
-		t: t, objects: map[string][]byte{backup.RootName: {'{'}}, reads: map[string]int{}, shards: map[uint64]*pb.Shard{},
+		t: t, grace: time.Hour, objects: map[string][]byte{backup.RootName: {'{'}}, reads: map[string]int{}, shards: map[uint64]*pb.Shard{},
 		tables: map[uint64][]*pb.TableFiles{}, pairs: map[uint64]map[string]string{}, addresses: map[string]string{},
 	}
 }
@@ -270,7 +271,7 @@ func (w *world) nodeOn(id uint64, disk vfs.FS, groups ...keys.Span) *node {
 	server.StartTLS()
 	name := fmt.Sprint("n", id)
 	n.Loader, err = New(Config{
-		Node: name, Engine: e, Control: w, Log: log, Peers: server.Client(),
+		Node: name, Engine: e, Control: w, Log: log, Peers: server.Client(), grace: w.grace,
 		Address: func(node string) (address string) {
 			w.do(func() { address = w.addresses[node] })
 			return address

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +41,9 @@ type Config struct {
 	Report func(*pb.ReplicaReport)
 	Log    *slog.Logger
 
-	// open replaces objstore.Open in tests.
-	open func(ctx context.Context, url string, o objstore.Options) (objstore.Store, error)
+	// Tests replace peerGrace and objstore.Open with these.
+	grace time.Duration
+	open  func(ctx context.Context, url string, o objstore.Options) (objstore.Store, error)
 }
 
 // Loader loads a node's replicas. It is safe for concurrent use. Only New, Close and Probe block.
@@ -75,6 +77,7 @@ type Loader struct {
 // New starts a Loader with the replicas that were loaded before a restart. Call it after the node's
 // groups have claimed their leases, and before the engine's sweep.
 func New(config Config) (*Loader, error) {
+	config.grace = cmp.Or(config.grace, peerGrace)
 	if config.open == nil {
 		config.open = objstore.Open
 	}

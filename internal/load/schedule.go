@@ -50,7 +50,7 @@ func (l *Loader) poke() {
 
 // pokeAt has the scheduler look for work no later than at.
 func (l *Loader) pokeAt(now, at time.Time) {
-	if !l.alarmAt.After(now) || at.Before(l.alarmAt) {
+	if l.alarmAt.IsZero() || at.Before(l.alarmAt) {
 		l.alarmAt = at
 		l.alarm.Reset(at.Sub(now))
 	}
@@ -68,6 +68,7 @@ func (l *Loader) run() {
 		}
 		l.mu.Lock()
 		now := time.Now()
+		l.alarmAt = time.Time{} // whatever still waits sets it again below
 		for _, j := range l.jobs {
 			j.sort()
 			l.admit(j)

@@ -29,8 +29,6 @@ const (
 	waitFrameEvery = 500 * time.Millisecond
 	// gatherTime lets tiny files share a write.
 	gatherTime = 20 * time.Millisecond
-	// orderLag is how long a follower's orders may be ahead of its leader's.
-	orderLag = 2 * time.Second
 )
 
 // offer is one peer's request for files.
@@ -106,7 +104,7 @@ func (l *Loader) collect(o *offer) (files []*file, changed <-chan struct{}, more
 	defer l.mu.Unlock()
 	r := l.replicas[o.shard]
 	if r == nil || r.shard == nil || r.job.order == nil || r.epoch() < o.epoch {
-		return nil, nil, time.Since(o.began) < orderLag
+		return nil, nil, o.download == nil && time.Since(o.began) < l.grace
 	}
 	d := r.download
 	switch {
