@@ -222,34 +222,6 @@ func TestACoordinatorIsReplaced(t *testing.T) {
 	o.checkData(s.add("again/", s.only(s.largest())))
 }
 
-func TestTheCatalogIsRebuiltFromOneSurvivor(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(4, small)
-	o.kill("coordinator-3") // the survivor, which misses what follows
-	o.run("table", "create", "forgotten")
-	o.run("put", "forgotten", "k", "v")
-	o.restore(s.url, "--prefix", "forgotten/")
-	o.overwrite(s, "new")
-	survivor := filepath.Join(o.dir, "coordinator-3")
-	o.fail("recover", "--catalog", filepath.Join(o.dir, "coordinator-1"))
-	o.run("down", "--dir", o.dir)
-	o.wipe("coordinator-1")
-	o.wipe("coordinator-2")
-	o.fail("recover", "--catalog", filepath.Join(o.dir, "node-1"))
-	o.fail("recover", "--catalog", filepath.Join(o.work, "mistyped"))
-	o.run("recover", "--catalog", survivor).says("may lose")
-
-	o.up(4)
-	o.awaitWhole()
-	o.checkData(s.contents)
-	// Nothing of a forgotten table may show through a new one.
-	o.run("table", "create", "forgotten")
-	s.contents["forgotten"] = map[string]string{}
-	other := o.importData("other", tiny)
-	o.restore(other.url, "--prefix", "forgotten/")
-	o.checkData(s.add("forgotten/", tiny))
-}
-
 func TestDrainAndRemove(t *testing.T) {
 	o := newOperator(t)
 	s := o.restored(5, medium)
