@@ -119,17 +119,29 @@ func (l *listing) flush() error {
 // printable escapes what a terminal would act on and not show: control characters, changes of
 // direction, and bytes that are not UTF-8.
 func printable(text string) string {
-	var out strings.Builder
+	return string(appendPrintable(nil, []byte(text)))
+}
+
+func appendPrintable(out, text []byte) []byte {
 	for len(text) > 0 {
-		r, size := utf8.DecodeRuneInString(text)
+		size := 0
+		for size < len(text) && ' ' <= text[size] && text[size] <= '~' {
+			size++
+		}
+		if out, text = append(out, text[:size]...), text[size:]; len(text) == 0 {
+			break
+		}
+		r, size := utf8.DecodeRune(text)
 		if (r == utf8.RuneError && size == 1) || unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
-			out.WriteString(strings.Trim(strconv.QuoteToASCII(text[:size]), `"`))
+			var scratch [16]byte
+			quoted := strconv.AppendQuoteToASCII(scratch[:0], string(text[:size]))
+			out = append(out, quoted[1:len(quoted)-1]...)
 		} else {
-			out.WriteString(text[:size])
+			out = append(out, text[:size]...)
 		}
 		text = text[size:]
 	}
-	return out.String()
+	return out
 }
 
 // isTerminal reports whether a stream is a terminal.

@@ -35,7 +35,7 @@ func summarizePlan(plan *api.Plan) facts {
 		f.add("Disk", "%s needed on the fullest node", units.Size(plan.DiskNeeded))
 	}
 	if plan.ExpectedSeconds > 0 {
-		f.add("Time", "about %s if the disks keep up, as %s (from a short probe)", span(plan.ExpectedSeconds), plan.ExpectedLimit)
+		f.add("Time", "about %s if disks and processors keep up, as %s (from a short probe)", span(max(1, plan.ExpectedSeconds)), plan.ExpectedLimit)
 	}
 	for _, note := range plan.Notes {
 		f.add("Note", "%s", note)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -39,9 +38,13 @@ pairs as export does.`,
 			}
 			keys.Limit = limit
 			return flags.withClient(env, func(c *client.Client) error {
+				var lines []byte
 				for page, err := range c.ScanPages(command.Context(), args[0], keys) {
 					if err == nil {
-						err = printPage(env, args[0], page)
+						lines, err = appendPage(env, lines[:0], args[0], page)
+					}
+					if err == nil {
+						_, err = env.stdout.Write(lines)
 					}
 					if err != nil {
 						return err
@@ -61,15 +64,14 @@ pairs as export does.`,
 	return command
 }
 
-func printPage(env *environment, table string, page []client.Pair) (err error) {
-	var lines []byte
+func appendPage(env *environment, lines []byte, table string, page []client.Pair) (_ []byte, err error) {
 	for _, pair := range page {
 		if !env.json {
-			lines = fmt.Appendf(lines, "%s\t%s\n", printable(string(pair.Key)), printable(string(pair.Value)))
+			lines = append(appendPrintable(lines, pair.Key), '\t')
+			lines = append(appendPrintable(lines, pair.Value), '\n')
 		} else if lines, err = pairs.Append(lines, pairs.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, err = env.stdout.Write(lines)
-	return err
+	return lines, nil
 }
