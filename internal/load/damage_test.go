@@ -174,6 +174,21 @@ func TestPassingFaultsAreNotDamage(t *testing.T) {
 	}
 }
 
+func TestScatteredRefusalsOfALargeFileAreNotDamage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 1, 1, 600)
+	w.setFault(func(_ context.Context, name string, nth int, _ []byte) (io.Reader, error) {
+		if name != backup.RootName && nth%2 == 0 {
+			return nil, os.ErrNotExist
+		}
+		return nil, nil
+	})
+	n := w.node(1)
+	n.loadAs(&pb.JobOrder{Job: testJob, RateLimit: 250_000}, s) // many small ranges, over seconds
+	n.seal(s)
+}
+
 func TestBrokenBodiesResume(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -54,10 +54,11 @@ type file struct {
 	checked bool   // the pack holds the right bytes, which never change again
 	damage  string // what is lastingly wrong in the store
 
-	tries   int    // failed requests
-	stalls  int    // requests in a row that stalled without a byte
-	flaw    string // what the store last got wrong
-	repeats int    // how many times in a row
+	hashTries int // complete copies with the wrong hash
+	tries     int // sets the backoff: failures since bytes last arrived, and hashTries
+	stalls    int // requests in a row that stalled without a byte
+	// The store's wrong answers: to single requests, and for the whole file's hash.
+	refusals, hashes evidence
 }
 
 // piece is a range of a file.
@@ -87,6 +88,9 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	case <-ctx.Done():
 	}
 	l.locked(func() {
+		if ctx.Err() != nil {
+			o.job.failures = streak{} // they may all have been this download's
+		}
 		o.job.fetching = slices.DeleteFunc(o.job.fetching, func(other *download) bool { return other == d })
 	})
 	d.writers.Wait()

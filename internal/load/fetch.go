@@ -9,6 +9,7 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,9 +22,10 @@ import (
 const (
 	bufferSize = 128 << 10
 
-	// convincing is how many times in a row the store must give the same wrong answer for a file to
-	// be damaged. Bits flipped on the way do not repeat themselves.
-	convincing = 6
+	// A file is damaged once the store has given the same wrong answer convincing times in a row,
+	// over convincingTime. Bits flipped on the way do not repeat themselves.
+	convincing     = 6
+	convincingTime = time.Second
 )
 
 var (
@@ -35,6 +37,23 @@ var (
 type flaw string
 
 func (f flaw) Error() string { return string(f) }
+
+// evidence is a run of equal flaws.
+type evidence struct {
+	flaw   flaw
+	count  int
+	since  time.Time
+	varies bool // the last flaw differed from the one before
+}
+
+// add reports whether the run now proves damage.
+func (e *evidence) add(f flaw, now time.Time) bool {
+	if e.varies = e.count > 0 && f != e.flaw; f != e.flaw {
+		e.flaw, e.count, e.since = f, 0, now
+	}
+	e.count++
+	return e.count >= convincing && now.Sub(e.since) >= convincingTime
+}
 
 // watch lets the scheduler notice, and end, a transfer that has stopped moving.
 type watch struct {
@@ -211,16 +230,17 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 		f.hashed += n
 	}
 	if n > 0 {
-		f.stalls = 0
+		f.stalls, f.refusals = 0, evidence{}
+		f.tries = f.hashTries
 	}
 	if rest := (piece{f, q.from + n, q.to}); rest.from < rest.to {
 		l.charge(j, rest.from-rest.to, now)
-		l.fail(d, rest, err, now)
+		l.fail(d, rest, err, &f.refusals, now)
 	} else if f.written < f.Size {
 		j.failures = streak{}
 	}
 	l.dispatch(now)
-	return f.written == f.Size
+	return f.written == f.Size && f.damage == ""
 }
 
 // check compares a complete file with its entry's hash.
@@ -233,8 +253,9 @@ func (l *Loader) check(d *download, f *file) {
 	defer l.mu.Unlock()
 	if err != nil {
 		f.written = 0
+		f.hashTries++
 		d.fetched.Add(-f.Size)
-		l.fail(d, piece{f, 0, f.Size}, err, time.Now())
+		l.fail(d, piece{f, 0, f.Size}, err, &f.hashes, time.Now())
 		return
 	}
 	d.job.failures = streak{}
@@ -243,26 +264,21 @@ func (l *Loader) check(d *download, f *file) {
 }
 
 // fail has a piece requested again after a while, unless err proves its file damaged.
-func (l *Loader) fail(d *download, p piece, err error, now time.Time) {
+func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Time) {
 	f, j := p.file, d.job
 	if d.ctx.Err() != nil || f.damage != "" {
 		return
 	}
-	wrong, isFlaw := errors.AsType[flaw](err)
-	switch {
-	case isFlaw && string(wrong) == f.flaw:
-		if f.repeats++; f.repeats == convincing {
-			f.damage, f.next = f.flaw, f.Size
-			d.settle(f)
-			return
-		}
-	case isFlaw && f.flaw == "":
-		f.flaw, f.repeats = string(wrong), 1
-	case isFlaw:
-		f.flaw, f.repeats = string(wrong), 1
-		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", err))
-	default:
+	if wrong, isFlaw := errors.AsType[flaw](err); !isFlaw {
 		j.failures.add(now, err)
+	} else if e.add(wrong, now) {
+		f.damage, f.next = string(wrong), f.Size
+		d.again = slices.DeleteFunc(d.again, func(p piece) bool { return p.file == f })
+		j.failures = streak{}
+		d.settle(f)
+		return
+	} else if e.varies {
+		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", err))
 	}
 	if errors.Is(err, errStalled) {
 		j.hedged++

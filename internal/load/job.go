@@ -69,9 +69,7 @@ func (l *Loader) SetJob(order *pb.JobOrder) {
 	j := l.job(order.Job)
 	old := j.order
 	j.order = order
-	if old.GetRateLimit() > 0 && order.RateLimit > 2*old.RateLimit || order.RateLimit == 0 {
-		j.limitMeter = pace.Meter{} // a debt at a much lower limit could take long
-	}
+	j.limitMeter.Rescale(time.Now(), float64(old.GetRateLimit()), float64(order.RateLimit))
 	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
 		l.reconcileJob(j)
 	}

@@ -164,9 +164,10 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	// Within a priority, a node's own shards go first while it measures, and at the end, where that
 	// leaves no read-back for last.
 	ownFirst := mode == pace.Measuring && !j.chooser.Sharing() || mode == pace.Direct && j.tokens() == 0 && len(j.queue) <= lastShards
-	var second *download // to be taken if nothing better follows
+	inStep := mode == pace.Shared && j.order.RateLimit == 0 // a limit gives equal parts by itself
+	var second *download                                    // to be taken if nothing better follows
 	for i, d := range j.fetching {
-		if !d.wants() || !l.mayStart(d) || mode == pace.Shared && i >= maxLead && !d.started {
+		if !d.wants() || !l.mayStart(d) || inStep && i >= maxLead && !d.started {
 			continue
 		}
 		own := len(d.again) > 0 || d.replica.leads() || mode != pace.Direct && l.source(d, now) == ""

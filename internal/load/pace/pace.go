@@ -36,6 +36,14 @@ func (m *Meter) Spend(now time.Time, units, rate float64) {
 	m.due = m.due.Add(time.Duration(units / rate * float64(time.Second)))
 }
 
+// Rescale has what is owed paid at a new rate.
+func (m *Meter) Rescale(now time.Time, from, to float64) {
+	if owed := m.due.Sub(now).Seconds() * from; owed > 0 {
+		m.due = now
+		m.Spend(now, owed, to)
+	}
+}
+
 // Smooth moves mean towards a sample that covers dt, forgetting the past over about memory.
 func Smooth(mean, sample float64, dt, memory time.Duration) float64 {
 	return sample + (mean-sample)*math.Exp(-dt.Seconds()/memory.Seconds())

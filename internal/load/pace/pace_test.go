@@ -26,6 +26,15 @@ func TestMeterHoldsItsRateAndSavesUpLittle(t *testing.T) {
 	}
 }
 
+func TestMeterCarriesItsDebtToANewRate(t *testing.T) {
+	var m Meter
+	now := time.Unix(1e9, 0)
+	m.Spend(now, 1000, 1)
+	if m.Rescale(now, 1, 1000); m.Due().Sub(now).Round(slack) != time.Second {
+		t.Errorf("due in %v, want a second", m.Due().Sub(now))
+	}
+}
+
 // throttled simulates nodes that would each send demand requests a second to a store that accepts
 // limit in all, and refuses a share of those at random.
 func throttled(nodes []Throttle, demand, limit, noise float64, length time.Duration) (accepted []float64, refused float64) {
