@@ -61,6 +61,7 @@ isolated, it has its own test too.
 | 1055 | One get said "no such key" for a restored key; the gets before and after were right | It came 2 s after a drop, when the engine rewrites mostly dead files. Pebble's `IngestAndExcise` removes the old pairs before the new ones become visible. A view taken then would have filled a replica or a backup without them | Readers are held off during the swap. `TestReadersMissNothingDuringARewrite` fails in 0.4 s without that |
 | 2129, 2170 | Shards waited for good to hear from a node that was live | It had been wiped, so it held no shard and was told no addresses. The other two replicas had restarted and needed its answer before they could elect a leader, which is what would have given it a shard | A link tells its sender's address. `TestAWitnessAnswersHostsThatItDoesNotKnow` |
 | 502, 505, 506, 509 to 511, built with `-race` | A data race | A backup read the length of a buffer that Pebble's writer was filling on another goroutine | The writer's own size is used |
+| 4021, 4046, with disk faults only | A node and a coordinator exited over one wrong byte in the log database | Each had marked its disk to be set aside, and left the restart to an operator: the node if it met the damage while starting, the coordinator always | Both reopen their storage in one shared loop |
 
 Seeds 49 and 51 were still waiting at the end of the batch that found the endless splits when their folders were deleted
 by mistake. They passed once that was fixed.

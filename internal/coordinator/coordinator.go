@@ -41,8 +41,11 @@ type coordinator struct {
 	applied chan struct{} // closed and replaced whenever the catalog changes
 }
 
-// Run serves as a coordinator until ctx ends.
-func Run(ctx context.Context, config process.Config) (err error) {
+// Run serves as a coordinator until ctx ends. If its disk is corrupt, it starts again with an empty
+// one and copies the catalog from the others.
+func Run(ctx context.Context, config process.Config) error { return process.Run(ctx, config, serve) }
+
+func serve(ctx context.Context, config process.Config) (err error) {
 	c := &coordinator{
 		Config: config, pool: rpc.NewPool(config.Folder, config.Dial),
 		catalog: catalog.New(), applied: make(chan struct{}),
@@ -70,7 +73,7 @@ func Run(ctx context.Context, config process.Config) (err error) {
 	select {
 	case <-ctx.Done():
 	case <-c.quorum.Broken():
-		broken = errors.New("the catalog's disk is corrupt; start this coordinator again, and it copies the catalog from the others")
+		broken = process.ErrLogCorrupt
 	}
 	stop()
 	server.Close()

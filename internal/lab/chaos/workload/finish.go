@@ -55,10 +55,10 @@ func (w *Workload) step(ctx context.Context, limit time.Duration, what string, d
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err := do(ctx)
-	if err != nil {
-		w.record.Addf(history.Failed, "%s, within %v: %v", what, limit, err)
-	} else {
+	if err == nil {
 		w.record.Addf(history.Note, "done %s", what)
+	} else if !errors.Is(ctx.Err(), context.Canceled) {
+		w.record.Addf(history.Failed, "%s, within %v: %v", what, limit, err)
 	}
 	return err == nil
 }

@@ -147,13 +147,14 @@ func (w *Workload) StoreRate() int64 {
 	return int64(3 * float64(w.main.backup.Summary.StoredBytes) / w.config.Duration.Seconds())
 }
 
-// Go runs an operator's errand, for which Finish waits. If it fails, so does the run.
+// Go runs an operator's errand, for which Finish waits. If it fails, so does the run, unless
+// ctx was cancelled, for which the caller records the reason.
 func (w *Workload) Go(ctx context.Context, what string, errand func(context.Context, *rand.Rand) error) {
 	random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
 	w.actorsDone.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, w.config.Duration+serveTime+jobTime)
 		defer cancel()
-		if err := errand(ctx, random); err != nil {
+		if err := errand(ctx, random); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 			w.record.Addf(history.Failed, "%s: %v", what, err)
 		}
 	})

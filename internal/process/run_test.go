@@ -1,9 +1,15 @@
-package node
+package process
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 func TestADoorOutlastsItsServers(t *testing.T) {
@@ -29,5 +35,22 @@ func TestADoorOutlastsItsServers(t *testing.T) {
 		if _, err := lent.Accept(); !errors.Is(err, net.ErrClosed) {
 			t.Fatalf("a closed listener gave %v", err)
 		}
+	}
+}
+
+func TestRunOutlastsStorageFailuresOnly(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	other := errors.New("the folder belongs to another process")
+	failures := []error{ErrLogCorrupt, pebble.ErrCorruption, syscall.ENOSPC, other}
+	err = Run(t.Context(), Config{Listener: listener, Log: slog.New(slog.DiscardHandler)}, func(context.Context, Config) error {
+		next := failures[0]
+		failures = failures[1:]
+		return fmt.Errorf("open: %w", next)
+	})
+	if !errors.Is(err, other) {
+		t.Fatalf("Run ended with %v", err)
 	}
 }

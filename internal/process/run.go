@@ -1,0 +1,104 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/engine"
+)
+
+const reopenPause = time.Second
+
+// ErrLogCorrupt ends a run whose disk will be set aside when it is next opened.
+var ErrLogCorrupt = errors.New("the log database is corrupt")
+
+// Run calls serve until ctx ends, and closes cfg.Listener. It calls it again after a full disk or a
+// corrupt log database, found at the start or later, so that neither needs an operator.
+func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) error) error {
+	door := openDoor(cfg.Listener)
+	defer door.close()
+	for {
+		cfg.Listener = door.listener()
+		err := serve(ctx, cfg)
+		corrupt := errors.Is(err, ErrLogCorrupt) || pebble.IsCorruptionError(err)
+		if !corrupt && !errors.Is(err, engine.ErrDiskFull) && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		cfg.Log.Error("the storage failed; opening it again", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reopenPause):
+		}
+	}
+}
+
+// A door lends one listener to one server after another, so that the process keeps
+// its port while it reopens its storage.
+type door struct {
+	net.Listener
+	arrivals chan arrival
+	closed   chan struct{}
+	accepts  sync.WaitGroup
+}
+
+type arrival struct {
+	conn net.Conn
+	err  error
+}
+
+func openDoor(l net.Listener) *door {
+	d := &door{Listener: l, arrivals: make(chan arrival), closed: make(chan struct{})}
+	d.accepts.Go(func() {
+		for {
+			conn, err := l.Accept()
+			select {
+			case d.arrivals <- arrival{conn, err}:
+			case <-d.closed:
+				if err == nil {
+					conn.Close()
+				}
+				return
+			}
+		}
+	})
+	return d
+}
+
+func (d *door) close() {
+	close(d.closed)
+	d.Close()
+	d.accepts.Wait()
+}
+
+func (d *door) listener() net.Listener {
+	l := &lentListener{door: d}
+	l.open, l.end = context.WithCancel(context.Background())
+	return l
+}
+
+type lentListener struct {
+	*door
+	open context.Context
+	end  context.CancelFunc
+}
+
+func (l *lentListener) Accept() (net.Conn, error) {
+	select {
+	case a := <-l.arrivals:
+		return a.conn, a.err
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *lentListener) Close() error {
+	l.end()
+	return nil
+}
