@@ -191,8 +191,10 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 	before := len(r.Commands)
 	c.spreadReplicas()
 	c.spreadLeaders()
-	if len(r.Commands) == before && !c.settling && !c.moving {
-		c.spreadBytes()
+	for _, spread := range []func(){c.spreadZones, c.spreadBytes} {
+		if len(r.Commands) == before && !c.settling && !c.moving {
+			spread()
+		}
 	}
 	if !even && (c.moving || len(r.Commands) > before) {
 		verdict.Pending = "evening out replicas and leaders"

@@ -10,12 +10,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	// Reserve is the disk space that placement leaves free on every node.
-	Reserve = 256 << 20
-	// maxFilling bounds the snapshots on their way to one node.
-	maxFilling = 8
-)
+// maxFilling bounds the snapshots on their way to one node.
+const maxFilling = 8
 
 // Most returns the largest count that P5 allows a node, given its factor over the mean.
 func Most(mean, factor float64) int { return int(max(mean*factor+1e-9, math.Ceil(mean-1e-9))) }
@@ -35,8 +31,8 @@ type Round struct {
 	Targets  []*Target
 	Commands []*pb.Command
 
-	most int // replicas that P5 allows one node
-	busy map[uint64]bool
+	most, tight int // replicas that P5 allows one node, with faults and without
+	busy        map[uint64]bool
 }
 
 // NewRound starts a pass over the cluster as v has it.
@@ -46,7 +42,8 @@ func NewRound(v *health.View) *Round {
 		h := v.Holding(n.Name)
 		r.Targets = append(r.Targets, &Target{Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Filling: filling(v, n), Room: Room(v, n.Name)})
 	}
-	r.most = Most(float64(catalog.Copies*v.ShardCount())/float64(max(1, len(r.Targets))), 1.25)
+	mean := float64(catalog.Copies*v.ShardCount()) / float64(max(1, len(r.Targets)))
+	r.most, r.tight = Most(mean, 1.25), Most(mean, 1.05)
 	return r
 }
 
@@ -62,10 +59,11 @@ func filling(v *health.View, n *pb.NodeRecord) (count int) {
 	return count
 }
 
-// Room returns the stored bytes that a node can still be given.
+// Room returns the stored bytes that a node can still be given. It leaves a
+// twentieth of the free space for logs, writes and compactions.
 func Room(v *health.View, node string) int64 {
 	status := v.Status(node)
-	return max(0, status.Free-status.Backlog()-Reserve)
+	return max(0, status.Free-status.Free/20-status.Backlog())
 }
 
 // Add adds a command that concerns the given shards.
@@ -147,6 +145,9 @@ func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) 
 		}
 		if r.Crowded(t) && t.Name != from.Node {
 			rank += 5
+		}
+		if rank *= 2; t.Replicas >= r.tight && t.Name != from.Node {
+			rank++ // a few moves need not cost P5's tighter bound
 		}
 		if best == nil || rank < bestRank || rank == bestRank && c < bestCost {
 			best, bestRank, bestCost = t, rank, c

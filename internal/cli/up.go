@@ -56,7 +56,7 @@ command's environment.`,
 		}
 		coordinators, nodes := len(cluster.Coordinators()), len(cluster.Nodes())
 		return env.result(map[string]any{"dir": cluster.Dir(), "coordinators": coordinators, "nodes": nodes},
-			"%d coordinators and %s are ready. Use them with --cluster %s", coordinators, counted(nodes, "node"), shellWord(dir))
+			"%d coordinators and %s are started, and the cluster is ready. Use it with --cluster %s", coordinators, counted(nodes, "node"), shellWord(dir))
 	}
 	return command
 }

@@ -98,7 +98,8 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 			troubled, trouble = append(troubled, n.Name), t
 		}
 	}
-	if 2*len(troubled) > working {
+	// A few nodes' trouble is no pause, as long as others could take their work.
+	if 2*len(troubled) > working || len(troubled) > 0 && len(usable)-len(troubled) < catalog.Copies {
 		return fmt.Sprintf("%s (on %s)", trouble, Some(troubled))
 	}
 	return ""
