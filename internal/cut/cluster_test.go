@@ -164,7 +164,7 @@ func TestRisingNumbersFindOneCut(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the rig's links need Linux")
 	}
-	const writers, backups = 12, 4
+	const writers, backups = 12, 8
 	c := newCluster(t, 4, someBytes, func(config *rig.Config) { config.Links = true })
 	type slot struct{ table, key string }
 	var slots []slot

@@ -32,7 +32,7 @@ type fileMaker struct {
 	uploads *errgroup.Group
 	made    int64
 	file    *backup.FileWriter // nil between files
-	buffer  []byte
+	buffer  []byte             // filled by a goroutine of the file's, until that is finished
 }
 
 // writeFiles stores a piece, and returns the entries of its tables that have pairs.

@@ -38,6 +38,16 @@ func (r *run) restoreUntimed(request *api.RestoreRequest) error {
 	return err
 }
 
+// recordUploads records what the nodes' links sent, and how evenly.
+func (r *run) recordUploads(before, after counters) {
+	var all, most float64
+	for i, sent := range after.sent {
+		all, most = all+float64(sent-before.sent[i]), max(most, float64(sent-before.sent[i]))
+	}
+	r.set("sent_copies", all/float64(r.Bytes))
+	r.set("sent_skew", most*float64(len(after.sent))/all)
+}
+
 // checkBackup restores the backup that was timed under other names, and reads every key of that back.
 func (r *run) checkBackup() error {
 	r.options.Logf("Restoring the new backup, and reading every key back.")

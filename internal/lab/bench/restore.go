@@ -28,7 +28,8 @@ const (
 // counters are the totals whose growth during the restore is reported.
 type counters struct {
 	store    emulator.Stats
-	received int64 // by the nodes, through their links
+	received int64   // by the nodes, through their links
+	sent     []int64 // by each
 }
 
 func (r *run) count() counters {
@@ -36,6 +37,7 @@ func (r *run) count() counters {
 	if r.scenario.NodeRate > 0 {
 		for _, node := range r.Cluster.Nodes() {
 			c.received += r.Host(node.Name).In.Passed()
+			c.sent = append(c.sent, r.Host(node.Name).Out.Passed())
 		}
 	}
 	return c
@@ -228,6 +230,9 @@ func (r *run) recordTraffic(before, after counters, job *api.Job) {
 	if received := float64(after.received - before.received); received > 0 {
 		r.set("received_bytes", received)
 		r.set("received_copies", received/float64(r.Bytes))
+	}
+	if r.scenario.Backup {
+		r.recordUploads(before, after)
 	}
 	r.set("moved_replicas", float64(job.GetMoved()))
 	r.set("retries", float64(job.GetTraffic().GetRetries()))
