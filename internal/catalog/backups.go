@@ -80,7 +80,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		b.Written = false
 	case *pb.StepBackup_Commit_:
 		commit := step.Commit
-		b.Phase, b.Root, b.Pages, b.Strays = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages, commit.Strays
+		b.Phase, b.Root, b.Pages = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages
 		job.Files, job.Bytes, job.Verified, job.LoadedMs = commit.Files, commit.Bytes, commit.Totals, c.now
 		job.Outcome = &pb.Outcome{Traffic: commit.Traffic}
 	case *pb.StepBackup_Succeed:

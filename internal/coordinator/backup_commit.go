@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -51,7 +53,7 @@ func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (er
 func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) error {
 	tables := cut.Join(r.work.held, r.work.copied)
 	var commit *pb.StepBackup_Commit
-	var strays bool
+	var strays []string
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		strays, err = checkStored(ctx, store, r.job.Backup, tables)
@@ -64,7 +66,8 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientSto
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	commit.Traffic, commit.Strays = r.work.tally.Traffic, strays
+	commit.Traffic = r.work.tally.Traffic
+	r.strays = map[string][]string{commit.Pages: strays}
 	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: commit}})
 }
 
@@ -92,22 +95,22 @@ func writePages(ctx context.Context, store backup.Store, id string, tables []*cu
 }
 
 // checkStored fails unless the coordinator sees every file that the nodes
-// wrote, and reports whether there are others.
-func checkStored(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, tables []*cut.Table) (strays bool, err error) {
+// wrote, and returns any others.
+func checkStored(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, tables []*cut.Table) (strays []string, err error) {
 	sizes := map[string]int64{}
 	if err := store.List(ctx, cut.DataFolder(b), func(e objstore.Entry) { sizes[e.Name] = e.Size }); err != nil {
-		return false, err
+		return nil, err
 	}
 	for _, t := range tables {
 		for _, f := range t.Files {
 			if sizes[f.Name] != f.Size {
-				return false, fatal{fmt.Errorf("a node wrote %s, but the coordinator does not find it whole; "+
+				return nil, fatal{fmt.Errorf("a node wrote %s, but the coordinator does not find it whole; "+
 					"give every process the same store or mount, and delete nothing there while the job runs", f.Name)}
 			}
 			delete(sizes, f.Name)
 		}
 	}
-	return len(sizes) > 0, nil
+	return slices.Collect(maps.Keys(sizes)), nil
 }
 
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
@@ -122,7 +125,7 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 	} else if err != nil {
 		return err
 	}
-	if err := tidy(ctx, store, record, b); objstore.Lasting(err) || errors.Is(err, backup.ErrInvalid) {
+	if err := r.tidy(ctx, store, b); objstore.Lasting(err) || errors.Is(err, backup.ErrInvalid) {
 		r.Log.Warn("cannot delete a backup's unused objects", "job", r.job.Id, "error", err)
 	} else if err != nil {
 		return err
@@ -131,10 +134,14 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 }
 
 // tidy deletes what failed copies, earlier attempts and earlier leaders left.
-func tidy(ctx context.Context, store objstore.PatientStore, record *pb.BackupRecord, b *backup.Backup) error {
+func (r *backupRun) tidy(ctx context.Context, store objstore.PatientStore, b *backup.Backup) error {
+	record := r.job.Backup
 	err := store.Sweep(ctx, cut.PageFolder(record), func(name string) bool { return strings.HasPrefix(name, "pages/"+record.Pages+"/") })
-	if err != nil || !record.Strays {
+	if err != nil {
 		return err
+	}
+	if strays, known := r.strays[record.Pages]; known {
+		return store.DeleteAll(ctx, strays)
 	}
 	tables, err := b.Tables(ctx, backup.Selection{})
 	if err != nil {

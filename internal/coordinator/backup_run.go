@@ -34,6 +34,8 @@ type backupRun struct {
 
 	job  *pb.JobRecord // a copy, from the start of the step
 	work *copying      // of the present cut, if it is known
+	// strays holds the unused data files, by the id of the manifest that this run wrote.
+	strays map[string][]string
 }
 
 // fatal marks an error that ends the job.

@@ -45,9 +45,10 @@ type worker struct {
 	tasks   []*task // that it holds, longest first
 	backlog int64   // bytes that it has yet to write
 	running int
-	resting time.Time // until then
-	silent  time.Time // since then, or zero
-	pace    float64   // seconds a byte, in its last copy
+	resting time.Time     // until then
+	silent  time.Time     // since then, or zero
+	spent   time.Duration // in its finished copies
+	wrote   int64         // in those
 }
 
 // A Copy is one node's try at one piece.
@@ -175,10 +176,10 @@ func (w *worker) steal(now time.Time) (best *task) {
 // overtake returns a task that an idle w would copy afresh in under half the time that it still needs.
 func (w *worker) overtake(now time.Time) *task {
 	for _, t := range w.tasks {
-		if w.running > 0 || w.pace == 0 || t.copy == nil || t.overtaken {
+		if w.running > 0 || w.wrote == 0 || t.copy == nil || t.overtaken {
 			continue
 		}
-		taken, afresh := now.Sub(t.copy.began).Seconds(), w.pace*float64(t.length())+1
+		taken, afresh := now.Sub(t.copy.began).Seconds(), w.spent.Seconds()*float64(t.size)/float64(w.wrote)+1
 		if taken > afresh && taken*float64(t.size-t.copy.sent) > 2*afresh*float64(t.copy.sent) {
 			return t
 		}
@@ -201,9 +202,8 @@ func (b *Board) Sent(c *Copy, bytes int64) {
 // Finish notes that a copy is complete.
 func (b *Board) Finish(c *Copy, now time.Time) {
 	t := b.tasks[c.Piece]
-	if t.size > 0 {
-		t.owner.pace = now.Sub(c.began).Seconds() / float64(t.length())
-	}
+	t.owner.spent += now.Sub(c.began)
+	t.owner.wrote += t.size
 	t.stop()
 	t.give(nil)
 	t.done = true

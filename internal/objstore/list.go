@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,20 +61,29 @@ func (p PatientStore) List(ctx context.Context, folder string, each func(Entry))
 // Sweep deletes the objects under a folder that keep does not want. In a directory
 // it also removes half-written files, and the directories that it leaves empty.
 func (p PatientStore) Sweep(ctx context.Context, folder string, keep func(name string) bool) error {
-	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(parallelDeletes)
-	listed := p.List(ctx, folder, func(e Entry) {
+	var unwanted []string
+	err := p.List(ctx, folder, func(e Entry) {
 		if !keep(e.Name) {
-			deletes.Go(func() error { return p.Delete(ctx, e.Name) })
+			unwanted = append(unwanted, e.Name)
 		}
 	})
-	if err := deletes.Wait(); err != nil {
-		return err
+	if err == nil {
+		err = p.DeleteAll(ctx, unwanted)
 	}
-	if d, ok := p.store.(dirStore); ok && listed == nil {
+	if d, ok := p.store.(dirStore); ok && err == nil {
 		d.prune(folder, keep)
 	}
-	return listed
+	return err
+}
+
+// DeleteAll removes objects, several at once and in order, and stops at the first failure.
+func (p PatientStore) DeleteAll(ctx context.Context, names []string) error {
+	deletes, live := errgroup.WithContext(ctx)
+	deletes.SetLimit(parallelDeletes)
+	for i := 0; i < len(names) && live.Err() == nil; i++ {
+		deletes.Go(func() error { return p.Delete(live, names[i]) })
+	}
+	return cmp.Or(deletes.Wait(), ctx.Err())
 }
 
 func (s *s3Store) list(ctx context.Context, folder, token string) (page []Entry, next string, err error) {

@@ -151,9 +151,7 @@ type BackupRecord struct {
 	Pages   string `protobuf:"bytes,9,opt,name=pages,proto3" json:"pages,omitempty"`
 	Failure string `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	// How many cuts were lost after copying had begun.
-	Restarts int64 `protobuf:"varint,11,opt,name=restarts,proto3" json:"restarts,omitempty"`
-	// While committing: the store holds data files that the root does not name.
-	Strays        bool `protobuf:"varint,12,opt,name=strays,proto3" json:"strays,omitempty"`
+	Restarts      int64 `protobuf:"varint,11,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,13 +261,6 @@ func (x *BackupRecord) GetRestarts() int64 {
 		return x.Restarts
 	}
 	return 0
-}
-
-func (x *BackupRecord) GetStrays() bool {
-	if x != nil {
-		return x.Strays
-	}
-	return false
 }
 
 // StepBackup moves a backup on, if it is still at the given attempt.
@@ -1205,7 +1196,6 @@ type StepBackup_Commit struct {
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Totals        *Totals                `protobuf:"bytes,5,opt,name=totals,proto3" json:"totals,omitempty"`
 	Traffic       *api.Traffic           `protobuf:"bytes,6,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,18 +1272,11 @@ func (x *StepBackup_Commit) GetTraffic() *api.Traffic {
 	return nil
 }
 
-func (x *StepBackup_Commit) GetStrays() bool {
-	if x != nil {
-		return x.Strays
-	}
-	return false
-}
-
 var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xae\x03\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\x96\x03\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -1306,14 +1289,13 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05pages\x18\t \x01(\tR\x05pages\x12\x18\n" +
 	"\afailure\x18\n" +
 	" \x01(\tR\afailure\x12\x1a\n" +
-	"\brestarts\x18\v \x01(\x03R\brestarts\x12\x16\n" +
-	"\x06strays\x18\f \x01(\bR\x06strays\";\n" +
+	"\brestarts\x18\v \x01(\x03R\brestarts\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\x82\x05\n" +
+	"COMMITTING\x10\x03\"\xea\x04\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1329,15 +1311,14 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\x03R\x06pieces\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x1a\xdb\x01\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x1a\xc3\x01\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x03R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x122\n" +
 	"\x06totals\x18\x05 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x12/\n" +
-	"\atraffic\x18\x06 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x16\n" +
-	"\x06strays\x18\a \x01(\bR\x06straysB\x06\n" +
+	"\atraffic\x18\x06 \x01(\v2\x15.longshore.v1.TrafficR\atrafficB\x06\n" +
 	"\x04step\"\xab\x01\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x14\n" +

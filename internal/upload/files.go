@@ -118,12 +118,11 @@ func (m *fileMaker) undo() {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(m.ctx), undoPatience)
 	defer cancel()
-	var deletes errgroup.Group
-	deletes.SetLimit(smallUploads)
-	for n := m.made - 1; n >= 0 && ctx.Err() == nil; n-- {
-		deletes.Go(func() error { return m.store.Delete(ctx, backup.DataName(m.order.Id, n)) })
+	var names []string
+	for n := m.made - 1; n >= 0; n-- {
+		names = append(names, backup.DataName(m.order.Id, n))
 	}
-	_ = deletes.Wait() // the coordinator deletes what is left
+	_ = m.store.DeleteAll(ctx, names) // the coordinator deletes what is left
 }
 
 func totals(t backup.Totals) *pb.Totals {

@@ -1,0 +1,73 @@
+# One cut across many shards, without clocks
+
+**The problem.** Shards commit on their own and there are no timestamps. Yet if a write is in a backup, so must be every
+write that was acknowledged before it began. Writes may pause for under a second, and no clock may decide what is safe.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Pin every shard at about the same time, with no hold | Tried, by removing the hold and the check. Wrong: the rising-numbers test found a writer's 288 without its 265 |
+| The check alone: accept a cut if no shard changed while it was taken | Tried, by removing the hold. Beside 12 writers the test, which takes 6 s, had not finished after 40 s |
+| A hold entry in each log that makes replicas refuse writes, then a second entry or a confirmation | Not built. The hold would be replicated state, which here costs a flush of the engine, must be replayed alike, and needs another entry to end if the coordinator dies |
+| Timestamps and old versions, the way of CockroachDB and TiDB as I recall them | Not built. No pause, but every key gains a version and restored files could no longer be attached as they are |
+| **A hold in the leader's memory, proved afterwards by the log** | Chosen |
+
+The leader of each shard keeps new writes waiting, lets those under way finish, and notes its count of applied changes.
+Once all leaders have answered, each commits a mark, where every replica pins a view. The count at the mark must be the
+same. What was applied at the hold was committed before the last answer, and the mark after it, so every view is its shard's
+state at that one instant. The hold is then only a way to make success likely. It can end on a 0.75 s timer, or vanish with
+a leader, and the worst result is another try. The mark's commit need not even fit inside the hold: it only has to be
+queued before the writes are. Holding and marking 47 idle shards on 4 nodes took 12 ms.
+
+A frozen shard is refused, since its neighbour may already be taking its writes. Drops and renames are caught by reading
+the catalog after the marks.
+
+## What survives
+
+All three replicas pin, so a crash costs only that node's unfinished pieces, and any of the three can do the work. Nothing
+on a node is durable: a view cannot outlive its process anyway. The catalog has the cut's id and its number of pieces; the
+nodes have the pieces, the table names and the finished file entries, and a new leader asks them. A backup of 2 GB and 2,000
+tables wrote 6 kB to the catalog.
+
+The same pairs give the same bytes, so a second copy of a piece could have reused the first's names. It does not, because a
+late writer of another version, or with a bad disk, could then replace a file that the manifest names. Unique names need a
+listing to clean up. That listing also catches a directory that is not really shared, which would otherwise give a root
+whose files lie on several machines.
+
+The root passes through the catalog before the store. Otherwise a cancel could delete files while a deposed leader writes
+the root, leaving a broken backup that passes for whole. The price is that a cancel is refused in the last moments.
+
+## Speed
+
+`lab bench backup/...`, links of 5 MB/s, floor 13.4 s (14.9 s with a slow node). Every run read back right. The 32 cores were
+shared, with a load average from 120 to 560, so these mostly bound the design from above. All runs are listed.
+
+| Version | Row | Nodes | Time over floor | Machine busy |
+|---|---|---|---|---|
+| First | even, slow-node | 9 | 1.19, 1.27 | 67%, 75% |
+| Tiny tables first; commit overlapped; adaptive uploads; yields to clients | even, slow-node, busy | 9 | 1.16, 1.34, 1.66 | 88%, 89%, 82% |
+| The same | even | 30 | 1.55, 2.55 | 77%, 97% |
+| Upload width kept between pieces; no replica moves in the set-up | even, busy | 15, 9 | 1.24, 1.53 | 98%, 82% |
+| The same | even | 30 | 1.45, 2.06 | 93%, 96% |
+| The same, with a quarter of the data and of the links | even | 30 | 1.53 | 97% |
+| Calmer overtaking; strays deleted without a second listing | even | 30 | 1.48 | 95% |
+
+In the last two runs the links sent 1.02 and 1.00 copies, and the busiest sent 1.03 and 1.07 times the mean. The scheduler
+alone, simulated on 30 links over ten seeds, takes at worst 1.07 of the links' time, 1.23 with two dead nodes and 1.39 with
+one at a fiftieth of its speed. I take the rest of the 30-node miss to be starved processes, but have not shown it on a quiet
+machine. `busy` misses its goal too: client p99 went from 16 to 65 ms and from 12 to 43 ms, with no errors or stalls, although
+the nodes did yield.
+
+## Wrong guesses
+
+- **My first test of the cut proved nothing.** It passed three times with the hold and the check both removed: on loopback
+  all marks land within one write's latency. It now delays the coordinators' messages to one node, and failed three runs of
+  four against that mutation with four backups a run. It takes eight.
+- **I assumed that Pebble's table writer calls `Write` from the caller's goroutine.** It has its own, and the race detector
+  in the fault tests caught me reading the buffer's length.
+- **An idle node judged stragglers by its last piece's pace**, which after a piece of tiny tables is far too hopeful. Some
+  30-node runs had files left over from restarted copies, and tidying those made the commit take 1.5 to 2.3 s and not 0.2 s.
+  It now uses its pace over all its pieces.
+- **One run of 2.55 was partly the benchmark's fault.** The nodes received 1.2 GB while backing up, as replicas moved after
+  the set-up's restore.
