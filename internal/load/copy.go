@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/load/pace"
 )
 
 const (
@@ -60,6 +62,24 @@ func (l *Loader) source(d *download, now time.Time) string {
 		return ""
 	}
 	return peer
+}
+
+// copyLeft returns the bytes that a job under a rate limit has yet to copy from peers.
+func (l *Loader) copyLeft(j *job) (bytes int64) {
+	if j.order.RateLimit == 0 || j.mode() == pace.Direct || j.mode() != pace.Shared && !j.chooser.Sharing() {
+		return 0
+	}
+	now := time.Now()
+	for _, r := range j.queue {
+		switch d := r.download; {
+		case r.leads():
+		case d == nil:
+			bytes += r.shard.StoredBytes
+		case len(d.again) == 0 && l.source(d, now) != "":
+			bytes += d.size - d.fetched.Load()
+		}
+	}
+	return bytes
 }
 
 // steerCopies starts the copies that a job's mode calls for, and ends the others.

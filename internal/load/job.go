@@ -97,7 +97,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 	var reports []*pb.JobReport
 	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
-			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waited > waitingShare, Traffic: &api.Traffic{
+			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waited > waitingShare, CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
 				StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
 				Requests: j.requests, Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
 			}})

@@ -543,7 +543,10 @@ type JobReport struct {
 	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The node has lately been held up by the store or by its shards' leaders,
 	// not by its own link or disk, so its rate says nothing about its speed.
-	Waiting       bool `protobuf:"varint,20,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting bool `protobuf:"varint,20,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Under a rate limit: how many of the bytes left the node expects to copy
+	// from peers. They need no part of the limit.
+	CopyLeft      int64 `protobuf:"varint,21,opt,name=copy_left,json=copyLeft,proto3" json:"copy_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +607,13 @@ func (x *JobReport) GetWaiting() bool {
 		return x.Waiting
 	}
 	return false
+}
+
+func (x *JobReport) GetCopyLeft() int64 {
+	if x != nil {
+		return x.CopyLeft
+	}
+	return 0
 }
 
 type Orders struct {
@@ -1542,12 +1552,13 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06middle\x18\x03 \x01(\fR\x06middle\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x82\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9f\x01\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x18\n" +
-	"\awaiting\x18\x14 \x01(\bR\awaiting\"\xd3\x02\n" +
+	"\awaiting\x18\x14 \x01(\bR\awaiting\x12\x1b\n" +
+	"\tcopy_left\x18\x15 \x01(\x03R\bcopyLeft\"\xd3\x02\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
