@@ -202,6 +202,9 @@ func (o *operator) succeeds(c *command) job {
 	if j.State != "succeeded" || j.Reason != "" || j.TablesDone != j.Tables || j.BytesDone != j.Bytes || j.Seconds <= 0 {
 		o.Fatalf("a job that succeeded is described as %+v", j)
 	}
+	o.exempt = append(o.exempt, decodeOne[struct {
+		Nodes []string `json:"exempt_nodes"`
+	}](c).Nodes...)
 	return j
 }
 
@@ -259,9 +262,20 @@ func (o *operator) inShape(trouble rig.Trouble) error {
 	return shape.CheckCompact(int64(len(o.tables())))
 }
 
+// checkShape checks what a job's success promises at once. A node that the job named as exempt, as one
+// that is slow on a busy machine may be, must get its share afterwards.
 func (o *operator) checkShape() {
 	o.Helper()
-	o.must(o.inShape(rig.Trouble{}))
+	o.checkShapeAfter(rig.Trouble{})
+}
+
+func (o *operator) checkShapeAfter(trouble rig.Trouble) {
+	o.Helper()
+	trouble.Any, trouble.Exempt, o.exempt = trouble.Any || len(o.exempt) > 0, o.exempt, nil
+	o.must(o.inShape(trouble))
+	if len(trouble.Exempt) > 0 {
+		o.awaitShape()
+	}
 }
 
 func (o *operator) awaitShape() {

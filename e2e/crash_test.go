@@ -92,6 +92,6 @@ func TestKillWhileThePlanIsWritten(t *testing.T) {
 	}
 	o.kill(leader)
 	o.succeeds(restore)
-	o.must(o.inShape(faults))
+	o.checkShapeAfter(faults)
 	o.checkTotals(want)
 }

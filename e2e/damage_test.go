@@ -56,7 +56,7 @@ func TestDamagedFiles(t *testing.T) {
 		repair()
 		o.run("job", "resume", c.id)
 		o.wait(c.id)
-		o.must(o.inShape(faults))
+		o.checkShapeAfter(faults)
 	}
 	o.checkData(want)
 }

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pairs"
@@ -75,13 +76,19 @@ func (s sample) lastFile() string {
 // medium is a heavy-tailed backup that makes some fifteen shards.
 var medium = gen.Config{Tables: 40, Files: 120, Bytes: 24 * mib, Seed: 1}
 
-// generate makes a backup with `lab gen`.
+// generate puts a synthetic backup straight into the store's folder.
 func (o *operator) generate(prefix string, c gen.Config) sample {
 	o.Helper()
-	o.run("lab", "gen", "--to", o.store.url(prefix), "--tables", fmt.Sprint(c.Tables), "--files", fmt.Sprint(c.Files),
-		"--bytes", fmt.Sprint(c.Bytes), "--seed", fmt.Sprint(c.Seed))
 	d, err := gen.New(c)
 	o.must(err)
+	var objects backuptest.Memory
+	_, err = d.Write(o.ctx, &objects, gen.Whole, nil)
+	o.must(err)
+	for name, data := range objects.Objects() {
+		path := filepath.Join(o.store.dir, prefix, name)
+		o.must(os.MkdirAll(filepath.Dir(path), 0o700))
+		o.must(os.WriteFile(path, data, 0o600))
+	}
 	want := contents{}
 	for t := range d.Tables {
 		pairs := map[string]string{}

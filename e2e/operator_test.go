@@ -27,6 +27,8 @@ type operator struct {
 	dir   string   // the cluster's folder
 	env   []string // added to each command's environment
 	store *store
+	// exempt holds the nodes that jobs have named as slow, absent or added since the last checkShape.
+	exempt []string
 }
 
 // newOperator makes t parallel, and gives it a store and a folder for a cluster.

@@ -137,7 +137,7 @@ func TestAHundredTinyRestores(t *testing.T) {
 	names := want.names()
 	for _, name := range names[:10] {
 		o.restore(s.url, "--tables", name)
-		o.must(o.inShape(faults))
+		o.checkShapeAfter(faults)
 	}
 	// Together, the rest take less time and are no easier.
 	for batch := range 9 {
@@ -149,7 +149,7 @@ func TestAHundredTinyRestores(t *testing.T) {
 			o.succeeds(restore)
 		}
 	}
-	o.must(o.inShape(faults))
+	o.checkShapeAfter(faults)
 	o.checkData(want)
 	o.awaitDisk(3*o.storedBytes(s, names...)*3/2, nodeNames(5)...)
 }
@@ -195,6 +195,6 @@ func TestDroppingEverythingFreesTheDisk(t *testing.T) {
 	o.awaitDisk(0, nodeNames(3)...)
 	o.awaitShape()
 	o.restore(s.url)
-	o.must(o.inShape(faults))
+	o.checkShapeAfter(faults)
 	o.checkData(s.contents)
 }
