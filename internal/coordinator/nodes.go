@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
@@ -136,19 +137,24 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	if v.Status(name).Live {
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
 	}
-	var waiting, doomed int
+	var waiting, frail, doomed int
 	for id := range v.Holding(name).Shards {
 		s := v.Shard(id)
 		switch others := v.Voters(s, name); {
 		case !s.Published || v.Serves(s):
 		case others < 2:
 			doomed++
+		case slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node != name && !v.Status(r.Node).Live }):
+			frail++
 		default:
 			waiting++
 		}
 	}
 	if waiting > 0 {
 		risks = append(risks, fmt.Sprintf("%d shards will stop waiting for %s. If another of their disks was rolled back, writes that only it and %s held are lost.", waiting, name, name))
+	}
+	if frail > 0 {
+		risks = append(risks, fmt.Sprintf("%d shards have another node away. Unless it returns with its disk as it was, they lose their majority, or writes that only it and %s held.", frail, name))
 	}
 	if doomed > 0 {
 		risks = append(risks, fmt.Sprintf("%d shards will have lost their majority. Their tables stay unavailable until they are dropped and restored again.", doomed))
