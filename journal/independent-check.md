@@ -1,0 +1,101 @@
+# An independent check of the promises
+
+A model ran this check. It had not written Longshore and read none of its Go source or tests: only the requirements, the
+README, docs/, `--help` and the client's `go doc`. Its harness shares nothing with `lab chaos`, and is not in this
+repository. The findings describe commits 21d6a4b to 6faf6ce; later commits may have fixed them.
+
+The machine had 32 cores and a load average of 135 to 730, much of it other work. Traffic was therefore thin, about 50
+operations a second on the checked keys of one cluster, and times were judged leniently.
+
+## Method
+
+**Under faults.** Three coordinators and 3 to 6 nodes ran as real processes, each behind a loopback proxy that could hold
+back bytes in one direction or both and deliver them late. The data was 20 MB of random binary pairs in 40 heavy-tailed
+tables, three of them empty, built by `import` and restored into 2 MiB shards. These ran at once:
+
+- Eight Go clients, with timeouts from 0.3 to 15 s, read, scanned, wrote and deleted 60 Zipf-chosen restored keys.
+  Porcupine checked each key's history. A write that got `unavailable` counted as not applied, so seeing it would fail.
+- Restores followed each other, paused, reordered or cancelled, and some of their tables were renamed and dropped.
+  Pollers read every table before its report, scanned it whole at first sight, and wrote a mark that had to survive.
+- One writer put rising numbers round-robin into four tables. Every backup was restored, and had to hold eight
+  consecutive numbers from within its own lifetime.
+- One table swelled and shrank by 12 MB, to provoke splits and merges.
+
+At the end came a read-back, `verify`, and P4, P5 and zones from `shards`. Checksums were recomputed from the format's page.
+
+**As an operator.** Twelve scripted sessions used the command line, with about 500 checks in a full pass.
+
+## Counts
+
+Thirteen runs finished, two of them without faults. Four more do not count: three hit a bug in the checker, and in one
+a signal from outside ended a paused node. None of the four had shown a wrong answer by then.
+
+| What | Count |
+|---|---|
+| Operations on the 60 keys | 127,382, of which 4,327 were writes of unknown outcome |
+| Key histories | 780, all linearizable, none timed out |
+| Polls of tables around their report; whole scans | 29,212; 6,568 |
+| Rising writes; backups whose cut was checked | 16,625; 81 |
+| Polled restores that succeeded; were cancelled | 54; 18 |
+| Renames; drops | 165; 291 |
+
+| Fault (121 in all) | Count |
+|---|---|
+| `kill -9` of one process; a zone; everything | 14; 5; 5 |
+| Flurries of ten quick restarts and cuts | 9 |
+| SIGSTOP once; repeatedly, as a slow process | 10; 4 |
+| Cuts: one process; one way; from the coordinators; random halves | 12; 6; 5; 6 |
+| A node absent for 135 s | 1 |
+| A data folder emptied; rolled back | 3; 5 |
+| One member misses writes, a second loses them, and the third is cut off | 13 |
+| Everything stops, and a node and a coordinator return with old or empty disks | 8 |
+| Removed, emptied and added again | 9 |
+| Store down; store with errors, cuts, flips, stalls and throttling | 2; 4 |
+
+## The promises
+
+| Promise | Result |
+|---|---|
+| P1: a reported table is exactly the backup, with its checksum, plus acknowledged writes | Held |
+| P2: hidden before the report, never after it; nodes enforce it for plain gRPC too | Held |
+| P3: a job outlives its command and every process; late loads spare later writes; three submits make one job | Held |
+| P4 and P5's counts: at success, with up to 40,002 tables; after drops, new nodes and a node's death | Held |
+| A successful job's shards have three live replicas; an absent node is named and refilled | Held |
+| Replicas go to different zones | **Broken**, 1 |
+| P6: a flipped, missing, cut, swapped, lengthened or emptied file is named, only its table hides, `job resume` finishes | Held |
+| P6: wrong totals, key bounds or blocks under valid digests fail the job; a replaced backup pauses it | Held |
+| P6: a store that is down, denied, archived or expired, or too few nodes, pauses the job, which goes on by itself | Held |
+| P6: a full disk pauses the job | **Broken**, 2 |
+| Flipped bits, cut bodies and errors need no action | Held for data files and pages; see 4 |
+| P7: linearizable, no acknowledged write lost, old and empty disks catch up; only `outcome unknown` may apply | Held |
+| Corrupt packs and logs are repaired; two lost disks mean `unavailable`; `recover --gone` and `--catalog` | Held |
+| A backup is one moment, survives pauses, restarts, drops and a lost node, and never overwrites | Held |
+| Scans are ordered and complete; a dropped or renamed name stops answering; a cancel keeps reported tables only | Held |
+| Refusals (taken name, idle pattern, too few nodes, small disks, unreadable root, reused `--id`) and `--dry-run` | Held |
+| Exit codes, Ctrl-C, error words, the JSON fields used here, escapes, roles, `/healthz`, `/metrics`, `--rate-limit` | Held |
+| Limits of keys, values and names; odd names and bytes through import, restore, backup and export; BOM, CRLF, gzip | Held |
+| Times: the catalog answers about 3 s after its leader dies; a dead node is replaced after 2 minutes | 1.6 and 1.8 s; within 170 s |
+| `--first` loads its tables before the others | Roughly: in the worse of two runs, 4 of 11 others were ready when it was first seen |
+| `up` returns when the processes are ready | **Broken**, 3 |
+
+Not checked: P8, P5's 1.05 and its bytes, a shard's failover time, loss of unsynced writes, clock jumps, `demo`, `ui`,
+`lab bench`, certificate renewal, and anything above 7 nodes or 500 MB.
+
+## Findings
+
+No run lost an acknowledged write, gave a wrong answer or showed part of a table.
+
+1. **Zones stay doubled.** With six nodes in three even zones, faults during restores left 5 of 162 shards with two
+   replicas in one zone. Nodes held 80 to 82 replicas each. Nothing moved in the 90 s after healing, nor in 50 s after a
+   restart, and `shards` gave no note. It happened in one of two such runs. A plain zone outage did repair itself.
+2. **A full disk does not pause the job.** With one of three nodes left 300 kB, the job stayed `running` with no
+   `reason` for the 50 s watched, in both runs. Only `bottleneck` named the error, and the job read 43 MB of an 18 MB
+   backup. It finished correctly once there was room.
+3. **`up` misreports.** With two of six nodes removed, it said that six were ready. Once it returned 3 s before a
+   replaced coordinator had taken its seat; killing another 5 s later stopped the catalog until that one came back. With two
+   data folders swapped it printed nothing for 30 s, although the nodes had logged the cause.
+4. **A flipped root can refuse a restore.** With half of the reads of `manifest.json` flipped, 1 of 8 restores was refused.
+5. **Gaps in docs/.** The fault table sent readers to the deployment page for replacing a coordinator, which did not cover
+   it. The disk reserve and `ui` were not described.
+
+One check timed out rather than failed: importing 20,001 tables to a folder took 46 s once, and over 90 s at a load of 650.
