@@ -23,7 +23,7 @@ tables, three of them empty, built by `import` and restored into 2 MiB shards. T
 
 At the end came a read-back, `verify`, and P4, P5 and zones from `shards`. Checksums were recomputed from the format's page.
 
-**As an operator.** Twelve scripted sessions used the command line, with about 500 checks in a full pass.
+**As an operator.** Thirteen scripted sessions used the command line, with about 500 checks in a full pass.
 
 ## Counts
 
