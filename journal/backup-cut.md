@@ -51,12 +51,13 @@ shared, with a load average from 120 to 560, so these mostly bound the design fr
 | Upload width kept between pieces; no replica moves in the set-up | even, busy | 15, 9 | 1.24, 1.53 | 98%, 82% |
 | The same | even | 30 | 1.45, 2.06 | 93%, 96% |
 | The same, with a quarter of the data and of the links | even | 30 | 1.53 | 97% |
-| Calmer overtaking; strays deleted without a second listing | even | 30 | 1.48 | 95% |
+| Calmer overtaking; strays deleted without a second listing | even | 30 | 1.48, 1.19 | 95%, 75% |
+| The same | even | 6 | 1.14 | 95% |
 
-In the last two runs the links sent 1.02 and 1.00 copies, and the busiest sent 1.03 and 1.07 times the mean. The scheduler
+In the last four runs the links sent 1.00 to 1.02 copies, and the busiest sent 1.03 to 1.07 times the mean. The scheduler
 alone, simulated on 30 links over ten seeds, takes at worst 1.07 of the links' time, 1.23 with two dead nodes and 1.39 with
-one at a fiftieth of its speed. I take the rest of the 30-node miss to be starved processes, but have not shown it on a quiet
-machine. `busy` misses its goal too: client p99 went from 16 to 65 ms and from 12 to 43 ms, with no errors or stalls, although
+one at a fiftieth of its speed. The same code took 1.48 and 1.19 on 30 nodes as the machine's load fell, so I take the misses
+to be starved processes; it has not run on a quiet machine. `busy` misses its goal: client p99 went from 16 to 65 ms and from 12 to 43 ms, with no errors or stalls, although
 the nodes did yield.
 
 ## Wrong guesses
@@ -67,7 +68,7 @@ the nodes did yield.
 - **I assumed that Pebble's table writer calls `Write` from the caller's goroutine.** It has its own, and the race detector
   in the fault tests caught me reading the buffer's length.
 - **An idle node judged stragglers by its last piece's pace**, which after a piece of tiny tables is far too hopeful. Some
-  30-node runs had files left over from restarted copies, and tidying those made the commit take 1.5 to 2.3 s and not 0.2 s.
+  30-node runs took 1.5 to 2.3 s to commit and not 0.2 s, apparently tidying what restarted copies had left.
   It now uses its pace over all its pieces.
 - **One run of 2.55 was partly the benchmark's fault.** The nodes received 1.2 GB while backing up, as replicas moved after
   the set-up's restore.
