@@ -58,7 +58,7 @@ func (l *Loader) source(d *download, now time.Time) string {
 		return ""
 	}
 	peer := r.shard.Member(r.shard.Leader).GetNode()
-	if peer == d.refusedBy || peer == l.Node || d.job.shunned[peer].until.After(now) {
+	if d.pack.troubled.Load() || peer == d.refusedBy || peer == l.Node || d.job.shunned[peer].until.After(now) {
 		return ""
 	}
 	return peer
@@ -152,7 +152,7 @@ func (l *Loader) endCopy(d *download, c *peerCopy, err error) {
 	case err == nil:
 		delete(j.shunned, c.peer)
 		d.refusedBy = c.peer // it has sent all that it can
-	case !errors.Is(err, context.Canceled):
+	case !errors.Is(err, context.Canceled) && !d.pack.troubled.Load():
 		s := j.shunned[c.peer]
 		if errors.Is(err, errPeerSlow) || errors.Is(err, errPeerSilent) {
 			s.failures = max(s.failures, 4) // finding out again takes seconds

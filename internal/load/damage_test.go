@@ -285,6 +285,35 @@ func TestDiskTroubleEndsByItself(t *testing.T) {
 	}
 }
 
+func TestWaitingForAFullDiskDownloadsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 4, 10, 20)
+	var full, cured atomic.Bool
+	var writes atomic.Int64
+	n := w.nodeOn(1, crowdedFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".pack") && writes.Add(1) > 5 && !cured.Load() {
+			full.Store(true)
+			return syscall.ENOSPC
+		}
+		return nil
+	})), &full})
+	expectTrouble(n, s, "nearly full", func() {
+		reads, retries := w.totalReads(), n.traffic().Retries
+		eventually(t, "more tries", func() bool {
+			if n.trouble() == "" {
+				t.Fatal("the trouble went away")
+			}
+			return n.traffic().Retries > retries+5
+		})
+		if more := w.totalReads() - reads; more > 0 {
+			t.Errorf("%d reads while the disk was full", more)
+		}
+		cured.Store(true)
+		full.Store(false)
+	})
+}
+
 func TestASlowDiskHoldsTheStoreBack(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

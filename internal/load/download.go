@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/longshore-db/longshore/internal/engine"
 )
 
 // download is the fetching of one content into one pack.
@@ -196,34 +194,4 @@ func (d *download) sum(f *file, h hash.Hash, hashed int64) ([]byte, error) {
 		}
 	}
 	return h.Sum(nil), nil
-}
-
-// pack is a download's file, which is made when the first bytes are about to be fetched.
-type pack struct {
-	size int64
-	mu   sync.Mutex
-	file *engine.Pack // does not change once open has succeeded
-}
-
-func (p *pack) open(e *engine.Engine) (err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.file == nil {
-		p.file, err = e.CreatePack(p.size)
-	}
-	return err
-}
-
-func (p *pack) sync() error {
-	if p.file == nil {
-		return nil
-	}
-	return p.file.Sync()
-}
-
-func (p *pack) close() error {
-	if p.file == nil {
-		return nil
-	}
-	return p.file.Close()
 }

@@ -113,7 +113,6 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 	l.requests[q] = struct{}{}
 	j.served += size + requestWeight
 	j.lastSent = now
-	j.requests++
 	d.requests++
 	d.writers.Go(func() {
 		defer cancel(nil)
@@ -136,7 +135,7 @@ func (l *Loader) charge(j *job, bytes int64, now time.Time) {
 // read streams a piece into the pack, and returns how many bytes it wrote.
 func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	d, f := q.download, q.file
-	if err := d.pack.open(l.Engine); err != nil {
+	if err := l.prepare(d, q.piece); err != nil {
 		return 0, err
 	}
 	store, err := l.openStore(d.job, q.url)
@@ -147,6 +146,7 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	if q.to == f.Size {
 		length = -1
 	}
+	d.job.requests.Add(1)
 	q.touch()
 	sent := time.Now()
 	object, err := store.Read(ctx, f.Name, q.from, length)
@@ -203,7 +203,7 @@ func (d *download) write(p piece, h hash.Hash, body io.Reader) (int64, error) {
 	for at < p.to {
 		n, readErr := io.ReadFull(body, buffer[:min(bufferSize, p.to-at)])
 		if _, err := d.pack.file.WriteAt(buffer[:n], p.file.offset+at); err != nil {
-			return at - p.from, fmt.Errorf("write to the local disk: %w", err)
+			return at - p.from, d.pack.failed(err)
 		}
 		if h != nil {
 			h.Write(buffer[:n])

@@ -58,8 +58,8 @@ type job struct {
 	storeSpeed, usualSpeed, copySpeed float64
 	ticked                            struct{ store, peers int64 } // the counters at the last tick
 
-	storeBytes, peerBytes                atomic.Int64
-	requests, retries, throttled, hedged int64
+	requests, storeBytes, peerBytes atomic.Int64
+	retries, throttled, hedged      int64
 }
 
 // SetJob starts or changes a job. Pausing it discards its unfinished downloads.
@@ -99,7 +99,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
 			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waited > waitingShare, CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
 				StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
-				Requests: j.requests, Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
+				Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
 			}})
 		}
 	}
