@@ -10,10 +10,11 @@ import (
 
 // Flow is a job's loading, kept as running totals so that status needs no scan.
 type Flow struct {
-	Loading int   // shards
-	Fetched int64 // bytes, over all the replicas of those shards
-	Left    int64 // bytes that those replicas still need
-	Traffic *api.Traffic
+	Loading   int   // shards
+	Fetched   int64 // bytes, over all the replicas of those shards
+	Left      int64 // bytes that those replicas still need
+	StoreLeft int64 // those of them that will come from the store, not from peers
+	Traffic   *api.Traffic
 	// When a node last said that the store throttled it, or that it had to repeat a request.
 	Throttled, Retried time.Time
 }
@@ -53,9 +54,11 @@ func (v *View) count(s *pb.Shard, sign int64) {
 		n, left := v.nodes[r.Node], v.Left(s, r)
 		f.Left += sign * left
 		f.Fetched += sign * max(0, s.StoredBytes-left)
+		f.StoreLeft -= n.StoreLeft(s.Job)
 		if n.Left[s.Job] += sign * left; n.Left[s.Job] == 0 {
 			delete(n.Left, s.Job)
 		}
+		f.StoreLeft += n.StoreLeft(s.Job)
 	}
 }
 
@@ -83,13 +86,27 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 			f.Throttled = v.Now
 		}
 	}
-	n.Jobs = jobs
+	v.setJobs(n, jobs)
 	if v.working(n) {
 		n.meter.add(v.Now, received)
 	} else {
 		n.meter.pause()
 	}
 }
+
+// setJobs replaces a node's reports on jobs, which say what it will copy from peers.
+func (v *View) setJobs(n *Status, jobs map[uint64]*pb.JobReport) {
+	for job := range n.Left {
+		v.flow(job).StoreLeft -= n.StoreLeft(job)
+	}
+	n.Jobs = jobs
+	for job := range n.Left {
+		v.flow(job).StoreLeft += n.StoreLeft(job)
+	}
+}
+
+// StoreLeft returns the bytes of a job that the node has yet to read from the store.
+func (n *Status) StoreLeft(job uint64) int64 { return max(0, n.Left[job]-n.Jobs[job].GetCopyLeft()) }
 
 func (v *View) working(n *Status) bool {
 	for number := range n.Left {

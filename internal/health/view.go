@@ -93,7 +93,8 @@ func (v *View) Connect(node string) {
 	}
 	n.reports = map[uint64]*pb.ReplicaReport{}
 	if incarnation := v.Node(node).Incarnation; n.Incarnation != incarnation {
-		n.Incarnation, n.Jobs = incarnation, nil
+		n.Incarnation = incarnation
+		v.setJobs(n, nil)
 	}
 	n.Live = true
 	n.meter.pause()

@@ -28,6 +28,7 @@ const (
 // member is what Up knows of one process.
 type member struct {
 	Process
+	empty   bool // it had no data, so it will join even under a retired name
 	starts  int
 	answers bool // this run of it has answered a health check
 	failed  bool // it exited after every start
@@ -47,7 +48,8 @@ func (c *Cluster) Up(ctx context.Context) error {
 
 	members := make([]*member, len(c.processes))
 	for i, p := range c.processes {
-		members[i] = &member{Process: p}
+		files, _ := os.ReadDir(c.DataDir(p.Name)) // A missing folder is an empty one.
+		members[i] = &member{Process: p, empty: len(files) == 0}
 	}
 	for {
 		if err := forEach(members, c.keepRunning); err != nil {
@@ -127,8 +129,9 @@ func healthy(ctx context.Context, client *http.Client, address string) bool {
 func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiting []string, err error) {
 	for _, m := range members {
 		node := listed[m.Advertise]
+		retired := node.GetState() == "gone" || listed != nil && node == nil && m.Role == Coordinator
 		switch {
-		case node.GetState() == "gone", listed != nil && node == nil && m.Role == Coordinator: // It is retired.
+		case retired && !m.empty:
 		case m.failed && (listed != nil || m.Role == Coordinator):
 			return nil, fmt.Errorf("%s exits as soon as it starts; %s ends with: %s", m.Name, c.LogFile(m.Name), lastLine(c.LogFile(m.Name)))
 		case m.failed || !m.answers || (listed != nil && !node.GetLive()):

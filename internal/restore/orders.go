@@ -23,12 +23,16 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 	return orders
 }
 
-// Share returns a node's part of a job's rate limit. Parts follow the bytes
-// left, so they add up to the limit and the nodes finish together.
+// Share returns a node's part of a job's rate limit. Parts follow the bytes left
+// to read from the store, so they add up to the limit and the nodes finish together.
 func Share(v *health.View, order *pb.JobOrder, node string) int64 {
 	if order.RateLimit == 0 {
 		return 0
 	}
-	left := float64(v.Status(node).Left[order.Job]) / float64(max(1, v.Flow(order.Job).Left))
-	return max(1, int64(float64(order.RateLimit)*left))
+	status, flow := v.Status(node), v.Flow(order.Job)
+	part, whole := status.StoreLeft(order.Job), flow.StoreLeft
+	if whole == 0 {
+		part, whole = status.Left[order.Job], max(1, flow.Left)
+	}
+	return max(1, int64(float64(order.RateLimit)*min(1, float64(part)/float64(whole))))
 }
