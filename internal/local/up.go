@@ -131,7 +131,7 @@ func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiti
 		node := listed[m.Advertise]
 		retired := node.GetState() == "gone" || listed != nil && node == nil && m.Role == Coordinator
 		switch {
-		case retired && !m.empty:
+		case retired && (!m.empty || m.failed):
 		case m.failed && (listed != nil || m.Role == Coordinator):
 			return nil, fmt.Errorf("%s exits as soon as it starts; %s ends with: %s", m.Name, c.LogFile(m.Name), lastLine(c.LogFile(m.Name)))
 		case m.failed || !m.answers || (listed != nil && !node.GetLive()):
