@@ -133,16 +133,27 @@ func TestSixtyFourThousandTables(t *testing.T) {
 	}
 	o.up(12, "--zones", "3")
 	o.restore(s.url)
+	slowNodes := len(o.exempt) > 0
 	o.checkShape()
 	zoneOf := map[string]string{}
 	for _, m := range o.members() {
 		zoneOf[m.Name] = m.Zone
 	}
+	inThreeZones := func() error {
+		for _, s := range o.shards() {
+			if zones := map[string]bool{zoneOf[s.Replicas[0]]: true, zoneOf[s.Replicas[1]]: true, zoneOf[s.Replicas[2]]: true}; len(zones) != 3 {
+				return fmt.Errorf("%+v is not in three zones", s)
+			}
+		}
+		return nil
+	}
+	if slowNodes { // their work may have gone to another zone, and must come back
+		o.eventually(inThreeZones)
+	} else {
+		o.must(inThreeZones())
+	}
 	shards := o.shards()
 	for _, s := range shards {
-		if zones := map[string]bool{zoneOf[s.Replicas[0]]: true, zoneOf[s.Replicas[1]]: true, zoneOf[s.Replicas[2]]: true}; len(zones) != 3 {
-			t.Errorf("%+v is not in three zones", s)
-		}
 		if min(s.StoredBytes, s.LogicalBytes) < mib {
 			t.Errorf("%+v is small", s)
 		}

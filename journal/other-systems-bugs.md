@@ -9,17 +9,22 @@ with no package is in `e2e`, and drives the real program. The mapping is model-m
 
 ## What the trials found
 
-No trial gave a wrong answer or lost a write. They found these faults, all fixed:
+No trial gave a wrong answer or lost a write. They found these faults:
 
 | Found | Cause | Now tested by |
 |---|---|---|
 | A node on a full tmpfs was listed with 192 MB free, so a restore onto it would have been accepted | Zero free bytes was taken for "no report" | TestDisksThatAreTooSmallOrFillUp |
 | One full disk among five paused a job for good, in one run of two | Work moved only from a node that looked slow beside the others, and they had finished | TestOneFullDiskDoesNotHoldUpAJob |
+| A job stuck at 99% for good, in one run of several, after a node was paused | A follower had every file, and waited unwatched for its paused leader to end the answer | TestAPausedCoordinatorAndNodeWakeLate |
+| `recover --gone` did not warn of a lost majority while a second node was away | It counted that node as a voter until its empty disk had been seen | TestALostMajority |
 | With the catalog waiting for a lost coordinator, `tables` did not say for whom | The listing replaced the cause with its own words, and a refused connection could overwrite it | TestEmptyAndOldDisks |
 | With the store down, the job's reason ended in a bare `EOF` | The transport's error was passed on as it was | TestLastingStoreTrouble |
 | The planner left a small shard that it could have joined | Merging to an even count made a table whole again, after small shards had been dealt with. The property test had been loosened past the case | plan.TestATableMadeWholeAgainTakesInASmallShard |
 
-The first was missed by a wrapped file system that was small from the start, and found by filling a real one.
+Two of our own checks were wrong on a busy machine, where a job may find a node slow. They ignored P5's exemption for
+such a node, and demanded three zones at once. They now wait for the refill and the zones, but only if the job names a node.
+
+The first fault was missed by a wrapped file system that was small from the start, and found by filling a real one.
 
 ## Wrong data or false success
 
