@@ -248,3 +248,20 @@ func TestMalformedCopyRequestsAreRefused(t *testing.T) {
 		t.Errorf("answered %d", out.Code)
 	}
 }
+
+func TestAPeerThatFallsSilentAfterItsLastFileIsLeft(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.grace = reportEvery
+	s := w.shard(1, 2, 2, 2)
+	leader, follower := w.node(1), w.node(2)
+	leader.share(s)
+	leader.outcome(s)
+	leader.serveWith(func(out http.ResponseWriter, r *http.Request) {
+		leader.ServeHTTP(out, r)
+		_ = http.NewResponseController(out).Flush()
+		<-r.Context().Done()
+	})
+	follower.share(s)
+	follower.seal(s)
+}

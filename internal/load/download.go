@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // download is the fetching of one content into one pack.
@@ -68,7 +69,9 @@ type piece struct {
 // fetch returns once each of c's files is checked or damaged. It reuses the files that the replica has.
 func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*download, error) {
 	d := newDownload(c)
-	d.replica, d.job, d.ctx = r, o.job, ctx
+	transfers, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d.replica, d.job, d.ctx = r, o.job, transfers
 	if r.download != nil && !d.inherit(r.download) {
 		l.discard(r)
 	}
@@ -91,6 +94,9 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 		}
 		o.job.fetching = slices.DeleteFunc(o.job.fetching, func(other *download) bool { return other == d })
 	})
+	// Nobody watches what still runs, and nothing needs it. A copy gets a moment to read the end of
+	// its answer, which keeps the connection.
+	defer time.AfterFunc(tickEvery, cancel).Stop()
 	d.writers.Wait()
 	return d, ctx.Err()
 }
