@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -84,7 +85,8 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		job.Files, job.Bytes, job.Verified, job.LoadedMs = commit.Files, commit.Bytes, commit.Totals, c.now
 		job.Outcome = &pb.Outcome{Traffic: commit.Traffic}
 	case *pb.StepBackup_Succeed:
-		b.Phase, b.Root = pb.BackupRecord_IDLE, nil
+		digest := sha256.Sum256(b.Root)
+		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
 		c.end(job, pb.JobRecord_SUCCEEDED)
 	case *pb.StepBackup_Fail:
 		b.Failure = step.Fail

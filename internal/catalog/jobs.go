@@ -43,9 +43,25 @@ func JobSpan(job *pb.JobRecord) keys.Span { return keys.TablesSpan(job.FirstTabl
 // OpenShards counts a job's shards that are neither published nor damaged.
 func (c *Catalog) OpenShards(job uint64) int { return c.open[job] }
 
+// laterSpan returns the keys of a job's tables, retried ones included, and of all later tables.
+func (c *Catalog) laterSpan(job *pb.JobRecord) keys.Span {
+	return keys.TablesSpan(job.FirstTable, c.header.LastTable+1-job.FirstTable)
+}
+
+// Dropped counts the tables of a job that has succeeded which have been dropped since.
+func (c *Catalog) Dropped(job *pb.JobRecord) int64 {
+	dropped := job.Tables
+	for t := range c.TablesIn(c.laterSpan(job)) {
+		if t.Job == job.Number && t.State != pb.TableRecord_DROPPING {
+			dropped--
+		}
+	}
+	return dropped
+}
+
 // Unpublished returns a job's tables that are restoring or have failed, and its unpublished shards.
 func (c *Catalog) Unpublished(job *pb.JobRecord) (tables []*pb.TableRecord, shards []*pb.Shard) {
-	span := keys.TablesSpan(job.FirstTable, c.header.LastTable+1-job.FirstTable)
+	span := c.laterSpan(job)
 	for t := range c.TablesIn(span) {
 		if t.Job == job.Number && (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) {
 			tables = append(tables, t)

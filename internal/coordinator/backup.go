@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -66,8 +68,10 @@ func checkBackup(r *api.BackupRequest) (err error) {
 }
 
 func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.JobRecord, error) {
-	if job, err := l.findBackup(r); job != nil || err != nil {
-		return job, err
+	if job, err := l.findBackup(r); err != nil {
+		return nil, err
+	} else if job != nil {
+		return job, l.checkKept(ctx, job, r)
 	}
 	job := &pb.JobRecord{
 		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
@@ -92,6 +96,21 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 		return nil, err
 	}
 	return l.findBackup(r)
+}
+
+// checkKept refuses to answer a new request with an earlier job's success, unless its backup is still there.
+func (l *leader) checkKept(ctx context.Context, job *pb.JobRecord, r *api.BackupRequest) error {
+	unlock := l.rlock()
+	earlier, want := job.State == pb.JobRecord_SUCCEEDED && job.Backup.Request.Token != r.Token, job.Digest
+	unlock()
+	if !earlier {
+		return nil
+	}
+	digest, err := l.rootDigest(ctx, r.Url)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(digest, want) {
+		return fmt.Errorf("job %s succeeded, but its backup is no longer at this URL; choose another --id to back up again", job.Id)
+	}
+	return err
 }
 
 // tryStore does once all that the job will need to do in the store.

@@ -189,6 +189,12 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest) (*api.Restor
 		}
 	}
 	defer l.rlock()()
+	if !own && job.State == pb.JobRecord_SUCCEEDED {
+		if dropped := l.view.Dropped(job); dropped > 0 {
+			return nil, fmt.Errorf("job %s succeeded, but %d of its %d tables have been dropped since; choose another --id to restore them again",
+				job.Id, dropped, job.Tables)
+		}
+	}
 	return &api.RestoreResponse{Job: l.describe(job), Attached: !own}, nil
 }
 
