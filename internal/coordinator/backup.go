@@ -122,8 +122,9 @@ func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupReco
 	if err := store.List(ctx, folder, func(objstore.Entry) {}); err != nil {
 		return err
 	}
-	if err := store.Put(ctx, folder+"/probe", strings.NewReader("probe")); err != nil {
-		return err
+	// The root is written in this way, when it is too late to cancel.
+	if err := store.PutNew(ctx, folder+"/probe", strings.NewReader("probe")); err != nil {
+		return fmt.Errorf("%w (a backup needs conditional writes, or in a directory hard links)", err)
 	}
 	// A store that forbids deleting can still take a backup.
 	if err := store.Sweep(context.WithoutCancel(ctx), folder, func(string) bool { return false }); !errors.Is(err, objstore.ErrDenied) {

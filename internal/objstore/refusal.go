@@ -77,6 +77,8 @@ func refusal(resp *http.Response, code string) error {
 		return fmt.Errorf("%w (%s): check this process's AWS credentials and the bucket's policy", ErrDenied, code)
 	case http.StatusPreconditionFailed:
 		return fs.ErrExist
+	case http.StatusNotImplemented:
+		return fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid)
 	case http.StatusRequestedRangeNotSatisfiable:
 		return ErrOutOfRange
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
