@@ -22,6 +22,8 @@ const (
 	censusPatience = 500 * time.Millisecond
 	// stepShards bounds the shards looked at under one hold of the lock.
 	stepShards = 2048
+	// entryBytes is the size at which a log entry is ended and the next begun.
+	entryBytes = 1 << 20
 )
 
 // chore is work whose cost grows with the cluster. It is spaced out so that it
@@ -64,14 +66,31 @@ func (l *leader) loop() {
 		if len(commands) == 0 {
 			continue
 		}
-		refusals, _ := l.commit(commands)
-		for _, err := range refusals {
-			if err != nil && !errors.Is(err, catalog.ErrStale) {
-				l.Log.Error("the catalog refused a step", "error", err)
+		for _, entry := range entries(commands) {
+			refusals, err := l.commit(entry)
+			if err != nil {
+				break
+			}
+			for _, err := range refusals {
+				if err != nil && !errors.Is(err, catalog.ErrStale) {
+					l.Log.Error("the catalog refused a step", "error", err)
+				}
 			}
 		}
 		s.stale = true
 	}
+}
+
+// entries divides commands among log entries of bounded size. One that is too
+// large would end the spell, and the next would decide the same again.
+func entries(commands []*pb.Command) (list [][]*pb.Command) {
+	from, size := 0, 0
+	for i, command := range commands {
+		if size += proto.Size(command); size >= entryBytes || i == len(commands)-1 {
+			list, from, size = append(list, commands[from:i+1]), i+1, 0
+		}
+	}
+	return list
 }
 
 // decide returns the next commands, and how long to wait if nothing happens.

@@ -8,8 +8,11 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// reportsPerMessage keeps a message small enough to cross a slow link within a beat or two.
-const reportsPerMessage = 256
+// A message ends at either limit, so that it crosses a slow link within a beat or two.
+const (
+	reportsPerMessage = 256
+	messageBytes      = 256 << 10 // reports of damage and of split keys can be large
+)
 
 // An Outbox holds the latest report on each shard, and knows which of them the
 // coordinator has yet to hear. It is safe for concurrent use, and never blocks.
@@ -63,12 +66,13 @@ func (o *Outbox) signal() {
 func (o *Outbox) take() (reports []*pb.ReplicaReport, more bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.queue) > 0 && len(reports) < reportsPerMessage {
+	for size := 0; len(o.queue) > 0 && len(reports) < reportsPerMessage && size < messageBytes; {
 		shard := o.queue[0]
 		o.queue = o.queue[1:]
 		if o.unsent[shard] {
 			delete(o.unsent, shard)
 			reports = append(reports, o.latest[shard])
+			size += proto.Size(o.latest[shard])
 		}
 	}
 	return reports, len(o.queue) > 0

@@ -1,9 +1,13 @@
 package session
 
 import (
+	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 func drain(o *Outbox) (terms map[uint64]uint64, sent int) {
@@ -38,5 +42,25 @@ func TestOnlyTheLatestChangesAreSent(t *testing.T) {
 	o.Put(&pb.ReplicaReport{Shard: 3, Term: 3})
 	if terms, sent := drain(o); sent != 2 || terms[2] != 2 || terms[3] != 3 {
 		t.Fatalf("sent %v", terms)
+	}
+}
+
+// A message that gRPC refuses would end every session, since each one repeats the reports.
+func TestLargeReportsFitInMessages(t *testing.T) {
+	o := NewOutbox()
+	damage := []*pb.Damage{{Reason: strings.Repeat("x", 1<<20)}}
+	for shard := range uint64(64) {
+		o.Put(&pb.ReplicaReport{Shard: shard, Damage: damage})
+	}
+	sent := 0
+	for more := true; more; {
+		var message pb.Report
+		message.Replicas, more = o.take()
+		if sent += len(message.Replicas); proto.Size(&message) > rpc.MaxMessage {
+			t.Fatalf("a message has %d bytes", proto.Size(&message))
+		}
+	}
+	if sent != 64 {
+		t.Errorf("sent %d reports", sent)
 	}
 }
