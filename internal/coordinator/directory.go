@@ -75,7 +75,11 @@ func (c *coordinator) ListTables(r *api.ListTablesRequest, stream grpc.ServerStr
 		return err
 	}
 	return l.eachTable(r.Patterns, r.After, func(tables []*pb.TableRecord) error {
-		return stream.Send(l.describeTables(tables))
+		response, err := l.describeTables(tables)
+		if err != nil {
+			return err
+		}
+		return stream.Send(response)
 	})
 }
 
@@ -114,15 +118,18 @@ func (l *leader) eachTable(patterns []string, after string, use func([]*pb.Table
 	return nil
 }
 
-func (l *leader) describeTables(tables []*pb.TableRecord) *api.ListTablesResponse {
+func (l *leader) describeTables(tables []*pb.TableRecord) (*api.ListTablesResponse, error) {
 	defer l.rlock()()
+	if l.ctx.Err() != nil {
+		return nil, errDeposed
+	}
 	response := &api.ListTablesResponse{}
 	for _, t := range tables {
 		table := &api.Table{Id: t.Id, Name: t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
 		table.State, table.Reason = l.tableState(t)
 		response.Tables = append(response.Tables, table)
 	}
-	return response
+	return response, nil
 }
 
 func (l *leader) tableState(t *pb.TableRecord) (state, reason string) {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -37,6 +38,10 @@ type leader struct {
 	orders   []*pb.JobOrder
 	probes   map[uint64]*survey
 }
+
+// errDeposed ends a listing that has outlasted its leader, whose view has lost
+// its nodes and no longer follows the catalog. Check l.ctx with the lock held.
+var errDeposed = api.NotLeader("")
 
 // signal wakes one waiter. Signals that it has not yet seen count as one.
 type signal chan struct{}

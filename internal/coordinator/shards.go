@@ -18,18 +18,28 @@ func (c *coordinator) ListShards(_ *api.ListShardsRequest, stream grpc.ServerStr
 	}
 	for from := []byte(nil); ; {
 		response := &api.ListShardsResponse{}
-		unlock := l.rlock()
-		for s := range l.view.ShardsFrom(from) {
-			if len(response.Shards) == listChunk {
-				break
-			}
-			response.Shards, from = append(response.Shards, l.describeShard(s)), s.End
+		if response.Shards, from, err = l.describeShards(from); err != nil {
+			return err
 		}
-		unlock()
 		if err := stream.Send(response); err != nil || len(response.Shards) < listChunk {
 			return err
 		}
 	}
+}
+
+// describeShards returns one chunk of the shards from a key on, and the key to go on from.
+func (l *leader) describeShards(from []byte) (shards []*api.Shard, next []byte, err error) {
+	defer l.rlock()()
+	if l.ctx.Err() != nil {
+		return nil, nil, errDeposed
+	}
+	for s := range l.view.ShardsFrom(from) {
+		if len(shards) == listChunk {
+			break
+		}
+		shards, next = append(shards, l.describeShard(s)), s.End
+	}
+	return shards, next, nil
 }
 
 func (l *leader) describeShard(s *pb.Shard) *api.Shard {

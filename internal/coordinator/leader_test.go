@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// testLeader is a leader with no log and no network. Its commands go straight to the catalog.
+type testLeader struct {
+	*leader
+	t *testing.T
+}
+
+// newTestLeader returns a leader of three nodes, with one ready table, "first".
+func newTestLeader(t *testing.T) testLeader {
+	l := testLeader{&leader{coordinator: &coordinator{catalog: catalog.New()}}, t}
+	l.ctx, l.resign = context.WithCancel(t.Context())
+	l.view = health.New(l.catalog, time.Now())
+	l.catalog.Watch(l.view)
+	for i := range catalog.Copies {
+		l.join(fmt.Sprint("node-", i), 1)
+	}
+	s := l.create("first")
+	seal := &pb.Seal{Shard: s.Id, Replicas: s.Replicas, ReadBack: &pb.Totals{}}
+	l.apply(&pb.Command{Kind: &pb.Command_Seal{Seal: seal}})
+	publish := &pb.Publish{Shards: []*pb.ShardAt{catalog.At(l.view.Shard(s.Id))}}
+	l.apply(&pb.Command{Kind: &pb.Command_Publish{Publish: publish}})
+	return l
+}
+
+func (l testLeader) apply(commands ...*pb.Command) {
+	l.t.Helper()
+	if err := errors.Join(l.catalog.Apply(l.catalog.Revision()+1, &pb.Batch{Commands: commands})...); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l testLeader) join(node string, disk uint64) {
+	l.apply(&pb.Command{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: node, Disk: disk}}})
+	l.view.Connect(node)
+}
+
+// create begins to create a table, and returns its shard.
+func (l testLeader) create(name string) *pb.Shard {
+	request := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_CREATE, Name: name, Token: l.catalog.Revision()}
+	commands, _, _ := l.nextChange(request)
+	l.apply(commands...)
+	for s := range l.view.ShardsFrom(keys.Encode(l.view.Named(name).Id, nil)) {
+		return s
+	}
+	return nil
+}
+
+// A deposed leader has lost touch with every node, and would list all that is left as unavailable.
+func TestListingsEndWithTheirLeader(t *testing.T) {
+	l := newTestLeader(t)
+	tables := []*pb.TableRecord{l.view.Named("first")}
+	for _, want := range []error{nil, errDeposed} {
+		_, tablesErr := l.describeTables(tables)
+		_, _, shardsErr := l.describeShards(nil)
+		if !errors.Is(tablesErr, want) || !errors.Is(shardsErr, want) {
+			t.Errorf("listing tables gave %v and shards %v; want %v", tablesErr, shardsErr, want)
+		}
+		l.resign()
+	}
+}
