@@ -133,18 +133,22 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 	return nil
 }
 
+// Home returns the shard that the next created table would lie in, or nil if it needs a new one.
+func (c *Catalog) Home() *pb.Shard {
+	if h := c.header; h.CreateNext < h.CreateEnd {
+		for s := range c.ShardsIn(keys.TableSpan(h.CreateNext)) {
+			return s
+		}
+	}
+	return nil
+}
+
 // createTable takes the next id of the block, and makes a shard only if none covers it.
 func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 	if err := c.checkFree(text); err != nil {
 		return 0, err
 	}
-	h := c.header
-	var home *pb.Shard
-	if h.CreateNext < h.CreateEnd {
-		for s := range c.ShardsIn(keys.TableSpan(h.CreateNext)) {
-			home = s
-		}
-	}
+	h, home := c.header, c.Home()
 	if home == nil || home.Lost {
 		if err := c.checkNodes(nodes); err != nil {
 			return 0, err

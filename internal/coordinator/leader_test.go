@@ -73,3 +73,16 @@ func TestListingsEndWithTheirLeader(t *testing.T) {
 		l.resign()
 	}
 }
+
+func TestNoTableIsCreatedInALostShard(t *testing.T) {
+	l := newTestLeader(t)
+	home := l.create("second")
+	if l.view.ShardCount() != 1 {
+		t.Fatalf("two created tables have %d shards", l.view.ShardCount())
+	}
+	l.join("node-0", 2)
+	l.join("node-1", 2)
+	if s := l.create("third"); s.Id == home.Id {
+		t.Errorf("the table is in shard %d, which %s", s.Id, l.view.Note(s))
+	}
+}

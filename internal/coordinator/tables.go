@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -88,7 +89,12 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	if t := v.Named(r.Name); !begun && t != nil {
 		id = t.Id
 	}
-	for s := range v.ShardsIn(keys.TableSpan(id)) {
+	shards := slices.Collect(v.ShardsIn(keys.TableSpan(id)))
+	// A new table must not be put in a shard that can never serve it.
+	if home := v.Home(); !begun && r.Action == api.ChangeTableRequest_ACTION_CREATE && home != nil {
+		shards = []*pb.Shard{home}
+	}
+	for _, s := range shards {
 		if s.Published && v.Lost(s) && !s.Lost {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
 		} else if v.Down(s) && !s.Lost {
