@@ -13,6 +13,9 @@ import (
 
 const (
 	bottomLevel = 6
+	// diskFormat is raised only on purpose: Pebble upgrades a database as it opens it, and an
+	// older release would then set the whole disk aside as damaged.
+	diskFormat = pebble.FormatValueSeparation
 
 	// Caches and memtables start small and grow to these sizes with use.
 	dataCacheSize    = 32 << 20
@@ -30,7 +33,7 @@ const (
 func (d *Disk) baseOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                          databaseFS{FS: d.fs, disk: d},
-		FormatMajorVersion:          pebble.FormatNewest,
+		FormatMajorVersion:          diskFormat,
 		Logger:                      pebbleLogger{d.log},
 		EventListener:               &pebble.EventListener{BackgroundError: d.backgroundErrorHandler()},
 		MemTableStopWritesThreshold: 4,
