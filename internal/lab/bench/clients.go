@@ -64,11 +64,19 @@ func (r *run) recordClients(seen latencies) {
 	r.set(clientStalls, float64(seen.stalls()))
 }
 
+// runCosted runs a workload, and records the nodes' CPU per operation, which a busy machine disturbs less than latency.
+func (r *run) runCosted(figure string, clients workload, d time.Duration) latencies {
+	before := r.readUsage()
+	seen := clients.runFor(r.ctx, d)
+	r.set(figure, milliseconds(seconds(between(before, r.readUsage(), r.Cluster.Nodes()).cpu))/float64(len(seen.all)))
+	return seen
+}
+
 // useRestoredTables runs a workload on the tables as the restore left them, and again after compaction.
 func (r *run) useRestoredTables() error {
 	r.options.Logf("Using the restored tables.")
 	clients := workload{r.Client, r.backup.Dataset, "", max(1, int(clientRate*r.Scale))}
-	fresh := clients.runFor(r.ctx, max(time.Duration(float64(afterTime)*r.Scale), referenceTime))
+	fresh := r.runCosted("client_cpu_ms", clients, max(time.Duration(float64(afterTime)*r.Scale), referenceTime))
 	r.recordClients(fresh)
 	r.stopWatchingDisk() // the forced compaction is not the restore's doing
 
@@ -85,7 +93,7 @@ func (r *run) useRestoredTables() error {
 		return nil
 	}
 	r.note(clients.runFor(r.ctx, warmUpTime).wrong)
-	compacted := clients.runFor(r.ctx, referenceTime)
+	compacted := r.runCosted("client_compacted_cpu_ms", clients, referenceTime)
 	r.note(compacted.wrong)
 	r.set("client_compacted_p99_ms", milliseconds(compacted.p99()))
 	r.set(clientP99OverCompacted, float64(fresh.p99())/float64(compacted.p99()))

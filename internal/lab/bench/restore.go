@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -79,6 +80,15 @@ func (r *run) timeJob(submit submit) error {
 	start := time.Now()
 	beside, besideCtx := errgroup.WithContext(ctx)
 	beside.Go(func() error { return r.strikeOnTime(besideCtx, start, events) })
+	var steered map[string]float64
+	if r.steer != nil {
+		beside.Go(func() (err error) {
+			if steered, err = r.steer(besideCtx); besideCtx.Err() != nil {
+				return nil // the job ended first, so the figures are missing
+			}
+			return err
+		})
+	}
 	profiles := r.profile(nodes)
 	var polls []Sample
 	job, err := r.follow(besideCtx, submit, func(job *api.Job) {
@@ -100,6 +110,7 @@ func (r *run) timeJob(submit submit) error {
 	for figure, took := range r.timed {
 		r.set(figure, took.Seconds())
 	}
+	maps.Copy(r.Figures, steered)
 	r.recordPolls(polls)
 	r.recordTraffic(before, after, job)
 	if err != nil && timedOut {

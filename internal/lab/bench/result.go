@@ -26,6 +26,8 @@ const (
 	clientStalls           = "client_stalls"
 	clientP99OverAllowed   = "client_p99_over_allowed"
 	clientP99OverCompacted = "client_p99_over_compacted"
+	firstRatio             = "first_ratio"
+	limitError             = "limit_error"
 	smallShards            = "small_shards"
 	replicaSkew            = "replica_skew"
 	leaderSkew             = "leader_skew"

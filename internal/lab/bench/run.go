@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
+	"github.com/longshore-db/longshore/internal/local"
 )
 
 const (
@@ -71,6 +73,7 @@ type run struct {
 	timed    map[string]time.Duration // figures that events measure, while the restore runs
 	degraded bool                     // a node was killed after the restore, so some replicas cannot answer
 
+	steer            func(context.Context) (map[string]float64, error) // runs beside the timed job, if set
 	stopWatchingDisk func()
 }
 
@@ -113,6 +116,9 @@ func (r *run) start() (err error) {
 		}
 		config.Launch = r.pinNode
 	}
+	if s.DiskRate > 0 {
+		config.Launch = r.slowDisk
+	}
 	if r.Rig, err = rig.Start(r.ctx, config); err != nil {
 		return err
 	}
@@ -128,6 +134,13 @@ func (r *run) start() (err error) {
 		r.victims = append(r.victims, r.Cluster.Nodes()[i].Name)
 	}
 	return nil
+}
+
+// slowDisk turns a node's `serve` into `lab serve`, whose disk can be capped.
+func (r *run) slowDisk(p local.Process, command *exec.Cmd) {
+	if p.Role == local.Node {
+		command.Args = append(slices.Insert(command.Args, 1, "lab"), "--disk-rate", fmt.Sprint(r.scenario.DiskRate, "B/s"))
+	}
 }
 
 // measure does the timed restore, what the scenario adds to it, and the checks.
@@ -155,6 +168,9 @@ func (r *run) measure(request *api.RestoreRequest) error {
 		if expected, err = r.expect(request); err != nil {
 			return err
 		}
+	}
+	if s.steer != nil {
+		r.steer = s.steer(r, request)
 	}
 	if err := timeJob(submit); err != nil || len(r.Problems) > 0 {
 		return err

@@ -25,6 +25,7 @@ type Scenario struct {
 
 	Nodes    int
 	NodeRate int64 // each node's link, in bytes a second each way; zero is no cap
+	DiskRate int64 // each node's writes, likewise
 	Data     gen.Config
 	Store    emulator.Config
 	Events   []Event // in order of time
@@ -37,6 +38,7 @@ type Scenario struct {
 	Backup     bool // restore the data untimed, and time a backup of it
 	WatchDisk  bool // sample the size of the nodes' folders
 
+	steer steering         // what an operator does to the job
 	after func(*run) error // measures more, as soon as the restore has succeeded
 }
 
@@ -129,6 +131,7 @@ func (s Scenario) healthyFloor(bytes int64) float64 {
 	}
 	return slices.Max([]float64{
 		s.copies() * need(bytes, int64(s.Nodes)*s.NodeRate),
+		replicas * need(bytes, int64(s.Nodes)*s.DiskRate),
 		need(bytes, s.Store.Bandwidth),
 		need(s.Data.Files, s.Store.Requests),
 	})

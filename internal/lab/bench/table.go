@@ -68,6 +68,26 @@ func Scenarios() (all []Scenario) {
 	s.Clients = clientRate
 	add("busy", "clients use other tables meanwhile", s, atMost(floorRatio, 1.25), atMost(clientP99OverAllowed, 1), atMost(clientErrors, 0))
 
+	steered := func(name, about string, steer steering, goal Goal) {
+		s := even
+		s.steer = steer
+		add(name, about, s, goal)
+	}
+	steered("first/largest", "--first names the largest table", putFirst(0, 0), atMost(firstRatio, 1.5))
+	steered("first/second", "--first names the second largest", putFirst(1, 0), atMost(firstRatio, 1.5))
+	steered("first/later", "job first names the largest, a fifth of the way on", putFirst(0, 0.2), atMost(firstRatio, 1.5))
+	steered("limit", "--rate-limit, then job limit twice", changeLimits, atMost(limitError, 0.05))
+
+	s = even
+	s.Data, s.after = gen.Config{Bytes: 500 * mb, Tables: 500, Files: 3000}, (*run).shareAmongJobs
+	add("eight-jobs", "one job alone, then eight like it at once", s)
+
+	s = capped(3, 50*mb, gen.Config{Bytes: 600 * mb, Tables: 60, Files: 600})
+	add("memory/base", "the node memory with which to compare the next two", s)
+	s.DiskRate = s.NodeRate / slowdown
+	add("memory/slow-disk", "disks ten times slower than the links", s)
+	add("memory/large", "a backup ten times larger", capped(3, 50*mb, gen.Config{Bytes: 6 * gb, Tables: 600, Files: 6000}))
+
 	backup := even
 	backup.Backup = true
 	add("backup/even", "a backup; the nodes' links are the limit", backup, atMost(floorRatio, 1.25))
@@ -90,6 +110,10 @@ func Scenarios() (all []Scenario) {
 	add("after/tiny-files", "clients use the tables as soon as they are restored", s, after...)
 	s.Data = gen.FixedFiles(8, 1*gb, 32*mb, 0)
 	add("after/large-files", "the same with 32 MB files", s, after...)
+
+	s = requestBound
+	s.after = (*run).restartNode
+	add("restart", "request-bound; then a node restarts", s)
 
 	s = capped(150, 2*mb, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 1_100_000})
 	s.Store.Requests = 10_000

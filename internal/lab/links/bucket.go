@@ -89,6 +89,13 @@ func (p Path) chunk() int {
 	return int(size)
 }
 
+// Carry waits until n bytes have passed, a chunk at a time.
+func (p Path) Carry(n int) {
+	for chunk := p.chunk(); n > 0; n -= chunk {
+		p.pay(min(n, chunk))
+	}
+}
+
 // pay waits until every bucket lets n bytes pass.
 func (p Path) pay(n int) {
 	var wait int64
