@@ -11,7 +11,7 @@ func newLabCommand(env *environment) *cobra.Command {
   longshore lab bench even --scale 0.1`,
 	}
 	lab.AddCommand(newLabGenCommand(env))
-	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabRelayCommand(env))
+	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabChartCommand(env), newLabRelayCommand(env))
 	lab.AddCommand(newLabChaosCommand(env), newLabServeCommand(env))
 	lab.AddCommand(newLabFetchCommand(env), newLabCheckCommand(env))
 	return lab
