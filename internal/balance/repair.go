@@ -40,7 +40,7 @@ func (b *Balancer) Repair(r *Round) {
 			return
 		}
 		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool { return r.unfit(s, replica, running) })
-		if i < 0 || s.State == pb.Shard_DAMAGED || s.Reshaping() || !r.replace(s, s.Replicas[i]) {
+		if i < 0 || s.Reshaping() || !r.replace(s, s.Replicas[i]) {
 			continue
 		}
 		if node := s.Replicas[i].Node; !exempted[node] {

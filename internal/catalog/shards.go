@@ -130,7 +130,7 @@ func (c *Catalog) move(cmd *pb.Move) error {
 	}
 	i := slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return r.Id == cmd.Replica })
 	taken := slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node == cmd.To && r.Id != cmd.Replica })
-	if i < 0 || taken || s.Reshaping() || s.State == pb.Shard_DAMAGED || c.nodes[cmd.To] == nil {
+	if i < 0 || taken || s.Reshaping() || c.nodes[cmd.To] == nil {
 		return fmt.Errorf("moving replica %d of shard %d to %s: %w", cmd.Replica, s.Id, cmd.To, ErrStale)
 	}
 	old, replica := s.Replicas[i], c.newReplica(cmd.To)

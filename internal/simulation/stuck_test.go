@@ -1,0 +1,35 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func (w *world) drain(node string) {
+	w.t.Helper()
+	w.must(&pb.Command{Kind: &pb.Command_SetNodeState{SetNodeState: &pb.SetNodeState{Name: node, State: pb.NodeRecord_DRAINING}}})
+}
+
+func (w *world) untilEmpty(node string) {
+	w.t.Helper()
+	w.until(node+" empty", func() bool { return len(w.catalog.Holding(node).Shards) == 0 })
+}
+
+func TestAFailedJobDoesNotHoldUpADrain(t *testing.T) {
+	w := newWorld(t, 1, 5, 1)
+	job := w.submit("a", []int64{40 << 20})
+	w.damaged[3] = true
+	w.finish(job)
+	shards := slices.Collect(w.catalog.ShardsFrom(nil))
+	node := shards[slices.IndexFunc(shards, func(s *pb.Shard) bool { return s.State == pb.Shard_DAMAGED })].Replicas[0].Node
+	w.drain(node)
+	w.untilEmpty(node)
+
+	clear(w.damaged)
+	w.resume(job)
+	if w.finish(job); job.State != pb.JobRecord_SUCCEEDED {
+		t.Fatal(job)
+	}
+}
