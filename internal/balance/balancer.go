@@ -32,6 +32,7 @@ type Balancer struct {
 	Yield func()
 
 	ailing  map[uint64]struct{}  // shards with a ruined replica
+	cramped map[uint64]time.Time // since when a joiner's node has had no room for it, by replica
 	frozen  map[uint64]time.Time // since when, by shard
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
 

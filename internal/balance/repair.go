@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ const (
 	Patience = 2 * time.Minute
 )
 
-// Repair replaces replicas that are ruined, or whose nodes are draining or stay away.
+// Repair replaces replicas that are ruined, or whose nodes are draining, stay away or have no room for them.
 func (b *Balancer) Repair(r *Round) {
 	v := r.View
 	if len(r.Targets) < catalog.Copies {
@@ -27,6 +28,10 @@ func (b *Balancer) Repair(r *Round) {
 		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience || v.Away(n.Name) > JobPatience && v.Waiting() {
 			maps.Copy(suspects, v.Holding(n.Name).Shards)
 		}
+	}
+	cramped := b.findCramped(r)
+	for id := range cramped {
+		suspects[id] = struct{}{}
 	}
 	running := v.Running()
 	exempted := map[string]bool{}
@@ -39,7 +44,7 @@ func (b *Balancer) Repair(r *Round) {
 		if r.Full() {
 			return
 		}
-		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool { return r.unfit(s, replica, running) })
+		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool { return cramped[id] == replica.Id || r.unfit(s, replica, running) })
 		if i < 0 || s.Reshaping() || !r.replace(s, s.Replicas[i]) {
 			continue
 		}
@@ -48,6 +53,29 @@ func (b *Balancer) Repair(r *Round) {
 			r.Exempt(node)
 		}
 	}
+}
+
+// findCramped returns, by shard, the joiners whose nodes have long had too little room for their snapshots.
+func (b *Balancer) findCramped(r *Round) map[uint64]uint64 {
+	// A snapshot that fits takes up room as it arrives, so for a while it may seem not to.
+	const patience = 30 * time.Second
+	v := r.View
+	cramped, since := map[uint64]uint64{}, map[uint64]time.Time{}
+	for _, t := range r.Targets {
+		for id := range v.Holding(t.Name).Moving {
+			s := v.Shard(id)
+			replica := s.ReplicaOn(t.Name, v.Node(t.Name).Disk)
+			if stored, _ := v.Sizes(s); replica == nil || v.Status(t.Name).Free > stored ||
+				v.Report(s, replica).GetState() != pb.ReplicaReport_JOINING || slices.Contains(s.Leaving, replica) {
+				continue
+			}
+			if since[replica.Id] = cmp.Or(b.cramped[replica.Id], v.Now); v.Now.Sub(since[replica.Id]) > patience {
+				cramped[id] = replica.Id
+			}
+		}
+	}
+	b.cramped = since
+	return cramped
 }
 
 // Exempt frees a node from P5's minimum in every running job.

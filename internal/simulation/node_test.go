@@ -12,6 +12,7 @@ import (
 type node struct {
 	record   *pb.NodeRecord
 	up       bool
+	full     bool  // its disk has no room for a snapshot
 	speed    int64 // bytes a step
 	received int64
 	replicas map[uint64]*replica // by shard
@@ -30,6 +31,9 @@ func (w *world) work(n *node) *pb.Report {
 	held := w.catalog.Holding(n.record.Name).Shards
 	maps.DeleteFunc(n.replicas, func(id uint64, _ *replica) bool { _, ok := held[id]; return !ok })
 	report := &pb.Report{FreeBytes: 1 << 50}
+	if n.full {
+		report.FreeBytes = 0
+	}
 	budget := n.speed
 	for _, id := range slices.Sorted(maps.Keys(held)) {
 		s := w.catalog.Shard(id)
@@ -127,7 +131,7 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica) *pb.ReplicaReport {
 	switch {
 	case r.state == pb.ReplicaReport_LOADING:
 		w.t.Fatalf("shard %d was sealed before %s had loaded it", s.Id, n.record.Name)
-	case r.state == pb.ReplicaReport_LOADED, r.state == pb.ReplicaReport_JOINING && quorum && w.rng.IntN(2) == 0:
+	case r.state == pb.ReplicaReport_LOADED, r.state == pb.ReplicaReport_JOINING && quorum && !n.full && w.rng.IntN(2) == 0:
 		r.state = pb.ReplicaReport_RUNNING
 	}
 	if quorum {

@@ -33,3 +33,19 @@ func TestAFailedJobDoesNotHoldUpADrain(t *testing.T) {
 		t.Fatal(job)
 	}
 }
+
+func TestACopyLeavesADiskThatHasFilled(t *testing.T) {
+	w := newWorld(t, 2, 6, 1)
+	w.finish(w.submit("a", []int64{40 << 20}))
+	w.drain("node-1")
+	var target string
+	w.until("a copy", func() bool {
+		for id := range w.catalog.Holding("node-1").Moving {
+			replicas := w.catalog.Shard(id).Replicas
+			target = max(target, replicas[slices.IndexFunc(replicas, (*pb.Replica).GetJoiner)].Node)
+		}
+		return target != ""
+	})
+	w.nodes[target].full = true
+	w.untilEmpty("node-1")
+}
