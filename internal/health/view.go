@@ -118,9 +118,7 @@ func (v *View) Take(node string, report *pb.Report) {
 		}
 	}
 	n.Free = report.FreeBytes
-	if len(report.Jobs) > 0 {
-		v.takeJobs(n, report.Jobs)
-	}
+	v.takeJobs(n, report.Jobs)
 }
 
 func (v *View) setReport(n *Status, shard uint64, r *pb.ReplicaReport) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -48,4 +49,15 @@ func TestACopyLeavesADiskThatHasFilled(t *testing.T) {
 	})
 	w.nodes[target].full = true
 	w.untilEmpty("node-1")
+}
+
+func TestTroubleEndsWithItsJob(t *testing.T) {
+	w := newWorld(t, 3, 3, 1)
+	job := w.submit("a", []int64{40 << 20})
+	w.view.Take("node-1", &pb.Report{Jobs: []*pb.JobReport{{Job: job.Number, Trouble: "access denied"}}})
+	w.control(job, api.ControlJobRequest_ACTION_CANCEL)
+	w.step()
+	if jobs := w.view.Status("node-1").Jobs; len(jobs) > 0 {
+		t.Errorf("the node is still said to have %v", jobs)
+	}
 }
