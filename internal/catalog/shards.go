@@ -201,7 +201,9 @@ func (c *Catalog) waive(at *pb.ShardAt) error {
 	if err != nil {
 		return err
 	}
-	s.Lost = true
+	if s.Lost = true; s.Settled {
+		c.order(s) // if its disks return after all, settling takes the mark away
+	}
 	for _, f := range s.Fences {
 		f.Waived = true
 	}

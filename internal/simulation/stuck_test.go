@@ -4,7 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -59,5 +62,31 @@ func TestTroubleEndsWithItsJob(t *testing.T) {
 	w.step()
 	if jobs := w.view.Status("node-1").Jobs; len(jobs) > 0 {
 		t.Errorf("the node is still said to have %v", jobs)
+	}
+}
+
+// Two nodes that start with their disks unmounted make a shard look lost.
+func TestAShardThatComesBackIsNoLongerLost(t *testing.T) {
+	w := newWorld(t, 4, 3, 1)
+	w.finish(w.submit("a", []int64{100}))
+	mounted := map[string]node{}
+	for _, name := range w.names[:2] {
+		n := w.nodes[name]
+		mounted[name] = node{record: proto.CloneOf(n.record), replicas: n.replicas}
+		w.wipe(n)
+		w.start(n)
+	}
+	w.rest()
+	s := slices.Collect(w.catalog.ShardsFrom(nil))[0]
+	w.must(&pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
+	for name, was := range mounted {
+		n := w.nodes[name]
+		w.stop(n)
+		n.record, n.replicas = was.record, was.replicas
+		w.start(n)
+	}
+	w.rest()
+	if s = w.catalog.Shard(s.Id); s.Lost || !w.view.Healthy(s) {
+		t.Errorf("drops and renames would not wait for %v", s)
 	}
 }
