@@ -78,7 +78,7 @@ func (p pace) lags(status *health.Status, span time.Duration) bool {
 // waiting reports whether a node's rate is set by the peers that it copies from, and so says nothing about it.
 func waiting(status *health.Status) bool {
 	for _, job := range status.Jobs {
-		if job.Waiting {
+		if job.Waiting && job.Trouble == "" {
 			return true
 		}
 	}

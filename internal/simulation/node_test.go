@@ -12,8 +12,9 @@ import (
 type node struct {
 	record   *pb.NodeRecord
 	up       bool
-	full     bool  // its disk has no room for a snapshot
-	speed    int64 // bytes a step
+	full     bool   // its disk has no room for a snapshot
+	trouble  string // with its store
+	speed    int64  // bytes a step
 	received int64
 	replicas map[uint64]*replica // by shard
 	sent     map[uint64]string   // the last report on each shard, in this session
@@ -60,7 +61,10 @@ func (w *world) work(n *node) *pb.Report {
 		}
 	}
 	for _, job := range w.catalog.Running() {
-		report.Jobs = append(report.Jobs, &pb.JobReport{Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received}})
+		report.Jobs = append(report.Jobs, &pb.JobReport{
+			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received},
+			Trouble: n.trouble, Waiting: n.trouble != "", // as under a rate limit, or with shared downloads
+		})
 	}
 	return report
 }

@@ -90,3 +90,23 @@ func TestAShardThatComesBackIsNoLongerLost(t *testing.T) {
 		t.Errorf("drops and renames would not wait for %v", s)
 	}
 }
+
+func TestWorkLeavesANodeThatCannotReadTheStore(t *testing.T) {
+	for _, denied := range []int{1, 12} {
+		w := newWorld(t, 5, 12, 3)
+		job := w.submit("a", []int64{500 << 20, 300 << 20})
+		for range 5 {
+			w.step()
+		}
+		for _, name := range w.names[:denied] {
+			w.nodes[name].speed, w.nodes[name].trouble = 0, "access denied"
+		}
+		for range 200 {
+			w.step()
+		}
+		want := map[int]string{1: "succeeded", 12: "paused"}[denied]
+		if p := w.progress(job); p.State != want || (p.Moved > 0) != (denied == 1) {
+			t.Errorf("with %d nodes denied: %v", denied, p)
+		}
+	}
+}
