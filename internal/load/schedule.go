@@ -161,9 +161,11 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	}
 	j.sort()
 	mode := j.mode()
-	// Within a priority, a node's own shards go first while it measures, and at the end, where that
-	// leaves no read-back for last.
-	ownFirst := mode == pace.Measuring && !j.chooser.Sharing() || mode == pace.Direct && j.tokens() == 0 && len(j.queue) <= lastShards
+	if mode == pace.Measuring && !j.chooser.Sharing() {
+		mode = pace.Direct
+	}
+	// Within a priority, a node's own shards go first at the end, which leaves no read-back for last.
+	ownFirst := mode == pace.Direct && j.tokens() == 0 && len(j.queue) <= lastShards
 	inStep := mode == pace.Shared && j.order.RateLimit == 0 // a limit gives equal parts by itself
 	var second *download                                    // to be taken if nothing better follows
 	for i, d := range j.fetching {
@@ -172,7 +174,7 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 		}
 		own := len(d.again) > 0 || d.replica.leads() || mode != pace.Direct && l.source(d, now) == ""
 		switch {
-		case second != nil && (ownFirst || mode == pace.Direct) && d.replica.priority() > second.replica.priority():
+		case second != nil && mode == pace.Direct && d.replica.priority() > second.replica.priority():
 			return second
 		case d.copy != nil && len(d.again) == 0, mode == pace.Shared && !own:
 		case (own || mode == pace.Direct && !ownFirst) && !l.crowded(d):

@@ -6,8 +6,7 @@ import "time"
 type Mode int
 
 const (
-	// Measuring fetches only from the store, the node's own shards first. That measures the store
-	// alone, and gives the other replicas something to copy.
+	// Measuring copies nothing, so as to measure the store alone. It fetches what the last verdict said.
 	Measuring Mode = iota
 	// Trying also copies from leaders. If the node runs out of its own shards it fetches others.
 	Trying

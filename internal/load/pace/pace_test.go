@@ -145,10 +145,10 @@ func choose(c *Chooser, link, storeShare float64, length time.Duration) (store, 
 		room := link * tick.Seconds()
 		fromStore, fromPeers := min(storeShare*tick.Seconds(), room), 0.0
 		if c.Mode().Copies() {
-			fromStore = min(fromStore, room/3)
+			fromStore = min(fromStore, room/2) // as many streams as the copies have
 			fromPeers = min(backlog+2*fromStore, room-fromStore)
 		}
-		if backlog += 2*fromStore - fromPeers; c.Mode() == Direct {
+		if backlog += 2*fromStore - fromPeers; c.Mode() == Direct || c.Mode() == Measuring && !c.Sharing() {
 			backlog = 0
 		}
 		store, peers = store+fromStore, peers+fromPeers
