@@ -131,10 +131,15 @@ func (r *Round) Clashes(s *pb.Shard, from *pb.Replica, zone string) (count int) 
 
 // Best returns the target that should replace a replica, or nil if none fits.
 // It keeps P5 first, then zones apart, then cost low. An infinite cost rules a target out.
-func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) (best *Target) {
+func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) *Target {
+	return r.BestOf(r.Targets, s, from, cost)
+}
+
+// BestOf is Best among some of the round's targets.
+func (r *Round) BestOf(targets []*Target, s *pb.Shard, from *pb.Replica, cost func(*Target) float64) (best *Target) {
 	var bestRank int
 	var bestCost float64
-	for _, t := range r.Targets {
+	for _, t := range targets {
 		c := cost(t)
 		if math.IsInf(c, 1) || !r.Fits(s, from, t) {
 			continue

@@ -11,6 +11,12 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// A shard's entries are read partFiles at a time, and sent in messages of about partBytes.
+const (
+	partFiles = 128
+	partBytes = 8 << 10
+)
+
 // Manifest implements pb.ControlServer. A shard's content at an epoch never
 // changes, so even a deposed leader's answer is right.
 func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamingServer[pb.ManifestPart]) error {
@@ -47,32 +53,40 @@ func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamin
 	return err
 }
 
+// sendFiles reads and sends a shard's entries in small parts. Every node lists several shards at
+// once, over a link that may be slow, so whatever one stream holds is held a thousand times.
 func sendFiles(stream grpc.ServerStreamingServer[pb.ManifestPart], m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord) error {
 	part, size := &pb.ManifestPart{}, 0
 	for _, t := range tables {
-		first, count := t.FirstFile, t.Files
+		next, left, expected := t.FirstFile, t.Files, t.Totals()
 		if s.Content.Piece {
-			first, count = s.Content.FirstFile, s.Content.Files
+			next, left, expected = s.Content.FirstFile, s.Content.Files, &pb.Totals{}
 		}
-		files, expected, err := m.Files(first, count)
-		if err != nil {
-			return err
-		}
-		if !s.Content.Piece {
-			expected = t.Totals()
-		}
-		entry := &pb.TableFiles{Id: t.Id, Expected: expected}
-		part.Tables = append(part.Tables, entry)
-		for _, f := range files {
-			if size > messageBytes {
-				if err := stream.Send(part); err != nil {
-					return err
-				}
-				entry = &pb.TableFiles{Id: t.Id, Expected: expected}
-				part, size = &pb.ManifestPart{Tables: []*pb.TableFiles{entry}}, 0
+		for more := true; more; more = left > 0 {
+			count := min(left, partFiles)
+			files, sum, err := m.Files(next, count)
+			if err != nil {
+				return err
 			}
-			entry.Files = append(entry.Files, f)
-			size += proto.Size(f)
+			if s.Content.Piece {
+				expected.Add(sum)
+			}
+			entry := &pb.TableFiles{Id: t.Id}
+			if next, left = next+count, left-count; left == 0 {
+				entry.Expected = expected
+			}
+			part.Tables = append(part.Tables, entry)
+			for _, f := range files {
+				if size > partBytes {
+					if err := stream.Send(part); err != nil {
+						return err
+					}
+					entry = &pb.TableFiles{Id: t.Id, Expected: entry.Expected}
+					part, size = &pb.ManifestPart{Tables: []*pb.TableFiles{entry}}, 0
+				}
+				entry.Files = append(entry.Files, f)
+				size += proto.Size(f)
+			}
 		}
 	}
 	return stream.Send(part)

@@ -17,6 +17,9 @@ import (
 const (
 	// janitorDelay lets one pass, which looks at every file, serve many changes.
 	janitorDelay = 2 * time.Second
+	// janitorRest times a pass's length goes by before the next, so that its share of the CPU is
+	// bounded however many files there are.
+	janitorRest  = 20
 	janitorRetry = time.Minute
 	// A file is rewritten when at least half of it, and at least minWaste bytes, is dead.
 	minWaste = 64 << 10
@@ -30,9 +33,10 @@ type janitor struct {
 	working sync.Mutex // held by a pass
 
 	mu      sync.Mutex
-	active  bool        // between Sweep and Close
-	timer   *time.Timer // set while a pass is due
-	removed bool        // data was removed since the last pass
+	active  bool          // between Sweep and Close
+	timer   *time.Timer   // set while a pass is due
+	rest    time.Duration // owed for the last pass
+	removed bool          // data was removed since the last pass
 }
 
 func newJanitor(e *Engine) *janitor { return &janitor{engine: e} }
@@ -68,7 +72,7 @@ func (j *janitor) schedule(removed bool) {
 	defer j.mu.Unlock()
 	j.removed = j.removed || removed
 	if j.active && j.timer == nil {
-		j.timer = time.AfterFunc(janitorDelay, j.run)
+		j.timer = time.AfterFunc(max(janitorDelay, j.rest), j.run)
 	}
 }
 
@@ -79,7 +83,14 @@ func (j *janitor) run() {
 	removed := j.removed
 	j.timer, j.removed = nil, false
 	j.mu.Unlock()
-	if err := j.engine.tidy(removed); err != nil && !errors.Is(err, ErrClosed) {
+	began := time.Now()
+	err := j.engine.tidy(removed)
+	if !removed { // a pass that rewrites is paid for by the space that it frees
+		j.mu.Lock()
+		j.rest = min(janitorRest*time.Since(began), janitorRetry)
+		j.mu.Unlock()
+	}
+	if err != nil && !errors.Is(err, ErrClosed) {
 		j.engine.log.Warn("could not give disk space back", "error", err.Error())
 		time.AfterFunc(janitorRetry, j.dataRemoved)
 	}

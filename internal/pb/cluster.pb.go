@@ -1196,7 +1196,8 @@ type TableFiles struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// What reading back the table must give: its totals from the backup, or for
-	// a piece the sum over the piece's files.
+	// a piece the sum over the piece's files. Of a table that is listed in several
+	// entries, the last has it.
 	Expected      *Totals `protobuf:"bytes,2,opt,name=expected,proto3" json:"expected,omitempty"`
 	Files         []*File `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -23,6 +23,8 @@ const (
 	// firstVerdict is how long a node with a clean record must have been slow, and how late it must
 	// look. The verdict loosens P5 for the whole job, which a second or two is not worth.
 	firstVerdict = 3 * time.Second
+	// helpers is how many nodes may take work from one slow node in one round.
+	helpers = 48
 	// stuck is how long a node must have been slow before it loses a replica that it has fetched whole.
 	stuck = 10 * time.Second
 )
@@ -108,7 +110,13 @@ func Rescatter(r *balance.Round) {
 	}
 	relieve(r, movable)
 	p := measure(v)
+	if len(p.slow) == 0 {
+		return
+	}
+	soonest := slices.DeleteFunc(slices.Clone(r.Targets), r.Crowded)
+	slices.SortStableFunc(soonest, func(a, b *balance.Target) int { return cmp.Compare(p.eta[a.Name], p.eta[b.Name]) })
 	for _, node := range p.slow {
+		targets := soonest[:min(helpers, len(soonest))]
 		moved, isStuck := false, p.lags(v.Status(node), stuck)
 		for _, w := range unfinished(v, node, movable) {
 			done := func(t *balance.Target) float64 {
@@ -123,7 +131,7 @@ func Rescatter(r *balance.Round) {
 			if r.Full() || r.Busy(w.shard) || w.left == 1 && !isStuck {
 				continue
 			}
-			if t := r.Best(w.shard, w.replica, done); t != nil {
+			if t := r.BestOf(targets, w.shard, w.replica, done); t != nil {
 				p.eta[t.Name] = done(t)
 				p.eta[node] -= float64(w.left) / p.rate[node]
 				r.Move(w.shard, w.replica, t)
@@ -132,6 +140,7 @@ func Rescatter(r *balance.Round) {
 		}
 		if moved {
 			r.Exempt(node)
+			soonest = slices.Concat(soonest[len(targets):], targets) // the next slow node gets other helpers
 		}
 	}
 }

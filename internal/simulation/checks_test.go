@@ -99,7 +99,7 @@ func (w *world) checkEven(exempt ...string) {
 		if !s.Published {
 			return // a failed job is unfinished
 		}
-		if plan.Small(w.view.Sizes(s)) && w.catalog.ShardCount() > 1 {
+		if plan.Small(w.view.Sizes(s)) && w.catalog.ShardCount() > 1 && !s.KeepSmall {
 			w.t.Fatalf("shard %d is small: %v", s.Id, s)
 		}
 		leader, _ := w.view.Leader(s)

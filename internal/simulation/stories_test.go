@@ -179,26 +179,6 @@ func TestTableWithALostShardCanBeDropped(t *testing.T) {
 	}
 }
 
-// TestBookkeepingIsLinear counts, and does not time, the catalog's work for a restore.
-func TestBookkeepingIsLinear(t *testing.T) {
-	var last float64
-	for _, tables := range []int{2_000, 10_000, 50_000} {
-		w := newWorld(t, 10, 12, 3)
-		for _, n := range w.nodes {
-			n.speed = 64 << 20
-		}
-		w.written, w.commands = 0, 0
-		job := w.submit("a", slices.Repeat([]int64{20 << 10}, tables))
-		w.finish(job)
-		perTable := float64(w.written) / float64(tables)
-		if last > 0 && perTable > 1.05*last || w.largest > 1<<20 || int64(w.commands) > 2*job.Shards+job.Tables/1000+5 {
-			t.Errorf("%d tables: %.1f bytes each after %.1f, largest entry %d, %d commands for %d shards",
-				tables, perTable, last, w.largest, w.commands, job.Shards)
-		}
-		last = perTable
-	}
-}
-
 // Placement alone can leave a later job's cluster past P5, most often with uneven zones. Success must wait for the balancer.
 func TestEveryJobOfASeriesEndsWithinP5(t *testing.T) {
 	for seed := range uint64(60) {

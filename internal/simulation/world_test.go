@@ -41,6 +41,9 @@ type world struct {
 	written  int           // bytes of catalog log
 	largest  int           // its largest entry
 	commands int
+	visited  int // shards that the leader has looked at after a change
+
+	tinyShards bool // jobs make a shard of every file
 }
 
 func newWorld(t *testing.T, seed uint64, nodes, zones int) *world {
@@ -142,6 +145,7 @@ func (w *world) hear() {
 func (w *world) decide() []*pb.Command {
 	v := w.view
 	shards, _ := v.Touched(math.MaxInt)
+	w.visited += len(shards)
 	slices.SortFunc(shards, func(a, b *pb.Shard) int { return int(a.Id - b.Id) })
 	commands := restore.Step(v, shards)
 	for _, s := range shards {
@@ -226,6 +230,9 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 		described = append(described, plan.Table{Stored: size, Logical: 2 * size, FirstFile: t.FirstFile, Files: t.Files})
 	}
 	request, nodes := &api.RestoreRequest{Id: id}, restore.Nodes(w.view)
+	if w.tinyShards {
+		request.ShardSize, request.Policy = 1, &api.Policy{AllowSmallShards: true}
+	}
 	splitter := plan.NewSplitter(described, restore.SplitOptions(request, len(nodes)))
 	for i, t := range tables {
 		for f := range t.Files {
