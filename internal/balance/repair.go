@@ -13,6 +13,9 @@ import (
 const (
 	// JobPatience is how long an absent node may hold up a job.
 	JobPatience = 3 * time.Second
+	// crowdPatience is added for each further absent node. Many at once point at the
+	// leader or the network, and moving their work would throw it away.
+	crowdPatience = 100 * time.Millisecond
 	// Patience is how long an absent node keeps its other replicas.
 	Patience = 2 * time.Minute
 )
@@ -24,8 +27,9 @@ func (b *Balancer) Repair(r *Round) {
 		return
 	}
 	suspects := maps.Clone(b.ailing)
+	r.jobPatience = min(JobPatience+time.Duration(max(len(v.Absent())-1, 0))*crowdPatience, Patience)
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience || v.Away(n.Name) > JobPatience && v.Waiting() {
+		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience || v.Away(n.Name) > r.jobPatience && v.Waiting() {
 			maps.Copy(suspects, v.Holding(n.Name).Shards)
 		}
 	}
@@ -96,7 +100,7 @@ func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, running []*pb.JobRecord)
 	v := r.View
 	patience := Patience
 	if s.Job == 0 && !s.Published || slices.ContainsFunc(running, func(job *pb.JobRecord) bool { return !job.Held && Owns(job, s) }) {
-		patience = JobPatience
+		patience = r.jobPatience
 	}
 	return v.Ruined(s, replica) || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > patience
 }

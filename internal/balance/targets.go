@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
@@ -33,6 +34,8 @@ type Round struct {
 
 	most, tight int // replicas that P5 allows one node, with faults and without
 	busy        map[uint64]bool
+	// jobPatience is how long an absent node may hold up a job now. Repair sets it.
+	jobPatience time.Duration
 }
 
 // NewRound starts a pass over the cluster as v has it.

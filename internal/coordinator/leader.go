@@ -26,6 +26,7 @@ type leader struct {
 
 	// planning is held while a job is placed and its plan written, so that the next sees it whole.
 	planning sync.Mutex
+	listing  chan struct{} // holds a token for each stream that is reading file entries
 	// cutting is held while a backup holds writes back, so that pauses do not run together.
 	cutting sync.Mutex
 
@@ -67,7 +68,7 @@ func (c *coordinator) lead(ctx context.Context) {
 
 func (c *coordinator) leadOnce(ctx context.Context) {
 	l := &leader{
-		coordinator: c, wake: newSignal(), balancer: balance.New(),
+		coordinator: c, wake: newSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*run{}, probes: map[uint64]*survey{},
 		backups: map[uint64]*backupRun{},
 	}

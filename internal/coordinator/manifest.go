@@ -15,6 +15,9 @@ import (
 const (
 	partFiles = 128
 	partBytes = 8 << 10
+	// Only so many streams read at once, so that a status call or a heartbeat
+	// never queues behind the thousands that open when a job starts.
+	listers = 4
 )
 
 // Manifest implements pb.ControlServer. A shard's content at an epoch never
@@ -45,7 +48,13 @@ func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamin
 	if s == nil {
 		return api.Errorf(api.Reason_REASON_REFUSED, "shard %d is not loading at epoch %d", r.Shard, r.Epoch)
 	}
-	err = sendFiles(stream, m, s, tables)
+	l.listing <- struct{}{}
+	err = sendFiles(m, s, tables, func(part *pb.ManifestPart) error {
+		<-l.listing
+		defer func() { l.listing <- struct{}{} }()
+		return stream.Send(part)
+	})
+	<-l.listing
 	if errors.Is(err, manifest.ErrSpool) {
 		l.discardManifest(s.Job, m, err)
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
@@ -55,7 +64,7 @@ func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamin
 
 // sendFiles reads and sends a shard's entries in small parts. Every node lists several shards at
 // once, over a link that may be slow, so whatever one stream holds is held a thousand times.
-func sendFiles(stream grpc.ServerStreamingServer[pb.ManifestPart], m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord) error {
+func sendFiles(m *manifest.Manifest, s *pb.Shard, tables []*pb.TableRecord, send func(*pb.ManifestPart) error) error {
 	part, size := &pb.ManifestPart{}, 0
 	for _, t := range tables {
 		next, left, expected := t.FirstFile, t.Files, t.Totals()
@@ -78,7 +87,7 @@ func sendFiles(stream grpc.ServerStreamingServer[pb.ManifestPart], m *manifest.M
 			part.Tables = append(part.Tables, entry)
 			for _, f := range files {
 				if size > partBytes {
-					if err := stream.Send(part); err != nil {
+					if err := send(part); err != nil {
 						return err
 					}
 					entry = &pb.TableFiles{Id: t.Id, Expected: entry.Expected}
@@ -89,7 +98,7 @@ func sendFiles(stream grpc.ServerStreamingServer[pb.ManifestPart], m *manifest.M
 			}
 		}
 	}
-	return stream.Send(part)
+	return send(part)
 }
 
 // discardManifest makes a job's run read the manifest again, since its local copy is damaged.

@@ -11,8 +11,13 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// reconnect is how long nodes are given to find a new leader.
-const reconnect = 4 * time.Second
+const (
+	// reconnect is how long nodes are given to find a new leader.
+	reconnect = 4 * time.Second
+	// That time goes on for as long as they keep arriving, no more than queueGap apart:
+	// in a large cluster the queue is the leader's own doing.
+	queueGap = 2 * time.Second
+)
 
 // View is the catalog together with the nodes' reports. Methods that only
 // read may run concurrently.
@@ -20,7 +25,7 @@ type View struct {
 	*catalog.Catalog
 	Now time.Time
 
-	began time.Time
+	grace time.Time // until when nodes may still be finding this leader
 	nodes map[string]*Status
 	jobs  map[uint64]*Flow
 	dirty map[uint64]struct{} // shards to look at again
@@ -36,8 +41,8 @@ type Status struct {
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
 
-	since   time.Time // when it stopped being live
-	reports map[uint64]*pb.ReplicaReport
+	since   time.Time                    // when it stopped being live
+	reports map[uint64]*pb.ReplicaReport // nil until it first connects
 	meter   meter
 }
 
@@ -45,7 +50,7 @@ type Status struct {
 // must pass on the catalog's changes to ShardChanged and NodeChanged.
 func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
-		Catalog: c, Now: now, began: now,
+		Catalog: c, Now: now, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
 	}
 	for _, n := range c.Nodes() {
@@ -88,6 +93,9 @@ func (v *View) NodeChanged(node string) {
 // Connect notes a new session with the node's registered run, which will repeat all its reports.
 func (v *View) Connect(node string) {
 	n := v.nodes[node]
+	if later := v.Now.Add(queueGap); n.reports == nil && v.Now.Before(v.grace) && later.After(v.grace) {
+		v.grace = later
+	}
 	for shard := range n.reports {
 		v.setReport(n, shard, nil)
 	}
@@ -154,10 +162,14 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 
 // Away returns how long a node has been out of touch; zero or less if it is not, or may not be.
 func (v *View) Away(node string) time.Duration {
-	if n := v.nodes[node]; !n.Live {
+	switch n := v.nodes[node]; {
+	case n.Live:
+		return 0
+	case n.reports == nil && n.since.Before(v.grace):
+		return v.Now.Sub(v.grace)
+	default:
 		return v.Now.Sub(n.since)
 	}
-	return 0
 }
 
 // Usable returns the live nodes that may take replicas, by name.
@@ -182,5 +194,5 @@ func (v *View) Absent() (nodes []string) {
 
 // Informed reports whether every node has connected to this leader, or has had time to.
 func (v *View) Informed() bool {
-	return v.Now.Sub(v.began) > reconnect || len(v.Absent()) == 0
+	return v.Now.After(v.grace) || len(v.Absent()) == 0
 }

@@ -88,3 +88,22 @@ func TestCensusYields(t *testing.T) {
 		t.Errorf("counted %d of %d shards, and yielded %d times", verdict.Small, shards, yields)
 	}
 }
+
+// TestSlowTakeoverMovesNothing has the nodes reach a new leader one by one, over far longer than one absent node is given.
+func TestSlowTakeoverMovesNothing(t *testing.T) {
+	w := newWorld(t, 14, 24, 3)
+	job := w.submit("a", slices.Repeat([]int64{200 << 20}, 10))
+	w.step()
+	for _, n := range w.nodes {
+		n.up = false
+	}
+	w.elect()
+	for _, name := range w.names {
+		w.nodes[name].up = true
+		w.connect(w.nodes[name])
+		w.step()
+	}
+	if w.finish(job); job.Moved > 0 {
+		t.Errorf("%d replicas moved, away from %v", job.Moved, job.ExemptNodes)
+	}
+}
