@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/route/routetest"
+)
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// A shell reports only the status of a pipe's last command.
+func TestImportRefusesAnExportThatFailed(t *testing.T) {
+	cluster := routetest.Start(t, map[string]*routetest.Table{
+		"a": {ID: 1, State: "ready", Pairs: map[string]string{"key": strings.Repeat("v", 1<<20)}},
+		"b": {ID: 2, State: "ready"},
+	})
+	// Table b cannot be read, and is dropped once a has been printed.
+	cluster.With(func(s *routetest.State) {
+		s.Before = func(_ int, request any) error {
+			if scan, ok := request.(*api.ScanRequest); ok && scan.Table == "b" && s.Tables["b"] != nil {
+				return api.NotLeader("")
+			}
+			return nil
+		}
+	})
+	var exported, stderr bytes.Buffer
+	out := writerFunc(func(p []byte) (int, error) {
+		cluster.With(func(s *routetest.State) { delete(s.Tables, "b") })
+		return exported.Write(p)
+	})
+	if status := Run(t.Context(), []string{"export", "--cluster", cluster.Folders.ClientDir}, nil, out, &stderr); status != 1 {
+		t.Fatalf("export exited with %d: %s", status, &stderr)
+	}
+	status := Run(t.Context(), []string{"import", "-", "--to", t.TempDir()}, &exported, io.Discard, &stderr)
+	if status != 1 || !strings.Contains(stderr.String(), "export_failed") {
+		t.Errorf("import exited with %d: %s", status, &stderr)
+	}
+}
