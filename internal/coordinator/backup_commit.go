@@ -90,7 +90,7 @@ func writePages(ctx context.Context, store backup.Store, id string, tables []*cu
 	sum := b.Summary
 	return &pb.StepBackup_Commit{
 		Root: keeper.root, Pages: id, Files: sum.Files, Bytes: sum.StoredBytes,
-		Totals: &pb.Totals{Keys: sum.Keys, Bytes: sum.Bytes, Checksum: sum.Checksum},
+		Totals: pb.TotalsOf(sum.Totals),
 	}, nil
 }
 

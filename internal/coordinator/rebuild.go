@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/quorum"
 )
@@ -33,11 +34,7 @@ func Rebuild(files vfs.FS, data string, log *slog.Logger) error {
 	if err := errors.Join(marker.Sync(), marker.Close()); err != nil {
 		return err
 	}
-	folder, err := files.OpenDir(data)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return engine.SyncDir(files, data)
 }
 
 // leapIfRebuilt finishes a rebuild, before any node is given orders. Leaping twice does no harm.

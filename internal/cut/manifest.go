@@ -54,18 +54,14 @@ func Join(held []*Held, copied [][]*pb.CopiedTable) []*Table {
 		}
 		for _, part := range copied[i] {
 			t := tables[part.Id]
-			t.Totals.Add(totals(part.Totals))
+			t.Totals.Add(part.Totals.Plain())
 			for _, f := range part.Files {
 				t.Files = append(t.Files, backup.File{
 					Name: f.File.Name, Size: f.File.Size, SHA256: [32]byte(f.File.Sha256),
-					FirstKey: f.File.FirstKey, LastKey: f.File.LastKey, Totals: totals(f.Totals),
+					FirstKey: f.File.FirstKey, LastKey: f.File.LastKey, Totals: f.Totals.Plain(),
 				})
 			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(tables), func(a, b *Table) int { return strings.Compare(a.Name, b.Name) })
-}
-
-func totals(t *pb.Totals) backup.Totals {
-	return backup.Totals{Keys: t.GetKeys(), Bytes: t.GetBytes(), Checksum: t.GetChecksum()}
 }

@@ -88,7 +88,7 @@ func (c *content) add(part *pb.ManifestPart) error {
 			return fmt.Errorf("table %d is listed after table %d", t.Id, last.id)
 		}
 		if e := t.Expected; e != nil {
-			last.expected = backup.Totals{Keys: e.Keys, Bytes: e.Bytes, Checksum: e.Checksum}
+			last.expected = e.Plain()
 		}
 		for _, f := range t.Files {
 			if f.Size <= 0 || len(f.Sha256) != sha256.Size {

@@ -139,7 +139,7 @@ func (l *Loader) report(r *replica) {
 	case r.loaded():
 		report.State, report.Fetched, report.Digest = pb.ReplicaReport_LOADED, r.record.Stored, r.record.Digest
 		if t := r.record.ReadBack; t != nil {
-			report.ReadBack = &pb.Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
+			report.ReadBack = pb.TotalsOf(*t)
 		}
 	case r.download != nil:
 		report.Fetched = r.download.fetched.Load()

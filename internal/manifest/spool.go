@@ -125,7 +125,7 @@ func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 		take := min(n, int64(len(entries)))
 		for _, e := range entries[:take] {
 			files = append(files, e.file)
-			sum.Add(&pb.Totals{Keys: e.Keys, Bytes: e.Bytes, Checksum: e.Checksum})
+			sum.Add(pb.TotalsOf(e.Totals))
 		}
 		position, n = position+take, n-take
 	}

@@ -132,7 +132,7 @@ func (m *marks) sum(ctx context.Context, view *engine.View, span keys.Span) (*pb
 	}
 	response := &pb.SumResponse{Tables: map[uint64]*pb.Totals{}}
 	for _, t := range tables {
-		response.Tables[t.Table] = &pb.Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
+		response.Tables[t.Table] = pb.TotalsOf(t.Totals)
 	}
 	return response, nil
 }

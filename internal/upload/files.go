@@ -73,7 +73,7 @@ func (m *fileMaker) writeTable(from *engine.View, span keys.Span, table *pb.Copi
 	if err != nil && failed == nil {
 		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
-	table.Totals = totals(source)
+	table.Totals = pb.TotalsOf(source)
 	if failed != nil || m.file == nil {
 		return failed
 	}
@@ -105,7 +105,7 @@ func (m *fileMaker) endFile(table *pb.CopiedTable) error {
 	})
 	table.Files = append(table.Files, &pb.CopiedFile{
 		File:   &pb.File{Name: f.Name, Size: f.Size, Sha256: f.SHA256[:], FirstKey: f.FirstKey, LastKey: f.LastKey},
-		Totals: totals(f.Totals),
+		Totals: pb.TotalsOf(f.Totals),
 	})
 	return nil
 }
@@ -123,8 +123,4 @@ func (m *fileMaker) undo() {
 		names = append(names, backup.DataName(m.order.Id, n))
 	}
 	_ = m.store.DeleteAll(ctx, names) // the coordinator deletes what is left
-}
-
-func totals(t backup.Totals) *pb.Totals {
-	return &pb.Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
 }
