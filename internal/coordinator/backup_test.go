@@ -33,7 +33,7 @@ func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 		}
 		defer store.Close()
 		err = tryStore(t.Context(), objstore.Patient(store), &pb.BackupRecord{Folder: "job"})
-		if conditional != (err == nil) || err != nil && !(objstore.Lasting(err) && strings.Contains(err.Error(), "conditional writes")) {
+		if conditional != (err == nil) || err != nil && (!objstore.Lasting(err) || !strings.Contains(err.Error(), "conditional writes")) {
 			t.Errorf("with conditional writes %v: %v", conditional, err)
 		}
 	}
