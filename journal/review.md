@@ -26,7 +26,7 @@ S3 were otherwise judged from memory of their behaviour.
 | `nodes` showed a cancelled job's store error until the next job | Forgotten with the job | `TestTroubleEndsWithItsJob` |
 | Databases were opened at Pebble's newest format. After an upgrade of Pebble, the release before would have set every disk aside as damaged | The format is named | None: the value is the same today |
 
-The five tests in `internal/simulation` were run before their fixes, and failed. The others were run only afterwards.
+Each test was also run without its fix, and failed.
 
 ## Design
 
