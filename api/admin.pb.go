@@ -377,12 +377,14 @@ type Policy struct {
 	// Read back and publish only after every shard is loaded.
 	VerifyAtEnd        bool `protobuf:"varint,4,opt,name=verify_at_end,json=verifyAtEnd,proto3" json:"verify_at_end,omitempty"`
 	VerifyEveryReplica bool `protobuf:"varint,5,opt,name=verify_every_replica,json=verifyEveryReplica,proto3" json:"verify_every_replica,omitempty"`
-	// Rewrite a shard's tiny files into one file instead of attaching them.
+	// Rewrite a shard's files into one up to a mean of 256 KiB, not only when they are tiny.
 	RewriteSmallFiles bool `protobuf:"varint,6,opt,name=rewrite_small_files,json=rewriteSmallFiles,proto3" json:"rewrite_small_files,omitempty"`
 	// Honour a shard size under 1 MiB, and never merge the job's shards.
 	AllowSmallShards bool `protobuf:"varint,7,opt,name=allow_small_shards,json=allowSmallShards,proto3" json:"allow_small_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rewrite no files, however tiny.
+	AttachTinyFiles bool `protobuf:"varint,8,opt,name=attach_tiny_files,json=attachTinyFiles,proto3" json:"attach_tiny_files,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -460,6 +462,13 @@ func (x *Policy) GetRewriteSmallFiles() bool {
 func (x *Policy) GetAllowSmallShards() bool {
 	if x != nil {
 		return x.AllowSmallShards
+	}
+	return false
+}
+
+func (x *Policy) GetAttachTinyFiles() bool {
+	if x != nil {
+		return x.AttachTinyFiles
 	}
 	return false
 }
@@ -2337,7 +2346,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\adry_run\x18\n" +
 	" \x01(\bR\x06dryRun\x12,\n" +
 	"\x06policy\x18\v \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x14\n" +
-	"\x05token\x18\f \x01(\x06R\x05token\"\xa4\x02\n" +
+	"\x05token\x18\f \x01(\x06R\x05token\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -2345,7 +2354,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rverify_at_end\x18\x04 \x01(\bR\vverifyAtEnd\x120\n" +
 	"\x14verify_every_replica\x18\x05 \x01(\bR\x12verifyEveryReplica\x12.\n" +
 	"\x13rewrite_small_files\x18\x06 \x01(\bR\x11rewriteSmallFiles\x12,\n" +
-	"\x12allow_small_shards\x18\a \x01(\bR\x10allowSmallShards\"z\n" +
+	"\x12allow_small_shards\x18\a \x01(\bR\x10allowSmallShards\x12*\n" +
+	"\x11attach_tiny_files\x18\b \x01(\bR\x0fattachTinyFiles\"z\n" +
 	"\x0fRestoreResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.longshore.v1.JobR\x03job\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.longshore.v1.PlanR\x04plan\x12\x1a\n" +

@@ -260,6 +260,26 @@ func TestPolicies(t *testing.T) {
 	}
 }
 
+func TestManyTinyFilesAreRewrittenAndReadBackEverywhere(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 4, manyFiles/4, 3)
+
+	attaching := w.node(2)
+	attaching.loadAs(&pb.JobOrder{Job: testJob, Policy: &api.Policy{AttachTinyFiles: true}}, s)
+	if got := attaching.outcome(s).ReadBack; got != nil {
+		t.Errorf("a follower read back %v from files that it had hashed", got)
+	}
+
+	follower := w.node(3)
+	follower.loadAs(&pb.JobOrder{Job: testJob}, s)
+	if got := follower.outcome(s).ReadBack; got.GetKeys() != 3*manyFiles {
+		t.Errorf("a follower read back %v", got)
+	}
+	follower.seal(s)
+	eventually(t, "the rewritten pack is deleted", func() bool { return len(follower.packs()) == 0 })
+}
+
 func TestProbe(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -16,20 +17,33 @@ const (
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = 2 * time.Second
 
-	// smallFile is the mean size under which the rewrite_small_files policy rewrites a shard.
+	// Under a mean of tinyFile, rewriting a shard's files into one costs less than attaching each,
+	// once there are manyFiles to share the cost of a new file.
+	tinyFile  = 16 << 10
+	manyFiles = 32
+	// smallFile takes tinyFile's place under the rewrite_small_files policy.
 	smallFile = 256 << 10
 )
 
 // order is what a worker was started for. A new epoch or a stopped job interrupts the worker.
 type order struct {
-	shard   *pb.Shard
-	job     *job
-	rewrite bool
+	shard  *pb.Shard
+	job    *job
+	policy *api.Policy
+}
+
+// rewrites reports whether a shard's files are copied into one, or else attached where they lie.
+func (o order) rewrites(c *content) bool {
+	files := int64(len(c.entries))
+	if o.policy.GetRewriteSmallFiles() {
+		return files > 1 && c.size < files*smallFile
+	}
+	return !o.policy.GetAttachTinyFiles() && files >= manyFiles && c.size < files*tinyFile
 }
 
 // start begins to load a pending replica.
 func (l *Loader) start(r *replica) {
-	o := order{r.shard, r.job, r.job.order.GetPolicy().GetRewriteSmallFiles()}
+	o := order{r.shard, r.job, r.job.order.GetPolicy()}
 	o.job.listing++
 	l.work(r, func(ctx context.Context) {
 		c, err := l.list(ctx, r, o)
@@ -68,7 +82,8 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 	}
 	rec := &record{Shard: r.shardID, Replica: r.id, Epoch: c.epoch, Span: r.span, Stored: c.size, Digest: c.digest}
 	var reads bool
-	l.locked(func() { reads = r.active() && r.readsBack() })
+	// No SHA-256 covers a rewritten file, so each replica reads its own back.
+	l.locked(func() { reads = r.active() && (r.readsBack() || o.rewrites(c)) })
 	if reads {
 		totals, err := l.readBack(ctx, r.lease, c)
 		if err != nil {
@@ -105,7 +120,7 @@ func (l *Loader) attach(ctx context.Context, r *replica, o order, d *download) e
 		f := &d.files[i]
 		files[i] = engine.File{Table: f.table, Offset: f.offset, Size: f.Size, FirstKey: f.FirstKey, LastKey: f.LastKey}
 	}
-	if o.rewrite && len(files) > 1 && d.size/int64(len(files)) < smallFile {
+	if o.rewrites(d.content) {
 		return lease.AttachCopy(d.pack.file, files)
 	}
 	return lease.Attach(d.pack.file, files)

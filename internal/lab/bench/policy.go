@@ -18,7 +18,7 @@ var policies = map[string]func(r *api.RestoreRequest, tokens uint32){
 	// A model of the policy of TiDB's BR, on this cluster's splits and ingest.
 	"classic": func(r *api.RestoreRequest, tokens uint32) {
 		r.Source, r.Policy.FixedTokens = api.Source_SOURCE_STORE, tokens
-		r.Policy.ScatterByCount, r.Policy.StayPut, r.Policy.VerifyAtEnd = true, true, true
+		r.Policy.ScatterByCount, r.Policy.StayPut, r.Policy.VerifyAtEnd, r.Policy.AttachTinyFiles = true, true, true, true
 	},
 	"direct":           func(r *api.RestoreRequest, _ uint32) { r.Source = api.Source_SOURCE_STORE },
 	"shared":           func(r *api.RestoreRequest, _ uint32) { r.Source = api.Source_SOURCE_PEERS },
@@ -27,6 +27,7 @@ var policies = map[string]func(r *api.RestoreRequest, tokens uint32){
 	"stay-put":         func(r *api.RestoreRequest, _ uint32) { r.Policy.StayPut = true },
 	"verify-at-end":    func(r *api.RestoreRequest, _ uint32) { r.Policy.VerifyAtEnd = true },
 	"verify-all":       func(r *api.RestoreRequest, _ uint32) { r.Policy.VerifyEveryReplica = true },
+	"attach":           func(r *api.RestoreRequest, _ uint32) { r.Policy.AttachTinyFiles = true },
 	"rewrite":          func(r *api.RestoreRequest, _ uint32) { r.Policy.RewriteSmallFiles = true },
 }
 
