@@ -32,7 +32,7 @@ const (
 // baseOptions returns what the two databases have in common.
 func (d *Disk) baseOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          databaseFS{FS: d.fs, disk: d},
+		FS:                          &databaseFS{FS: d.fs, disk: d}, // a pointer, since Pebble compares file systems
 		FormatMajorVersion:          diskFormat,
 		Logger:                      pebbleLogger{d.log},
 		EventListener:               &pebble.EventListener{BackgroundError: d.backgroundErrorHandler()},
@@ -58,7 +58,7 @@ func (d *Disk) logOptions() *pebble.Options {
 
 func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options := e.baseOptions()
-	options.FS = databaseFS{FS: e.fs, disk: e.Disk, noted: true}
+	options.FS = &databaseFS{FS: e.fs, disk: e.Disk, noted: true}
 	options.CacheSize = dataCacheSize
 	options.MemTableSize = dataMemTableSize
 	options.MaxOpenFiles = dataOpenFiles
