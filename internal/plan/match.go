@@ -32,6 +32,8 @@ const (
 	// totalsSlack is how far a node's bytes from all jobs may exceed the mean
 	// before this job gives up its own evenness, and so speed, to correct them.
 	totalsSlack = 0.02
+	// tableWeight is for each large table's bytes, since a running job may be asked for any table first.
+	tableWeight = 1
 	// overfullCost outweighs any gain in evenness.
 	overfullCost = 1e9
 )
@@ -43,6 +45,9 @@ type matcher struct {
 	excess   []load // by node: what it has less what it should have
 	ledBytes []float64
 	spare    []float64 // by node: the excess of bytes at which its disk is full
+	// tableBytes holds, by shard and then node, the bytes of the shard's table. Pieces of one
+	// table share a slice. It is nil for tables too small to reach half the nodes.
+	tableBytes [][]float64
 }
 
 // match reorders teams so that teams[i] suits shards[i], by swapping the teams
@@ -102,7 +107,47 @@ func newMatcher(shards []Shard, teams []team, nodes []Node) *matcher {
 		}
 		m.ledBytes[teams[i][0]] += l[ofBytes]
 	}
+	m.countTables(shards, len(nodes))
 	return m
+}
+
+func (m *matcher) countTables(shards []Shard, nodes int) {
+	m.tableBytes = make([][]float64, len(shards))
+	for start, end := 0, 0; start < len(shards); start = end {
+		for end++; end < len(shards) && shards[end].Piece && shards[end].FirstTable == shards[start].FirstTable; {
+			end++
+		}
+		if pieces := end - start; pieces > 1 && 2*Copies*pieces >= nodes {
+			held := make([]float64, nodes)
+			for i := start; i < end; i++ {
+				m.tableBytes[i] = held
+				m.hold(i, &m.teams[i], 1)
+			}
+		}
+	}
+}
+
+// hold adds sign times shard i to what a team has of its table.
+func (m *matcher) hold(i int, t *team, sign float64) {
+	if held := m.tableBytes[i]; held != nil {
+		for _, node := range t {
+			held[node] += sign * m.loads[i][ofBytes]
+		}
+	}
+}
+
+// tableCost is the change in cost when so many bytes of a table go from one team to another.
+func tableCost(held []float64, bytes float64, from, to *team) (cost float64) {
+	if held == nil {
+		return 0
+	}
+	for seat := range Copies {
+		cost += 2 * bytes * (held[to[seat]] - held[from[seat]])
+		if !slices.Contains(from[:], to[seat]) {
+			cost += 2 * bytes * bytes
+		}
+	}
+	return tableWeight * cost
 }
 
 // shares returns the part of the job that each node should get, in units of the
@@ -141,9 +186,18 @@ func (m *matcher) trySwap(i, j int) bool {
 	if d := gain[ofBytes]; a[0] != b[0] {
 		cost += weight[ofBytes] * 2 * d * (m.ledBytes[a[0]] - m.ledBytes[b[0]] + d)
 	}
+	if x, y := m.tableBytes[i], m.tableBytes[j]; x != nil && y != nil && &x[0] == &y[0] {
+		cost += tableCost(x, gain[ofBytes], &b, &a)
+	} else {
+		cost += tableCost(x, m.loads[i][ofBytes], &a, &b) + tableCost(y, m.loads[j][ofBytes], &b, &a)
+	}
 	if cost >= 0 {
 		return false
 	}
+	m.hold(i, &a, -1)
+	m.hold(i, &b, 1)
+	m.hold(j, &b, -1)
+	m.hold(j, &a, 1)
 	for seat := range Copies {
 		m.excess[a[seat]].add(&gain, 1)
 		m.excess[b[seat]].add(&gain, -1)

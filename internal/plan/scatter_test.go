@@ -179,6 +179,32 @@ func TestEarlyShardsAreSpread(t *testing.T) {
 	}
 }
 
+// An operator may ask for any table first while the job runs, and then waits for its busiest node.
+func TestEachLargeTableIsSpread(t *testing.T) {
+	for seed := range uint64(3) {
+		for _, n := range []int{12, 30, 150} {
+			shards := heavyTailed(seed, 2000, 40_000, 6e9).split(Options{Nodes: n}).Shards
+			held := map[int][]int64{}
+			for i, team := range place(t, shards, evenZones(n, 3)).Replicas {
+				if s := shards[i]; s.Piece {
+					if held[s.FirstTable] == nil {
+						held[s.FirstTable] = make([]int64, n)
+					}
+					for _, node := range team {
+						held[s.FirstTable][node]++
+					}
+				}
+			}
+			for table, counts := range held {
+				most := float64(slices.Max(counts))
+				if mean := most / skew(counts); mean >= 1 && most >= mean+2 {
+					t.Errorf("seed %d, %d nodes: a node has %v shards of table %d, and the mean is %.1f", seed, n, most, table, mean)
+				}
+			}
+		}
+	}
+}
+
 func TestLaterJobEvensOutTheTotals(t *testing.T) {
 	nodes := evenZones(12, 1)
 	options := Options{ShardSize: 8 * mib}
