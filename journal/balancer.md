@@ -36,3 +36,4 @@ and not with a target is what keeps a full store, behind which every node is slo
 
 The first version was wrong under shared downloads: it moved 213 to 249 of about 300 replicas with no slow node at all,
 because a follower's rate is its leaders'. Nodes now say when they are waiting for others, and are not judged then.
+At scale it was wrong again: see [false-slow-nodes.md](false-slow-nodes.md).

@@ -121,7 +121,7 @@ func Scenarios() (all []Scenario) {
 	add("tallowmere", "64,000 tables and 1.1 million files on 150 nodes; then a node restarts", s,
 		atMost(floorRatio, 1.25), atMost(nodePeakMB, 256), atMost(coordinatorPeakMB, 1000), atMost(slowestStatus, 0.1), atMost(restartSeconds, 10))
 
-	s.Events, s.after = []Event{{SmallJob, 0.1}, {KillLeader, 0.5}}, nil
+	s.Events, s.after = []Event{{SmallJob, 0.1}, {KillLeader, 0.6}}, nil
 	add("takeover", "the same, with a small job beside it and the leading coordinator killed", s,
 		atMost(floorRatio, 1.25), atMost(takeoverSeconds, 5), atMost(oneTableSeconds, 10))
 
