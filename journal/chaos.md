@@ -39,20 +39,20 @@ edits still apply. Seeds are tried from 0; this is one run of the test.
 | Bug | Faults | Caught by seed | As |
 |---|---|---|---|
 | Tables turn ready when their first shard is sealed | all | 2 | P1: a reported table's shard is loading |
-| Nodes are told that a restoring table is ready | all | 8 | P2: data, and then "being restored" |
+| Nodes are told that a restoring table is ready | all | 2 | P2: data, and then "being restored" |
 | A shard's last file is skipped, and the read-back lies | all | 0 | P1: a key is missing |
 | Files are attached again after 3 s | all | 0 | P7: a write is undone |
 | A restarted replica votes at once | ambush | 0 | P7: a stale read |
 | Raft entries are not synced | power cut | 0 | P2: a reported table is gone |
 
 The first two are the hard ones. A loading shard answers "unavailable", so publishing early is invisible to reads; it
-needs the shard listing. The second shows only if a poller meets a sealed piece of an unreported table, so pollers now
-favour large tables.
+needs the shard listing. The second shows only if a poller meets a sealed piece of an unreported table, and took nine
+seeds before pollers favoured large tables.
 
 ## Seeds that failed
 
 A seed fixes the faults but not the interleaving, so a kept seed is a weak regression test. Where the cause could be
-isolated, it has its own test too.
+isolated, it has its own test too. Seeds up to 51 failed under an earlier mix of faults, and now schedule other ones.
 
 | Seed | Seen | Cause | Fix |
 |---|---|---|---|
@@ -68,3 +68,21 @@ by mistake. They passed once that was fixed.
 
 Seed 16 also showed a rule that was stricter than P2: the checker took a table's absence from a listing as "no such
 table". It now does so only once the table has been seen. Reads and writes are held to the submit.
+
+## Runs since the last of those fixes
+
+The machine's 32 cores were shared, with load averages from 70 to 660.
+
+| Seeds | Options | Passed |
+|---|---|---|
+| 5000 to 5199 | | 200, with 1,493 faults, 466,000 reads, 311,000 writes acknowledged amid faults and 33,000 of unknown outcome; 12 to 44 s each |
+| 8000 to 8199 | | 200 |
+| 6000 to 6059 | disk faults only | 60 |
+| 7000 to 7023 | `--duration 50s --scale 4` | 24 |
+| 500 to 514 | `-race`, `--duration 20s` | 15 |
+
+Three of the six bugs showed in about one run in a hundred, so a few hundred passes say little about rarer ones.
+
+Not covered: a node that stays away for the two minutes after which it is replaced with no job waiting; replacing a
+coordinator; a lost majority; a second node's disk lost after the first was repaired; cancelling a backup; packet loss
+and delay; and whether disk space comes back.

@@ -1,11 +1,13 @@
 package chaos_test
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/cli"
 	"github.com/longshore-db/longshore/internal/lab/chaos"
@@ -44,12 +46,28 @@ func mustPass(t *testing.T, options chaos.Options) {
 	}
 }
 
+var allSeeds = flag.Bool("all-seeds", false, "run every seed that has ever failed")
+
+// TestSeeds runs seeds that once failed. journal/chaos.md says why each did.
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{16, 23, 1055, 2129} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	runs := []chaos.Options{{Seed: 16}, {Seed: 23}, {Seed: 1055}, {Seed: 2129}}
+	if *allSeeds {
+		for _, seed := range []uint64{25, 29, 34, 49, 51, 2170} {
+			runs = append(runs, chaos.Options{Seed: seed})
+		}
+		for _, seed := range []uint64{502, 505, 506, 509, 510, 511} {
+			runs = append(runs, chaos.Options{Seed: seed, Duration: 20 * time.Second})
+		}
+		disks := []string{"wipe", "roll back", "corrupt", "power cut", "fill", "pause"}
+		for _, seed := range []uint64{4021, 4046} {
+			runs = append(runs, chaos.Options{Seed: seed, Duration: 20 * time.Second, Faults: disks})
+		}
+	}
+	for _, options := range runs {
+		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {
 			t.Parallel()
-			mustPass(t, chaos.Options{Seed: seed})
+			mustPass(t, options)
 		})
 	}
 }
