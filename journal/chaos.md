@@ -76,12 +76,12 @@ The machine's 32 cores were shared, with load averages from 70 to 660.
 | Seeds | Options | Passed |
 |---|---|---|
 | 5000 to 5199 | | 200, with 1,493 faults, 466,000 reads, 311,000 writes acknowledged amid faults and 33,000 of unknown outcome; 12 to 44 s each |
-| 8000 to 8199 | | 200 |
+| 8000 to 8199, 9000 to 9199 | | 400 |
 | 6000 to 6059 | disk faults only | 60 |
 | 7000 to 7023 | `--duration 50s --scale 4` | 24 |
 | 500 to 514 | `-race`, `--duration 20s` | 15 |
 
-Three of the six bugs showed in about one run in a hundred, so a few hundred passes say little about rarer ones.
+Three of the six bugs showed in only one run of 60 to 100, so a few hundred passes say little about rarer ones.
 
 Not covered: a node that stays away for the two minutes after which it is replaced with no job waiting; replacing a
 coordinator; a lost majority; a second node's disk lost after the first was repaired; cancelling a backup; packet loss
