@@ -30,7 +30,7 @@ Four cores, ext4, warm cache, 200 B values, medians of three, without read-back.
 | Ingest each file as a local file | 1.3 CPU-s/GB | 14.0 CPU-s, 22,176 syncs |
 | One pack per shard, attached with a synthetic prefix | 1.3 CPU-s/GB | 2.3 CPU-s, 354 syncs |
 
-The pack is `Attach`. Rewriting stayed as `AttachCopy`, for shards of tiny files.
+The pack is `Attach`. Rewriting stayed as `AttachCopy`, for shards of tiny files (packs-or-rewrite.md).
 
 ## The engine as built
 

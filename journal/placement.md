@@ -28,7 +28,7 @@ Counts and sizes are solved apart, so neither can spoil the other.
    teams, and leaders are levelled along chains of hand-overs.
 3. **Matching.** Two shards swap whole teams whenever that lowers a weighted sum of squares of each node's bytes, files, tables,
    `--first` bytes and led bytes. Every such swap is legal, so the search has no constraint to check. Weighing tables is what
-   spreads the early shards.
+   spreads the early shards. Each large table's bytes per node count too (steering.md).
 
 ## Options measured
 

@@ -97,6 +97,6 @@ func drawPanel(svg *strings.Builder, title string, runs []Result) {
 		for _, s := range throughput(r.Timeline) {
 			fmt.Fprintf(svg, "V%.1fH%.1f", y(s.rate), x(s.until))
 		}
-		fmt.Fprintf(svg, `V%d"/>`+"\n", plotHeight)
+		fmt.Fprintf(svg, `V%d"/><circle cx="%.1f" cy="%[1]d" r="4" fill="%[3]s"/>`+"\n", plotHeight, x(r.Seconds), colour)
 	}
 }
