@@ -72,3 +72,16 @@ reads a second.
   would have held proposals that could not commit against the host's shared budget. Hosts now say that a replica is absent.
 - The stall rule has a floor of its own: a disk that cannot sync an entry in 4 s never commits it. A test with a scaled-down
   beat and a 17 MiB entry showed that, by electing 26 leaders in a minute.
+
+## Slow is not stalled
+
+A host whose log write took over 4 s gave up its leads. The full suite, run under the race detector on a machine with a
+load average of 300 to 450, showed what that costs when every host is slow: each new leader stalled on the same 17 MiB entry,
+and `TestCommandLimits` and `TestALongEntryCrossesASlowLink` never committed it. The limit is now twice the slowest write that
+finished in the last two minutes, between 4 and 60 s. The price is that a disk that has just been slow is given longer before
+its next stall is noticed.
+
+That does not cure the other half of those logs: processes that were not scheduled for 3 s were taken for dead, which also
+turned one write in `TestReadsAndWritesThroughAnyNode` into `outcome unknown`. That is the right answer to a silent leader,
+but those tests expect a machine that runs them. They are unchanged. CI now runs one package per eight cores, where it ran one
+per core.

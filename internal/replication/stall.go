@@ -8,22 +8,47 @@ import (
 
 // In beats.
 const (
-	stalledAfter = 8 // a log write that takes longer marks the host as stalled
-	probeAfter   = 2 // an Apply that takes longer has the disk tested
+	stalledAfter = 8   // a log write that takes longer marks the host as stalled
+	probeAfter   = 2   // an Apply that takes longer has the disk tested
+	mostPatience = 120 // the longest that a slow disk's writes are waited for
+	slowMemory   = 240 // how long a slow write is remembered
 )
 
 // waits counts calls in progress, by the beat at which they began.
 type waits struct {
 	mu    sync.Mutex
 	began map[int64]int
+	// The longest recent call that did return, and when.
+	slowest, slowestAt int64
 }
 
 // watch runs f, and lets the host notice if it does not return.
 func (h *Host) watch(w *waits, f func()) {
 	beat := h.beats.Load()
 	w.add(beat, 1)
-	defer w.add(beat, -1)
+	defer func() { w.end(beat, h.beats.Load()) }()
 	f()
+}
+
+func (w *waits) end(began, now int64) {
+	w.add(began, -1)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now-began >= w.slowest || now-w.slowestAt > slowMemory {
+		w.slowest, w.slowestAt = now-began, now
+	}
+}
+
+// stalled reports whether a call has taken too long. The limit follows the calls that
+// returned: where every disk is slow but working, giving up each time would commit nothing.
+func (w *waits) stalled(now int64) bool {
+	longest, limit := w.longest(now), int64(stalledAfter)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now-w.slowestAt <= slowMemory {
+		limit = min(max(limit, 2*w.slowest), mostPatience)
+	}
+	return longest > limit
 }
 
 func (w *waits) add(beat int64, n int) {
@@ -46,7 +71,7 @@ func (w *waits) longest(now int64) (beats int64) {
 // judgeDisk decides whether the disk is stalled. A slow Apply may be waiting for
 // something else, so it counts only by way of a test write.
 func (h *Host) judgeDisk(now int64) {
-	h.stalled.Store(h.writes.longest(now) > stalledAfter)
+	h.stalled.Store(h.writes.stalled(now))
 	if h.applies.longest(now) > probeAfter && h.probing.CompareAndSwap(false, true) {
 		h.running.Go(func() {
 			defer h.probing.Store(false)
