@@ -1,0 +1,31 @@
+# Keeping node memory flat
+
+## The problem
+
+A node's memory should not grow with the backup, or when its disk is slower than the store. Every buffer was bounded, so we
+expected `lab bench memory` only to confirm that. Ten times the data took over twice the memory.
+
+Peak resident MB of the largest node, 40 of them the program's own pages. Single runs unless two are given, with data in
+`/dev/shm`, on a shared 32-core machine at a load average of 120 to 340.
+
+| Build | 0.6 GB | 3 GB | 6 GB | 0.6 GB, disk ten times slower |
+|---|---|---|---|---|
+| With cgo, as `go build` makes it | 224, 202 | 340 | 489 | 206 |
+| Without cgo, as released | 158 | 175 | | |
+| **With cgo and two malloc arenas** | 145 | | 172 | 132 |
+
+## The cause
+
+The Go heap held 18 MB. `pmap` showed the rest in a dozen regions aligned to 64 MiB, which are glibc's arenas. With cgo,
+Pebble's block cache comes from malloc. A read-back turns the 32 MB cache over many times, from whichever thread runs it, and
+each thread's arena keeps what was freed into it. glibc allows eight arenas per core.
+
+## The fix
+
+The engine limits arenas to two, in a C constructor, which runs before the Go runtime starts threads. `MALLOC_ARENA_MAX` or
+`CGO_ENABLED=0` would help only those who knew to set them.
+
+Fewer arenas could mean waiting for their locks. Six pairs of `uncapped/ram --scale 0.125` took 3.2 to 3.7 CPU-s/GB either way.
+Their times were 2.0 to 6.2 s before and 2.1 to 6.1 s after, which is too noisy to show a small loss.
+
+With the slow disk, the restore took 1.00 times the disks' floor.

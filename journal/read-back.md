@@ -1,0 +1,43 @@
+# Reading back on one replica or on all
+
+## The problem
+
+A table's checksum has to come from data read back out of the engine. That decompresses and hashes every pair, and with
+32 MB files the leader's pass is already 29% of a node's profile. Should the followers make it too?
+
+## Measurements
+
+`--policy verify-all` against the default, on a shared 32-core machine. Its load average was 70 to 340, so CPU is compared
+and uncapped times are not. The first two rows had their data in `/dev/shm`, and the same seeds on both sides.
+
+| Scenario | Runs | One: CPU-s/GB | All: CPU-s/GB | One: node MB | All: node MB |
+|---|---|---|---|---|---|
+| `uncapped/ram --scale 0.125` | 3 each | 3.7, 3.7, 5.1 | 6.6, 6.8, 8.1 | 191 to 200 | 211 to 217 |
+| `even --scale 0.2` | 1 each | 26.2 | 28.8 | 132 | 143 |
+| `request-bound --scale 0.2`, attaching | 3 and 1 | 74 to 78 | 84 | 183 to 187 | 235 |
+
+Under caps, both sides took 1.03 to 1.05 times the floor. With large files, reading back everywhere adds 30% to 120% to
+the CPU, seed by seed, and 84% between the medians. The profile had predicted 60%.
+
+## The choice
+
+One replica reads back attached files. Every replica checks each file's SHA-256, and the seal requires the same digest of
+files, tables and bounds from all three. What those files show through the engine follows from that digest, so once is
+enough. On a follower it would only add a check of that node's own writes, and Pebble's block checksums catch those on any
+later read. `longshore verify` reads all three on demand.
+
+A follower does read back in two cases:
+
+- Its engine has reported corruption, or an attach has failed.
+- It rewrote the shard (packs-or-rewrite.md). It then serves a file of its own making, which no SHA-256 covers.
+
+## When a file is called damaged
+
+A wrong verdict hides a good table, and a missing one retries for ever. A file is damaged once the store gives the same wrong
+answer six times in a row over at least a second. Flipped bits differ each time, and a peer's bytes never count. A missing
+file counts only while the backup's root is still there, so an unmounted disk is trouble and not a million damaged files.
+The first version counted wrong answers without resetting on good ones, and stray refusals among a large file's ranges could
+have added up; reading the code found that.
+
+When a read-back fails, the loader hashes the pack again and reads each file directly. Only bytes with the right hash can be
+blamed on the backup, and all of a shard's damaged tables are found in that one pass.
