@@ -99,3 +99,37 @@ No run lost an acknowledged write, gave a wrong answer or showed part of a table
    it. The disk reserve and `ui` were not described.
 
 One check timed out rather than failed: importing 20,001 tables to a folder took 46 s once, and over 90 s at a load of 650.
+
+## Second pass
+
+Another model, which had written none of Longshore, ran the same harness once, unchanged, on 7adf55f (seed 17001, load
+average 50 to 90 when sampled). It read Go source only to judge two tests and to explain failures.
+
+| What | Count |
+|---|---|
+| Runs with clients; faults in them | 5, one without faults; 59 |
+| Reads, writes and deletes; key histories | 300,029; 300, all linearizable |
+| Polled restores that succeeded; were cancelled | 71; 32 |
+| Backups whose cut was checked | 87 |
+| Operator's checks that passed; failed | 493; 2 |
+
+No run lost an acknowledged write, gave a wrong answer or showed part of a table. One pass says little about rare faults.
+
+| Earlier finding | Now |
+|---|---|
+| 1, zones stay doubled | Not seen: zones were apart again within 14 s of the last job under faults, and after a node's and a zone's absence |
+| 2, a full disk | Fixed: the job pauses, names the node and goes on when there is room |
+| 3, `up` | Partly fixed. The catalog survived a kill soon after a coordinator was replaced. With two of six nodes removed, `up` says that six "are started". With swapped folders it is still silent for 30 s |
+| 4, a flipped root | **Open**, and one of the two failed checks: 1 of 4 restores was refused. Each reader gives up after eight copies |
+| 5, gaps in docs/ | Filled |
+
+The other failed check wanted a leader for every new shard just after a job succeeded. One was `electing`, on three live
+nodes. Its id, place and size suggest the fresh half of a split. No promise forbids that, but docs/ does not name the state.
+
+Two end-to-end checks had been changed to wait when a job names a slow node:
+
+- **P5's minimum (a497110) is as strict as the promise.** Only the named node is let off, and it must be refilled.
+  The maximum, P4 and three live replicas are still checked at once.
+- **Three zones (66e870d) is looser than the promise as worded at 7adf55f,** which excepts only uneven zones. The test
+  lets any shard share a zone for three minutes after success. The product does double up: with one of six nodes away, in
+  three even zones, a job succeeded with 10 shards doubled. Either the promise must say so, or success must wait.
