@@ -147,6 +147,11 @@ func TestSixtyFourThousandTables(t *testing.T) {
 		}
 		return nil
 	}
+	for _, s := range o.shards() {
+		if zone := zoneOf[s.Replicas[0]]; zone == zoneOf[s.Replicas[1]] && zone == zoneOf[s.Replicas[2]] {
+			t.Errorf("%+v is wholly in one zone", s)
+		}
+	}
 	if slowNodes { // their work may have gone to another zone, and must come back
 		o.eventually(inThreeZones)
 	} else {

@@ -70,7 +70,7 @@ reads a second.
   for a lock. Now it only prompts a test write, and a log write stuck for 4 s is what counts.
 - A leader first stepped down only when its followers' hosts were dead. With both followers recovering on live hosts, it
   would have held proposals that could not commit against the host's shared budget. Hosts now say that a replica is absent.
-- The stall rule has a floor of its own: a disk that cannot sync an entry in 4 s never commits it. A test with a scaled-down
+- The first stall rule had a floor of its own: a disk that could not sync an entry in 4 s never committed it. A test with a scaled-down
   beat and a 17 MiB entry showed that, by electing 26 leaders in a minute.
 
 ## Slow is not stalled

@@ -123,6 +123,9 @@ func Rescatter(r *balance.Round) {
 				if r.Crowded(t) || v.Status(t.Name).Jobs[w.shard.Job].GetTrouble() != "" {
 					return math.Inf(1)
 				}
+				if t.Zone != v.Node(node).Zone && r.Clashes(w.shard, w.replica, t.Zone) == len(w.shard.Replicas)-1 {
+					return math.Inf(1) // speed is not worth all replicas in one zone
+				}
 				if eta := p.eta[t.Name] + float64(w.shard.StoredBytes)/p.rate[t.Name]; eta+margin < p.eta[node] {
 					return eta
 				}
