@@ -16,7 +16,7 @@ import (
 const (
 	// readAttempts tells bytes that are stored wrong from bytes that were altered
 	// on their way.
-	readAttempts = 4
+	readAttempts = 16
 	// maxPreallocation is how far a size in the manifest is trusted before the bytes come.
 	maxPreallocation = 256 << 20
 )

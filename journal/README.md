@@ -1,0 +1,55 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, what failed, and the wrong guesses. Figures
+here are those of their day; [the current ones](../docs/performance.md) are in the manual.
+
+## Restoring
+
+- [The baseline](baseline.md)
+- [The backup format](backup-format.md)
+- [Split keys](split-keys.md)
+- [Two-phase splitting](two-phase-split.md)
+- [Placement](placement.md)
+- [Getting backup files into the storage engine](ingest.md)
+- [Attaching tiny files in packs, or rewriting them into one](packs-or-rewrite.md)
+- [Reading back on one replica or on all](read-back.md)
+- [How much a node has in flight](download-pacing.md)
+- [Direct, shared or adaptive downloads](shared-downloads.md)
+- [Nodes that only looked slow](false-slow-nodes.md)
+- [First tables, rate limits and jobs side by side](steering.md)
+- [Saying when a restore will end](expected-time.md)
+- [Reading from S3](store-client.md)
+- [Keeping node memory flat](node-memory.md)
+
+## The cluster
+
+- [How the coordinator drives nodes](orders-and-reports.md)
+- [The balancer](balancer.md)
+- [Old disks](old-disks.md)
+- [Idle groups](idle-groups.md)
+- [How coordinators found their group and rejoin it](coordinator-membership.md)
+- [Serving clients: hidden tables, fences and unknown outcomes](serving.md)
+- [When a client may repeat a write](client-retries.md)
+- [Splitting and merging live shards](split-merge.md)
+- [One cut across many shards, without clocks](backup-cut.md)
+- [One port, and leaving a silent coordinator](transport.md)
+
+## Scale
+
+- [The large benchmarks](scale-results.md)
+- [Listing a million files to 150 nodes](listing-files.md)
+- [The census and the coordinator's lock](census-and-the-lock.md)
+- [A thousand nodes on one machine](thousand-nodes.md)
+- [Measuring on many machines](many-machines.md)
+
+## Tools and tests
+
+- [Fault tests](chaos.md)
+- [The classic baseline](classic-baseline.md)
+- [Where the command line was slower than the Go client](client-speed.md)
+- [An independent check of the promises](independent-check.md)
+- [Link caps for the benchmarks](link-caps.md)
+- [Knowing which local processes are ours](local-processes.md)
+- [Other systems' bugs, tried on Longshore](other-systems-bugs.md)
+- [A newcomer's review](review.md)
+- [The web page](web-page.md)
