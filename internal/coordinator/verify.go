@@ -4,14 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -44,16 +45,7 @@ func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingSe
 		return api.Errorf(api.Reason_REASON_REFUSED, "no ready table matches %q; `longshore tables` lists them", r.Tables)
 	}
 	byName := v.sortByID()
-	spans, window := l.spansOf(v.records)
-	err = parallel.Ordered(ctx, len(spans), window,
-		func(ctx context.Context, i int) ([]summed, error) { return l.sumSpan(ctx, spans[i]) },
-		func(_ int, parts []summed) error {
-			for _, part := range parts {
-				v.add(part)
-			}
-			return nil
-		})
-	if err != nil {
+	if err := l.sumAll(ctx, &v); err != nil {
 		return err
 	}
 	for i, t := range v.records {
@@ -66,6 +58,26 @@ func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingSe
 		}
 	}
 	return nil
+}
+
+// sumAll adds up the shards in whatever order they answer, so that a slow one holds up no other.
+func (l *leader) sumAll(ctx context.Context, v *verification) error {
+	spans, window := l.spansOf(v.records)
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(window)
+	for _, span := range spans {
+		group.Go(func() error {
+			parts, err := l.sumSpan(ctx, span)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, part := range parts {
+				v.add(part)
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // sortByID makes the results, and returns them in the order that the records had.
