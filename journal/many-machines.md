@@ -44,6 +44,105 @@ The machine's load average was above 120 on 32 cores, so only the CPU figures me
 
 This says nothing about real disks, networks or power cuts.
 
-## Runs
+## Getting machines
 
-None so far: the provider had no machines to give.
+Three requests for 10 to 13 machines were refused over 20 minutes, and the fourth was met. Of 197 more, 176 started. So
+the large runs had 135 nodes, not 150, and fewer once some had been destroyed. **The run of 1,000 machines did not
+happen**: no time was left, and the largest cluster was 183 machines.
+
+## Ten machines under real faults
+
+Three coordinators and six nodes of one core in three zones, run by `serve` in a restart loop (the systemd unit in
+docs/deploy.md was not tried). A tenth machine ran the store and `lab chaos --external`. A power cut drops unsynced writes.
+The three runs shared one cluster.
+
+| Seed | Faults | Reads, writes amid faults | Result |
+|---|---|---|---|
+| 1 | In 110 s: seven power cuts of one machine and one of all nine, three partitions, a pause | 14,405, 14,533 | Passed |
+| 2 | In 135 s: two one-way partitions; a node destroyed and back empty 47 s later; a coordinator destroyed | 21,261, 23,768 | Passed |
+| 3 | In 45 s: that coordinator back empty, a coordinator paused, a one-way partition, a power cut of all | 7,519, 7,148 | Passed |
+
+The empty node and coordinator rejoined under their old names with no operator step.
+
+## 135 nodes
+
+Virtual machines (AMD EPYC where checked): nodes of one core, 4 GB and an 8 GB loop-mounted ext4 disk, in three zones;
+three coordinators of four cores; 44 stores of two cores at 30 ms (p99 200 ms), 36 to 51% idle at the median. Traffic goes
+through tunnels that use a node's core, and processors differ by up to a factor of two. Every run had a fresh cluster and
+`--shard-size 256MiB`, and is timed from command to success. Rates are three copies of the stored bytes per node.
+
+Both backups use `--distinct 2GB`, with the limits given above, and each was generated once for all its runs.
+
+- **Large files:** 262 GB, 135 tables, 8,100 files of 32 MB; 5.8 to 6.0 GB a node.
+- **Many files:** 218 GB, 64,000 tables, 1.1 million files; 4.8 to 5.0 GB a node.
+
+A and B are two changes that were tried and dropped; see below. **Only the first run had neither, as the product has.**
+
+| Backup | Nodes | Changes | Seconds | MB/s a node | First 90% | Last tenth | Moved | Checked against the seed |
+|---|---|---|---|---|---|---|---|---|
+| Large | 135 | None | 102.2 | **56.9** | 70 | 21 | 273 | All 2.5 billion keys, and `verify` |
+| Large | 135 | A | 87.7 | 66.3 | 83 | 23 | 398 | 2.5% of keys |
+| Large | 131 | A, B | 103.2 | 58.1 | 76 | 18 | 327 | 2.5%, and `verify` |
+| Many | 135 | A | 91.8 | 52.8 | 62 | 23 | 271 | 2.5% |
+| Many | 131 | A, B | 111.4 | 44.8 | 62 | 13 | 70 | 2.5% |
+| Many, faults | 135 | A | 150.5 | | | | 407 | 2.5% |
+| Many, faults and clients | 133 | A, B | 143.3 | | | | 284 | All 2.1 billion keys, and `verify` |
+
+The goal of 60 MB/s was met in one run of three, and not by the code as it stands. `lab fetch` on the same 135 machines,
+once, gave 94 MB/s at the median and 64 on the slowest, which took 91 s: a restore with fixed shares could not have
+beaten 64. The first run was also the machines' first use, and started at 65 MB/s where the later ones started at 95 to 100.
+
+No run left a small shard. Replica and leader skews were 1.13 to 1.25, and no node below P5's minimum went unnamed. In the
+fault-free run of many files with A, half the tables were usable after 13 s, and `job show` took at most 0.16 s as a whole
+command. Resident memory, sampled every 5 s, reached 155 MB on a node with large files, 310 MB with many, and 260 MB on a
+coordinator. No log held a warning, an error or a crash.
+
+**The nodes' one core is the limit.** It was never idle in the second run: 22% user, 55% kernel, 20% taken by the host;
+the tunnel accounts for 12 of those points. Of the process's own samples, 33% were writes, 28% read-back and 23% SHA-256.
+
+### Faults
+
+At 10 s the leading coordinator lost power for 5 s; at 24 s every node and coordinator did, for 3 s; at 42 s three nodes
+and a coordinator were cut off for 10 s; at 55 s a node lost power for 5 s; at 62 s one was cut off one way for 8 s; at
+74 and 76 s two nodes of one zone were destroyed, and at 100 s removed with `node remove`. The outages add up to 31 s, so
+the goal was 1.5 x 91.8 + 31 = 169 s, and both runs met it.
+
+The first had no clients, by a mistake in the set-up: `lab chaos --external` uploaded its backups to one store machine,
+and the coordinator looked on another. Its `--store` must name one endpoint. In the second it passed, with 6,190 reads and
+6,299 writes amid faults. Its clients use tables of their own, not the 64,000.
+
+### What appeared only here
+
+**The tail is a quarter to a third of a run.** The last tenth of the bytes took 21 to 38 s without faults. With 24
+replicas a node, one replica is 3 s of a core, and P5 lets a fast node take only six more. A longer restore would spread
+that cost, but none was run.
+
+**Healthy nodes pass for slow.** Status showed nodes "at 0% of its peers" all through, and 14 to 62 nodes were named as
+behind in runs with no fault. One such node's CPU record showed it reading back, and then idle while others did its work.
+The likely cause is that many download goroutines crowd out the one that reads back, until four shards have piled up and
+downloads stop. Not fixed:
+
+| Change | Result | Verdict |
+|---|---|---|
+| A: on one core, let only two shards pile up | 66.3 MB/s, but more moves (398 against 273), and the gain came in the first 25 s, on machines that were no longer new | No gain shown; dropped |
+| B: judge a node over at least two shards' time | 70 moves against 271 with many files, but 111 s against 92; 58.1 against 66.3 MB/s with large ones | Slower; dropped |
+
+So some of the moves pay, as the machines really differ. The next thing to try is to count read-back as progress and as
+work left, in the node's reports.
+
+**After faults, a few nodes finish alone.** In both runs the last 30 s or so went to two to four nodes, and to copying
+replicas. Repair gives a dead node's replicas to the nodes with the fewest, which are those that have just lost work for
+being slow or away; that is the likely cause. Not fixed.
+
+**`verify` waited for its slowest shard.** It took shards in key order through a fixed window, and nodes were often idle:
+308 s for the large files, beside `lab check`. It now takes answers in any order: 84 s, and 68 s for the many files. Those
+two had no `lab check` beside them, so the figures do not show the change alone.
+
+**A job's traffic counts start again when every process loses power.** The two runs with faults report about 510 GB
+for 654 GB of replicas. Progress and results are not affected. Not fixed.
+
+### A projection
+
+36 TB on 150 such nodes is 720 GB a node: 3.5 hours at 56.9 MB/s, and 3.0 to 3.8 over the runs with large files and the
+better one with many. That assumes that a rate measured over 100 s and 6 GB holds for 120 times as much, and a store that
+gives 8.5 GB/s. The slowest fault-free run, with B, would take 4.5 hours.
