@@ -133,3 +133,28 @@ Two end-to-end checks had been changed to wait when a job names a slow node:
 - **Three zones (66e870d) is looser than the promise as worded at 7adf55f,** which excepts only uneven zones. The test
   lets any shard share a zone for three minutes after success. The product does double up: with one of six nodes away, in
   three even zones, a job succeeded with 10 shards doubled. Either the promise must say so, or success must wait.
+
+## Third pass
+
+A third model, which had written none of Longshore and read none of its Go source, ran the same harness once, unchanged,
+on 9570c8f (seed 15814, load average 64 to 172 when sampled). All 18 parts finished, and no check failed.
+
+| What | Count |
+|---|---|
+| Runs with clients; faults in them | 5, one without faults; 51 |
+| Reads, writes and deletes; key histories | 124,508; 300, all linearizable |
+| Polled restores that succeeded; were cancelled | 39; 17 |
+| Backups whose cut was checked | 60 |
+| Operator's checks that passed; failed | 495; 0 |
+
+| Earlier finding | Now |
+|---|---|
+| 4, a flipped root | Not seen: 4 of 4 restores succeeded. That is a small sample, as only 1 of 4 failed before |
+| A shard `electing` just after success | Not seen. The check is as strict as before, so it can still trip; docs/commands.md now names the state |
+| Shards share a zone while a node is away | Still so, 10 with one of six nodes away, and docs/promises.md now says that it may happen |
+| 3, `up` | Unchanged: it counts removed nodes as started, and is silent for 30 s with swapped folders |
+
+The same model followed the README's demo and quick start, and the runbook's rehearsal twice on 2e64f83: with a release
+archive's binary, and with one built from a git clone. With a node killed and restarted, both restores succeeded in 34 s
+and `verify` agreed on all 2,000 tables. Three gaps in the documents were fixed: the quick start wrote into the checkout's
+`backup` package, the rehearsal did not say where the binary comes from, and no page covered building from a git URL.
