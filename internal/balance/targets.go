@@ -103,23 +103,30 @@ func (r *Round) Fits(s *pb.Shard, from *pb.Replica, t *Target) bool {
 	if t.Room < s.StoredBytes {
 		return false
 	}
-	others := 0
 	for _, o := range s.Replicas {
 		if o != from && o.Node == t.Name {
 			return false
-		}
-		if o != from && r.View.Runs(s, o) {
-			others++
 		}
 	}
 	// A node deletes what it has of the shard to make way. Unless that is
 	// ruined anyway, the shard must be able to do without it.
 	for _, o := range s.Members() {
-		if o.Node == t.Name && !r.View.Ruined(s, o) && (o == from || others < catalog.Copies-1) {
+		if o.Node == t.Name && !r.View.Ruined(s, o) && (o == from || !r.canSpare(s, o, from)) {
 			return false
 		}
 	}
 	return true
+}
+
+// canSpare reports whether s keeps a majority without a leaving replica, which
+// may still be a voter, and without from. It does if its other two replicas
+// run and vote, and nobody else has a vote: two of four would be no majority.
+func (r *Round) canSpare(s *pb.Shard, leaving, from *pb.Replica) bool {
+	_, report := r.View.Leader(s)
+	voters := slices.DeleteFunc(slices.Clone(report.GetVoters()), func(id uint64) bool { return id == leaving.Id })
+	return len(voters) == catalog.Copies-1 && !slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool {
+		return o != from && (!r.View.Runs(s, o) || !slices.Contains(voters, o.Id))
+	})
 }
 
 // Clashes counts the replicas of s, other than from, that are in a zone.

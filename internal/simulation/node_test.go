@@ -149,6 +149,11 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica) *pb.ReplicaReport {
 		return said
 	}
 	said.Leading, said.Term = true, 1
+	if len(s.Leaving) > 0 {
+		for _, m := range running {
+			said.Voters = append(said.Voters, m.Id)
+		}
+	}
 	filled := !slices.ContainsFunc(s.Replicas, func(m *pb.Replica) bool { return !slices.Contains(running, m) })
 	if filled || len(s.Leaving) == 0 {
 		said.DoneGen, said.Sizes = s.Gen, w.sizes(s)

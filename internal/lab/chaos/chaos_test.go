@@ -53,7 +53,7 @@ func TestSeeds(t *testing.T) {
 	t.Parallel()
 	runs := []chaos.Options{{Seed: 16}, {Seed: 23}, {Seed: 1055}, {Seed: 2129}}
 	if *allSeeds {
-		for _, seed := range []uint64{25, 29, 34, 49, 51, 2170} {
+		for _, seed := range []uint64{25, 29, 34, 49, 51, 2170, 20119} {
 			runs = append(runs, chaos.Options{Seed: seed})
 		}
 		for _, seed := range []uint64{502, 505, 506, 509, 510, 511} {
