@@ -37,3 +37,19 @@ and not with a target is what keeps a full store, behind which every node is slo
 The first version was wrong under shared downloads: it moved 213 to 249 of about 300 replicas with no slow node at all,
 because a follower's rate is its leaders'. Nodes now say when they are waiting for others, and are not judged then.
 At scale it was wrong again: see [false-slow-nodes.md](false-slow-nodes.md).
+
+## A replacement that cost the majority
+
+A node holds one replica of a shard, so a replacement placed on the node of a leaving replica deletes that one. The first rule
+allowed it whenever the other two replicas ran. Chaos seed 20119, the 120th run of a batch and after some 900 passes, showed that to be
+wrong. A move had added its joiner, so the group could have four voters. Another replica's disk was then lost, repair chose
+the leaving replica's node, and two of four voters remained: the shard never elected a leader again, after a single lost disk.
+We found it by starting the kept disks and printing the shard's record.
+
+The simulation could not have caught it, since its nodes count any two running replicas as a majority. Leaders now report
+their voters while a replica is leaving, and one is displaced only if the other two replicas are the only other voters.
+Forbidding it outright would be simpler, but a four-node cluster whose joiner dies has nowhere else to go.
+`TestRepairKeepsALeavingVoterThatIsNeeded` has the cases. The seed is kept, though its timing does not repeat.
+
+The voters are those last reported, so a promotion that is in the leader's log but not yet committed is not seen. That needs the
+joiner to be lost, and noticed as lost, while the other three fail to commit one entry. It is not closed.

@@ -86,3 +86,8 @@ Three of the six bugs showed in only one run of 60 to 100, so a few hundred pass
 Not covered: a node that stays away for the two minutes after which it is replaced with no job waiting; replacing a
 coordinator; a lost majority; a second node's disk lost after the first was repaired; cancelling a backup; packet loss
 and delay; and whether disk space comes back.
+
+## Seed 20119
+
+In a later batch, seeds 20000 to 20199, this one left a shard unavailable for good. The cause and the fix are in
+[the balancer's entry](balancer.md#a-replacement-that-cost-the-majority).
