@@ -91,3 +91,4 @@ and delay; and whether disk space comes back.
 
 In a later batch, seeds 20000 to 20199, this one left a shard unavailable for good. The cause and the fix are in
 [the balancer's entry](balancer.md#a-replacement-that-cost-the-majority).
+With the fix (commit 08230c1), the same 200 seeds passed in a row.

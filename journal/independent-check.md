@@ -158,3 +158,9 @@ The same model followed the README's demo and quick start, and the runbook's reh
 archive's binary, and with one built from a git clone. With a node killed and restarted, both restores succeeded in 34 s
 and `verify` agreed on all 2,000 tables. Three gaps in the documents were fixed: the quick start wrote into the checkout's
 `backup` package, the rehearsal did not say where the binary comes from, and no page covered building from a git URL.
+
+## Fourth pass
+
+The unchanged kit ran once more on a4c7e27, after the last fix to repair: 495 operator checks passed and none failed, and all 300
+key histories were linearizable. In its run without faults, at a load average of up to 170, 31 writes had an unknown outcome and 32
+requests were unavailable; the cause was not established. `up` still waits in silence when the cluster cannot become ready.
