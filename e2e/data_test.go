@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/longshore-db/longshore/backup"
@@ -160,7 +161,7 @@ func (o *operator) checkData(want contents) {
 func (o *operator) checkExport(want contents, flags ...string) {
 	o.Helper()
 	got := contents{}
-	o.must(pairs.Read(&o.run(append([]string{"export"}, flags...)...).stdout, func(r pairs.Record) error {
+	o.must(pairs.Read(strings.NewReader(o.run(append([]string{"export"}, flags...)...).stdout.String()), func(r pairs.Record) error {
 		if got[r.Table] == nil {
 			got[r.Table] = map[string]string{}
 		}

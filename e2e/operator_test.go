@@ -116,7 +116,7 @@ func unless(ok bool, format string, args ...any) error {
 type command struct {
 	o      *operator
 	cmd    *exec.Cmd
-	stdout bytes.Buffer
+	stdout transcript
 	stderr transcript
 	done   chan struct{}
 }
@@ -221,7 +221,7 @@ func (c *command) prints(want string) {
 // decode reads a command's output as one T a line. Every field of T must be there, by its exact name.
 func decode[T any](c *command) (all []T) {
 	c.o.Helper()
-	for line := range bytes.Lines(c.stdout.Bytes()) {
+	for line := range bytes.Lines([]byte(c.stdout.String())) {
 		var value T
 		var fields map[string]json.RawMessage
 		c.o.must(json.Unmarshal(line, &fields))
