@@ -22,7 +22,7 @@ These were settled by argument, and then tested with power cuts, wipes and rollb
 | A crash while rejoining | A later seat belongs to the run that asked. Any other run asks again | Binding it to the disk: a rollback to before the seat was taken would vote twice |
 | Where the roster lives | In one record of its own, replaced by any committed roster with a higher number, from the log or from a peer | Only in the replicated state: a restarted coordinator needs it before there is a leader |
 | What is declared gone | Replica ids | Names: a coordinator that came back under the name would stay excused from recovery |
-| When to checkpoint | When the log outweighs the last checkpoint, and 1 MiB | Every so many entries: the cost is quadratic in the number of tables |
+| When to checkpoint | When the log outweighs the last checkpoint, twice the present state, and 1 MiB | Every so many entries: the cost is quadratic in the number of tables. Without the present state: a restore, whose log is nearly all live, paid for checkpoints that saved a restart nothing (72 bytes a table against 38 at 64,000 tables) |
 
 With 16 MB of commands that all stay in the state, the test allows five checkpoints and three times the commands' bytes.
 

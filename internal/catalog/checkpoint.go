@@ -11,6 +11,12 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// Size is a low estimate of the bytes that a capture writes.
+func (c *Catalog) Size() int64 {
+	const tableBytes, shardBytes = 32, 128
+	return int64(tableBytes*c.tables.Len() + shardBytes*c.shards.Len())
+}
+
 // Capture returns a function that writes the catalog as it is now. Capturing
 // copies no table or shard, and the function may run while the catalog changes.
 func (c *Catalog) Capture() func(io.Writer) error {

@@ -102,6 +102,13 @@ func (c *coordinator) Capture() func(io.Writer) error {
 	return c.catalog.Capture()
 }
 
+// Size implements quorum.State.
+func (c *coordinator) Size() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.catalog.Size()
+}
+
 // Load implements quorum.State.
 func (c *coordinator) Load(r io.Reader) error {
 	loaded, err := catalog.Read(r)

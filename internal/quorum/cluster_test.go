@@ -29,7 +29,10 @@ type history struct {
 	mu       sync.Mutex
 	commands []string
 	captures int
+	size     atomic.Int64 // what it says of itself
 }
+
+func (h *history) Size() int64 { return h.size.Load() }
 
 func (h *history) Apply(_ uint64, command []byte) any {
 	h.mu.Lock()

@@ -21,8 +21,9 @@ const (
 )
 
 const (
-	// A checkpoint is written once the log since the last one outweighs both that one and
-	// minLogSize. Checkpoints then cost at most about twice the log, however large the State.
+	// A checkpoint is written once the log since the last one outweighs minLogSize, that checkpoint
+	// and twice the State. A log that only adds to the State is as quick to read as a checkpoint of
+	// it, so it gets none. However low the State's estimate, checkpoints cost at most twice the log.
 	minLogSize = 1 << 20
 	// entryWeight is roughly what the log spends on an entry besides its command.
 	entryWeight = 64
@@ -104,7 +105,7 @@ func (m *machine) Apply(index uint64, command []byte) (result any, _ *replicatio
 	m.store.written.Add(int64(len(command)))
 	m.logSize += int64(len(command)) + entryWeight
 	// In this order, so that the size is not that of a checkpoint which has just been replaced.
-	if !m.writing.Load() && m.logSize > max(minLogSize, m.saved.Load().GetSize()) {
+	if !m.writing.Load() && m.logSize > max(minLogSize, m.saved.Load().GetSize(), 2*m.state.Size()) {
 		m.startCheckpoint(index)
 	}
 	return result, nil, nil

@@ -46,6 +46,8 @@ type State interface {
 	// Capture pins the state as it is now. The function that it returns writes that out, at most
 	// once and beside later calls.
 	Capture() func(io.Writer) error
+	// Size is a cheap, low estimate of the bytes that a capture would write.
+	Size() int64
 	// Load replaces the whole state with one that was captured.
 	Load(io.Reader) error
 }

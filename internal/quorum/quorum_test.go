@@ -165,6 +165,24 @@ func TestCheckpointsCostNoMoreThanTheLog(t *testing.T) {
 	c.settle()
 }
 
+func TestALogThatIsAllStateGetsNoCheckpoint(t *testing.T) {
+	c := startedCluster(t)
+	for _, co := range c.all {
+		co.history.size.Store(2_000_000)
+	}
+	c.write(60, 50_000)
+	c.settle()
+	for _, co := range c.all {
+		if n := co.history.captures; n > 0 {
+			t.Errorf("%s wrote %d checkpoints of a 2 MB state for 3 MB of log", co.name, n)
+		}
+	}
+	c.write(40, 50_000)
+	for _, co := range c.all {
+		c.eventually("a checkpoint is saved", func() bool { return co.replica.Load().machine.Durable() > 0 })
+	}
+}
+
 func TestLostDisksRejoin(t *testing.T) {
 	harms := map[string]func(c *cluster, now, old *vfs.MemFS) *vfs.MemFS{
 		"empty":       func(*cluster, *vfs.MemFS, *vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
