@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 )
@@ -69,7 +66,7 @@ func ReadFile(ctx context.Context, src Source, f File, each func(key, value []by
 	} else if err != nil {
 		return fmt.Errorf("read data file %s: %w", f.Name, err)
 	}
-	found, err := scanFile(ctx, data, each)
+	found, err := ScanFile(ctx, bytes.NewReader(data), f.Size, each)
 	switch {
 	case err != nil:
 		return damaged(err)
@@ -79,85 +76,4 @@ func ReadFile(ctx context.Context, src Source, f File, each func(key, value []by
 		return damaged(fmt.Errorf("its keys run from %.64q to %.64q, but the manifest gives %.64q to %.64q", found.FirstKey, found.LastKey, f.FirstKey, f.LastKey))
 	}
 	return nil
-}
-
-// scanFile returns the bounds and totals of a file's pairs.
-func scanFile(ctx context.Context, data []byte, each func(key, value []byte)) (found File, err error) {
-	// Pebble trusts a block whose checksum is right, and panics if it is malformed.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("it is malformed: %v", cause)
-		}
-	}()
-	table, err := sstable.NewReader(ctx, memoryFile(data), sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(&keySchema)})
-	if err != nil {
-		return File{}, err
-	}
-	defer table.Close()
-	if err := checkLayout(table); err != nil {
-		return File{}, err
-	}
-	pairs, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return File{}, err
-	}
-	defer pairs.Close()
-	for pair := pairs.First(); pair != nil; pair = pairs.Next() {
-		key := pair.K.UserKey
-		if pair.Kind() != sstable.InternalKeyKindSet || pair.SeqNum() != 0 {
-			return File{}, fmt.Errorf("key %.64q is a %s at sequence number %d, not a SET at 0", key, pair.Kind(), uint64(pair.SeqNum()))
-		}
-		value, _, err := pair.Value(nil)
-		if err == nil {
-			err = CheckPair(key, value)
-		}
-		if err == nil {
-			err = found.addPair(key, value)
-		}
-		if err != nil {
-			return File{}, err
-		}
-		if each != nil {
-			each(key, value)
-		}
-	}
-	return found, pairs.Error()
-}
-
-// checkLayout refuses a file that a node cannot attach, or that would reach
-// beyond its own pairs.
-func checkLayout(table *sstable.Reader) error {
-	format, err := table.TableFormat()
-	if err != nil {
-		return err
-	}
-	if format < sstable.TableFormatPebblev1 || format > sstable.TableFormatPebblev7 {
-		return fmt.Errorf("its table format is %s, not one of Pebble's v1 to v7", format)
-	}
-	layout, err := table.Layout()
-	if err != nil {
-		return err
-	}
-	if layout.RangeDel.Length > 0 || layout.RangeKey.Length > 0 || table.Attributes.Intersects(sstable.AttributeBlobValues) {
-		return errors.New("it holds range deletions, range keys or blob references, and not only pairs")
-	}
-	return table.ValidateBlockChecksums()
-}
-
-// A memoryFile is an objstorage.Readable that shares its bytes.
-type memoryFile []byte
-
-func (m memoryFile) ReadAt(_ context.Context, p []byte, offset int64) error {
-	if offset < 0 || offset > m.Size() || copy(p, m[offset:]) < len(p) {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-
-func (m memoryFile) Size() int64 { return int64(len(m)) }
-func (memoryFile) Close() error  { return nil }
-
-func (m memoryFile) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
-	handle := objstorage.MakeNoopReadHandle(m)
-	return &handle
 }

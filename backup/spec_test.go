@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"os"
 	"slices"
@@ -56,40 +56,6 @@ func TestChecksumAtEverySize(t *testing.T) {
 	}
 }
 
-// specBlock appends a block of keys and values, given in turn, and returns its handle.
-func specBlock(file *[]byte, entries ...string) string {
-	var block, offsets []byte
-	for entry := range slices.Chunk(entries, 2) {
-		offsets = le.AppendUint32(offsets, uint32(len(block)))
-		block = append(block, "\x00"+varint(len(entry[0]))+varint(len(entry[1]))+entry[0]+entry[1]...)
-	}
-	block = le.AppendUint32(append(block, offsets...), uint32(len(entries)/2))
-	handle := varint(len(*file)) + varint(len(block))
-	block = append(block, 0)
-	crc := crc32.Checksum(block, crc32.MakeTable(crc32.Castagnoli))
-	*file = le.AppendUint32(append(*file, block...), (crc>>15|crc<<17)+0xa282ead8)
-	return handle
-}
-
-func varint(n int) string { return string(binary.AppendUvarint(nil, uint64(n))) }
-
-func specFile(pairs map[string]string) (file []byte) {
-	const set = "\x01\x00\x00\x00\x00\x00\x00\x00"
-	var index []string
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(pairs)), 100) {
-		var entries []string
-		for _, key := range keys {
-			entries = append(entries, key+set, pairs[key])
-		}
-		index = append(index, keys[len(keys)-1]+set, specBlock(&file, entries...))
-	}
-	indexHandle := specBlock(&file, index...)
-	properties := specBlock(&file, "rocksdb.comparator", "leveldb.BytewiseComparator", "rocksdb.num.entries", varint(len(pairs)))
-	footer := make([]byte, 41)
-	copy(footer, "\x01"+specBlock(&file, "rocksdb.properties", properties)+indexHandle)
-	return append(append(file, footer...), "\x01\x00\x00\x00\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"...)
-}
-
 func TestABackupWrittenFromThePageIsValid(t *testing.T) {
 	pairs := map[string]string{}
 	var size, checksum uint64
@@ -99,7 +65,7 @@ func TestABackupWrittenFromThePageIsValid(t *testing.T) {
 		size += uint64(len(key) + len(value))
 		checksum += xxh3.Hash(specPair(key, value))
 	}
-	file, b64 := specFile(pairs), base64.StdEncoding.EncodeToString
+	file, b64 := backuptest.ByHand{}.File(slices.Sorted(maps.Keys(pairs)), pairs), base64.StdEncoding.EncodeToString
 	totals := fmt.Sprintf(`"keys":1000,"bytes":%d,"checksum":"%016x"`, size, checksum)
 	stored := fmt.Sprintf(`"files":1,"stored_bytes":%d,%s`, len(file), totals)
 	store := manifestText{
@@ -114,4 +80,16 @@ func TestABackupWrittenFromThePageIsValid(t *testing.T) {
 		t.Error("the backup does not hold its pairs")
 	}
 	checkAttached(t, store, pairs)
+}
+
+func TestAWrongIndexIsDamage(t *testing.T) {
+	file := backuptest.ByHand{IndexFirstKeys: true}.File([]string{"a", "b"}, nil)
+	f := backup.File{Name: "f.sst", Size: int64(len(file)), SHA256: sha256.Sum256(file), FirstKey: []byte("a"), LastKey: []byte("b")}
+	f.AddPair(f.FirstKey, nil)
+	f.AddPair(f.LastKey, nil)
+	var store backuptest.Memory
+	check(t, store.Put(t.Context(), f.Name, bytes.NewReader(file)))
+	if err := backup.ReadFile(t.Context(), &store, f, nil); !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), "index") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -67,7 +67,7 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 		}
 		l.locked(func() { l.behind.shards++; l.behind.bytes += c.size })
 		defer l.locked(func() { l.behind.shards--; l.behind.bytes -= c.size; l.poke() })
-		if damage, err := l.findDamage(ctx, r, d); err != nil || damage != nil {
+		if damage, err := l.findDamage(ctx, r, o, d); err != nil || damage != nil {
 			l.blame(ctx, r, damage)
 			return err
 		}

@@ -9,9 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -77,14 +74,21 @@ func abridge(items []string, separator string) string {
 
 // findDamage returns all the damage of an ended download, if there is a reason to look for any. It
 // judges only bytes whose hash is right, so it never blames the backup for the local disk.
-func (l *Loader) findDamage(ctx context.Context, r *replica, d *download) (damage []*pb.Damage, err error) {
+func (l *Loader) findDamage(ctx context.Context, r *replica, o order, d *download) (damage []*pb.Damage, err error) {
 	var doubts int
 	l.locked(func() { doubts = r.doubts })
+	suspects := d.tables
 	if doubts == 0 && !slices.ContainsFunc(d.files, func(f file) bool { return f.damage != "" }) {
+		if o.rewrites(d.content) { // which leaves nothing of a file but its pairs, in order
+			return nil, nil
+		}
+		suspects = slices.DeleteFunc(slices.Clone(suspects), func(t table) bool { return d.plain(ctx, t) })
+	}
+	if len(suspects) == 0 {
 		return nil, nil
 	}
 	err = l.reading.do(ctx, func() error {
-		for _, t := range d.tables {
+		for _, t := range suspects {
 			reason, err := d.inspectTable(ctx, t)
 			if err != nil {
 				return err
@@ -104,6 +108,21 @@ func (l *Loader) findDamage(ctx context.Context, r *replica, d *download) (damag
 	return damage, nil
 }
 
+// plain reports whether a table's files can be attached unread: Pebble wrote them, with one record for
+// each pair. Any others could read back right, and yet hide keys from a look-up, or make Pebble panic in
+// a later compaction. Pebble checks nothing in a file that it attaches.
+func (d *download) plain(ctx context.Context, t table) bool {
+	var sum uint64
+	for i := t.first; i < t.end; i++ {
+		records, ok := backup.CountRecords(ctx, d.local(&d.files[i]), d.files[i].Size)
+		if !ok {
+			return false
+		}
+		sum += records
+	}
+	return sum == t.expected.Keys
+}
+
 // inspectTable says what is wrong with a table's files, if anything.
 func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
 	var reasons []string
@@ -114,7 +133,7 @@ func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
 			reasons = append(reasons, f.damage)
 			continue
 		}
-		local := &localFile{SectionReader: io.NewSectionReader(d.pack.file, f.offset, f.Size)}
+		local := d.local(f)
 		invalid := scan(ctx, local, f.entry, &totals)
 		sum, err := d.sum(f, nil, 0)
 		if err = errors.Join(err, local.err); err != nil {
@@ -133,66 +152,33 @@ func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
 	return abridge(reasons, "; "), ctx.Err()
 }
 
-// scan adds a data file's pairs to totals, and checks its bounds.
-func scan(ctx context.Context, local *localFile, e entry, totals *backup.Totals) (err error) {
-	defer func() { // Pebble panics on a table with another program's key schema
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%v", cause)
-		}
-	}()
-	written := backup.WriterOptions()
-	reader, err := sstable.NewReader(ctx, local, sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(written.KeySchema)})
+// scan adds a data file's pairs to totals, and checks its format and bounds.
+func scan(ctx context.Context, local *localFile, e entry, totals *backup.Totals) error {
+	found, err := backup.ScanFile(ctx, local, e.Size, nil)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = reader.Close() }()
-	if extra := reader.Attributes &^ (sstable.AttributePointKeys | sstable.AttributeTwoLevelIndex | sstable.AttributeValueBlocks); extra != 0 {
-		return fmt.Errorf("it holds more than pairs: %v", extra)
-	}
-	if err := reader.ValidateBlockChecksums(); err != nil {
-		return err
-	}
-	it, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return err
-	}
-	var first, last []byte
-	for kv := it.First(); kv != nil; kv = it.Next() {
-		value, _, err := kv.Value(nil)
-		if err != nil {
-			return errors.Join(err, it.Close())
-		}
-		if first == nil {
-			first = bytes.Clone(kv.K.UserKey)
-		}
-		last = append(last[:0], kv.K.UserKey...)
-		totals.AddPair(last, value)
-	}
-	if err := it.Close(); err != nil {
-		return err
-	}
-	if !bytes.Equal(first, e.FirstKey) || !bytes.Equal(last, e.LastKey) {
-		return fmt.Errorf("its keys run from %.64q to %.64q, and the manifest says %.64q to %.64q", first, last, e.FirstKey, e.LastKey)
+	totals.Add(found.Totals)
+	if !bytes.Equal(found.FirstKey, e.FirstKey) || !bytes.Equal(found.LastKey, e.LastKey) {
+		return fmt.Errorf("its keys run from %.64q to %.64q, and the manifest says %.64q to %.64q", found.FirstKey, found.LastKey, e.FirstKey, e.LastKey)
 	}
 	return nil
 }
 
-// localFile is a file in a pack, as an objstorage.Readable that remembers the disk's errors.
+// localFile is a file in a pack that remembers the disk's errors.
 type localFile struct {
 	*io.SectionReader
 	err error
 }
 
-func (f *localFile) ReadAt(_ context.Context, p []byte, offset int64) error {
-	_, err := f.SectionReader.ReadAt(p, offset)
+func (d *download) local(f *file) *localFile {
+	return &localFile{SectionReader: io.NewSectionReader(d.pack.file, f.offset, f.Size)}
+}
+
+func (f *localFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.SectionReader.ReadAt(p, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		f.err = err
 	}
-	return err
-}
-
-func (*localFile) Close() error { return nil }
-
-func (f *localFile) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
-	return new(objstorage.MakeNoopReadHandle(f))
+	return n, err
 }
