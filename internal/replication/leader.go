@@ -41,6 +41,9 @@ type follower struct {
 	tracker.Progress
 	// run is the run that last answered, or 0 if it may have gone since.
 	run uint64
+	// commit is its commit index when it last answered. The library tracks only what it has
+	// sent, which a follower may ignore, and counts on the next regular heartbeat.
+	commit uint64
 	// absent is whether its host last said that it is missing, recovering or broken.
 	absent bool
 	// cancelSnapshot is set while a snapshot is on its way.
@@ -123,7 +126,7 @@ func (r *replica) needsNudge() bool {
 		}
 		f := r.leadership.of(s.Id)
 		needed := roster.Settled != roster.Gen || s.Id == r.preferred()
-		if f.Match < r.log.last().index || needed && !r.health(s.Id).caughtUp {
+		if f.Match < r.log.last().index || f.commit < r.log.hard.commit || needed && !r.health(s.Id).caughtUp {
 			return true
 		}
 	}

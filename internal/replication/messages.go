@@ -90,7 +90,7 @@ func (r *replica) sendAll(messages []*raftpb.Message) (unreachable []uint64) {
 }
 
 func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
-	e := &wire.Envelope{Raft: encode(m), Run: r.run, Promoted: r.seat(m.GetTo()).GetPromoted()}
+	e := &wire.Envelope{Raft: encode(m), Run: r.run, Promoted: r.seat(m.GetTo()).GetPromoted(), Commit: r.log.hard.commit}
 	if r.leadership != nil && m.GetTerm() == r.term {
 		e.Term, e.Match, e.MatchedByAll = r.term, r.leadership.of(m.GetTo()).Match, r.matchedByAll
 		e.MatchTerm, _ = r.log.Term(e.Match)
@@ -160,7 +160,7 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.leadership != nil && m.GetTerm() == r.term && r.seat(e.From) != nil {
 			f := r.leadership.of(e.From)
-			f.run, f.absent = e.Run, false
+			f.run, f.commit, f.absent = e.Run, e.Commit, false
 		}
 		return true
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

@@ -255,7 +255,9 @@ type Envelope struct {
 	Run    uint64  `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
 	Answer *Answer `protobuf:"bytes,11,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The term of the entry at `match`, or 0 if the leader has truncated it.
-	MatchTerm     uint64 `protobuf:"varint,12,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	MatchTerm uint64 `protobuf:"varint,12,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	// The sender's commit index. A leader stays awake until its followers' reach its own.
+	Commit        uint64 `protobuf:"varint,13,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Envelope) GetAnswer() *Answer {
 func (x *Envelope) GetMatchTerm() uint64 {
 	if x != nil {
 		return x.MatchTerm
+	}
+	return 0
+}
+
+func (x *Envelope) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
 	}
 	return 0
 }
@@ -773,7 +782,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04deaf\x18\x05 \x01(\bR\x04deaf\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
-	"\x04data\x18\b \x01(\fR\x04data\"\xb4\x03\n" +
+	"\x04data\x18\b \x01(\fR\x04data\"\xcc\x03\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -788,7 +797,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	" \x01(\x06R\x03run\x127\n" +
 	"\x06answer\x18\v \x01(\v2\x1f.longshore.internal.raft.AnswerR\x06answer\x12\x1d\n" +
 	"\n" +
-	"match_term\x18\f \x01(\x04R\tmatchTerm\"H\n" +
+	"match_term\x18\f \x01(\x04R\tmatchTerm\x12\x16\n" +
+	"\x06commit\x18\r \x01(\x04R\x06commit\"H\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\n" +
