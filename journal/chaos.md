@@ -92,3 +92,24 @@ and delay; and whether disk space comes back.
 In a later batch, seeds 20000 to 20199, this one left a shard unavailable for good. The cause and the fix are in
 [the balancer's entry](balancer.md#a-replacement-that-cost-the-majority).
 With the fix (commit 08230c1), the same 200 seeds passed in a row.
+
+## Paths that the runs did not reach
+
+A rule that rewrites shards of tiny files became the default, and no seed had such files. Reading the loader showed a second
+gap: a node under a rate limit says that it is waiting, so it is not judged slow, and the main restore always had a limit.
+
+Changing the main restore's data would have changed what every kept seed does. So the extras (docs/lab.md) come from a stream
+of choices of their own, and the seeds that once failed run with `--plain`. Extras are notes in the history and not faults, so
+they cannot satisfy the rule that a fault must land in the middle of a restore.
+
+Seeds 30000 to 30019, with a build that logs each path, at a load average of about 200. All passed.
+
+| Path | Runs that took it |
+|---|---|
+| Rewriting, 21 to 30 replicas a run | 10, which is all that had tiny files |
+| Ranged reads | 20 |
+| Shared downloads | 10 |
+| Hedging | 9 |
+| Moving work from a slow node | 3, two of them among the 7 with a slow link |
+
+The last is still rare. Presumably most faults restart the measuring of rates, or have the slow node's shards repaired first.

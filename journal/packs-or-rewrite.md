@@ -57,7 +57,7 @@ A shard is rewritten if its files average under 16 KiB and there are at least 32
 tiny file cost five to seven times as much to rewrite (ingest.md), and a shard of 1 MiB of such files has 64 or more.
 `--policy attach` never rewrites, nor does `classic`. `--policy rewrite` does up to 256 KiB.
 
-The chaos runs' files are too large for the rule, so we ran a build that rewrites every shard of two or more files. It passed
+The chaos runs' files were then too large for the rule (half the seeds now have tiny ones, see chaos.md), so we ran a build that rewrites every shard of two or more files. It passed
 24 seeds and the end-to-end test of damaged files. The test of full disks crashed it: Pebble compares file systems before it
 links a file, and the test's wrapper cannot be compared. The engine now hands Pebble a pointer, and that test passes.
 

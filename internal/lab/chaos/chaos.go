@@ -37,6 +37,8 @@ type Options struct {
 	Keep bool
 	// Faults, if not empty, are the only kinds of fault, from FaultKinds.
 	Faults []string
+	// Plain leaves out the extras that a seed may choose: tiny files, stalling bodies and a slow link.
+	Plain bool
 	// Binary is the longshore program to test. The default is this executable.
 	Binary string
 	// Cluster is the folder of a running cluster, whose faults someone else injects. Its backups go
@@ -59,6 +61,7 @@ type Result struct {
 	Passed  bool    `json:"passed"`
 	Seconds float64 `json:"seconds"`
 	history.Tally
+	workload.Paths
 	Violations []history.Violation `json:"violations"`
 	// Dir holds the history and the logs, if they were kept.
 	Dir string `json:"dir,omitempty"`
@@ -77,7 +80,8 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	record := workload.NewRecorder()
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))
 	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Record: record}
-	if o.Cluster != "" {
+	var paths workload.Paths
+	if config.Paths = &paths; o.Cluster != "" {
 		err = runExternal(ctx, o, config)
 	} else {
 		err = runLocal(ctx, o, config, dir)
@@ -89,7 +93,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		record.Addf(history.Failed, "%v", err)
 	}
 	events := record.Events()
-	r := Result{Seed: o.Seed, Tally: history.Count(events), Violations: history.Check(events)}
+	r := Result{Seed: o.Seed, Tally: history.Count(events), Paths: paths, Violations: history.Check(events)}
 	if len(r.Violations) == 0 {
 		r.Violations = append([]history.Violation{}, r.Shortfalls()...)
 	}
@@ -100,8 +104,16 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	return r, keep(dir, events)
 }
 
+func (o Options) extras(nodes int) extras {
+	if o.Plain {
+		return extras{}
+	}
+	return newExtras(o.Seed, nodes)
+}
+
 func runExternal(ctx context.Context, o Options, config workload.Config) error {
 	config.Cluster, config.Store, config.LocalStore = o.Cluster, o.Store, o.Store
+	config.Tiny = o.extras(0).Tiny
 	w, err := workload.Prepare(ctx, config)
 	if err != nil {
 		return err
@@ -129,6 +141,8 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	}
 	defer func() { err = errors.Join(err, c.close()) }()
 	config.Cluster, config.Store, config.LocalStore, config.Duration = c.Dir(), c.storeURL, "file://"+c.storeDir, s.length
+	e := o.extras(s.nodes)
+	config.Tiny, config.Unlimited = e.Tiny, e.SlowLink // under a rate limit, no node counts as slow
 	w, err := workload.Prepare(ctx, config)
 	if err != nil {
 		return err
@@ -136,7 +150,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	defer w.Close()
 
 	n := &nemesis{
-		cluster: c, schedule: s, admin: w.Admin, record: config.Record,
+		cluster: c, schedule: s, extras: e, admin: w.Admin, record: config.Record,
 		members: c.started, held: map[string]bool{}, cuts: map[*fault][]link{},
 	}
 	running, stop := context.WithCancel(ctx)
@@ -147,6 +161,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 		stop()
 	}()
 	c.store.SetCaps(w.StoreRate(), 0)
+	endExtras := n.hinder(w.NodesRate())
 	w.Start(running)
 	if s.add {
 		w.Go(running, "adding a node", func(ctx context.Context, random *rand.Rand) error { return n.addNode(ctx, random, w) })
@@ -158,6 +173,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 		w.Go(running, "giving up a node", n.loseNode)
 	}
 	n.run(running)
+	endExtras()
 	c.store.SetCaps(0, 0)
 	w.Finish(running)
 	stop()

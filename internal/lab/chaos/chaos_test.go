@@ -48,7 +48,8 @@ func mustPass(t *testing.T, options chaos.Options) {
 
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that has ever failed")
 
-// TestSeeds runs seeds that once failed. journal/chaos.md says why each did.
+// TestSeeds runs seeds that once failed. journal/chaos.md says why each did. They failed without
+// the extras, and so run without.
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	runs := []chaos.Options{{Seed: 16}, {Seed: 23}, {Seed: 1055}, {Seed: 2129}}
@@ -67,8 +68,18 @@ func TestSeeds(t *testing.T) {
 	for _, options := range runs {
 		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {
 			t.Parallel()
+			options.Plain = true
 			mustPass(t, options)
 		})
+	}
+}
+
+// TestExtras runs a seed with tiny files, stalling bodies and a slow link.
+func TestExtras(t *testing.T) {
+	t.Parallel()
+	result := run(t, chaos.Options{Seed: 30016})
+	if !result.Passed || result.TinyFiles == 0 {
+		t.Errorf("want a pass with tiny files, got %+v", result)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
-	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
 	"github.com/longshore-db/longshore/internal/local"
@@ -24,6 +23,7 @@ const ambushTime = 7500 * time.Millisecond
 type nemesis struct {
 	*cluster
 	schedule
+	extras
 	admin  api.AdminClient
 	record *workload.Recorder
 
@@ -60,7 +60,7 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		n.store.SetFaults(f.store)
 		n.record.Addf(history.Fault, "store %+v for %v", f.store, f.lasts)
 		workload.Sleep(ctx, f.lasts)
-		n.store.SetFaults(emulator.Faults{})
+		n.store.SetFaults(n.usualFaults())
 		return nil
 	}
 	targets := n.choose(ctx, f)

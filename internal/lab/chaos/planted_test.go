@@ -24,6 +24,10 @@ const (
 // An edit replaces the one occurrence of a text in a file under internal/.
 type edit struct{ file, text, with string }
 
+var lyingReadBack = edit{"load/verify.go", "var wrong mismatch", `var wrong mismatch
+	sum = backup.Totals{}
+	for _, t := range c.tables { found[t.id] = t.expected; sum.Add(t.expected) }`}
+
 var plants = []struct {
 	name     string
 	edits    []edit
@@ -40,9 +44,11 @@ var plants = []struct {
 	}}, nil, []string{"P2"}},
 	{"skipping a file", []edit{
 		{"load/steps.go", "return lease.Attach(d.pack.file, files)", "return lease.Attach(d.pack.file, files[:max(1, len(files)-1)])"},
-		{"load/verify.go", "var wrong mismatch", `var wrong mismatch
-		sum = backup.Totals{}
-		for _, t := range c.tables { found[t.id] = t.expected; sum.Add(t.expected) }`},
+		lyingReadBack,
+	}, nil, []string{"P1"}},
+	{"rewriting without a file", []edit{
+		{"load/steps.go", "return lease.AttachCopy(d.pack.file, files)", "return lease.AttachCopy(d.pack.file, files[1:])"},
+		lyingReadBack,
 	}, nil, []string{"P1"}},
 	{"loading again over a write", []edit{
 		{"load/steps.go", "return lease.Attach(d.pack.file, files)", `time.AfterFunc(3*time.Second, func() { _ = lease.Attach(d.pack.file, files) })

@@ -104,11 +104,25 @@ func (w *Workload) listAll(ctx context.Context) error {
 		for _, job := range reply.Jobs {
 			if strings.HasPrefix(job.Id, w.prefix) {
 				e.Tables = append(e.Tables, job.Id)
+				w.countPaths(job)
 			}
 		}
 		w.record.Add(e)
 		return nil
 	})
+}
+
+func (w *Workload) countPaths(job *api.Job) {
+	if job.Id == w.live.request.Id {
+		return // it met no fault
+	}
+	paths := w.config.Paths
+	paths.PeerBytes += job.Traffic.GetPeerBytes()
+	paths.Hedged += job.Traffic.GetHedged()
+	paths.Moved += job.Moved
+	if w.tiny != nil && job.Id == w.tiny.request.Id {
+		paths.TinyFiles = job.Files
+	}
 }
 
 // layOut waits for P4 and P5 to hold, and records the last layout that it saw.

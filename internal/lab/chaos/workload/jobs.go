@@ -47,13 +47,17 @@ func (w *Workload) withStore(ctx context.Context, name string, use func(objstore
 
 func (w *Workload) generate(ctx context.Context) (err error) {
 	scale := max(w.config.Scale, 1)
-	if w.live, err = w.newJob(ctx, "live", gen.Config{Tables: 8, Files: 16, Bytes: 6 << 20}, 0); err != nil {
+	if w.live, err = w.newJob(ctx, "live", gen.Config{Tables: 8, Files: 16, Bytes: 6 << 20, Seed: w.random.Uint64()}, 0); err != nil {
 		return err
 	}
 	tables := 10 + w.random.IntN(60)
 	main := gen.Config{Tables: tables, Files: int64(tables) + 40*scale, Bytes: 20 << 20 * scale, UniformTables: w.random.IntN(3) == 0}
+	main.Seed = w.random.Uint64()
 	if w.main, err = w.newJob(ctx, "main", main, w.config.Duration*3/4); err != nil {
 		return err
+	}
+	if w.config.Unlimited {
+		w.main.request.RateLimit = 0
 	}
 	if w.plan.Churn {
 		// A large table and a small one, which share their shards' fate with others.
@@ -64,18 +68,29 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	}
 	w.tables = slices.Concat(w.live.tables, w.main.tables)
 	if w.plan.Cancel {
-		w.doomed, err = w.newJob(ctx, "doomed", gen.Config{Tables: 12, Files: 24, Bytes: 6 << 20, UniformTables: true}, w.config.Duration/2)
-		if err != nil {
+		doomed := gen.Config{Tables: 12, Files: 24, Bytes: 6 << 20, UniformTables: true, Seed: w.random.Uint64()}
+		if w.doomed, err = w.newJob(ctx, "doomed", doomed, w.config.Duration/2); err != nil {
 			return err
 		}
 		w.tables = append(w.tables, w.doomed.tables...)
+	}
+	if w.config.Tiny {
+		// Files of 10 kB, in tables that span shards and tables that share them. It draws nothing
+		// from w.random, which leaves the rest of the run as it would be without.
+		tiny := gen.Config{Tables: 12, Files: 1000, Bytes: 10 << 20, Seed: w.config.Seed}
+		if w.tiny, err = w.newJob(ctx, "tiny", tiny, w.config.Duration*3/4); err != nil {
+			return err
+		}
+		if w.config.Unlimited {
+			w.tiny.request.RateLimit = 0
+		}
+		w.tables = append(w.tables, w.tiny.tables...)
 	}
 	return nil
 }
 
 // newJob writes a backup. Its restore is paced to last about as long as given, if that is not zero.
 func (w *Workload) newJob(ctx context.Context, name string, config gen.Config, lasts time.Duration) (*job, error) {
-	config.Seed = w.random.Uint64()
 	data, err := gen.New(config)
 	if err != nil {
 		return nil, err
@@ -195,6 +210,13 @@ func (w *Workload) runMain(ctx context.Context, random *rand.Rand) error {
 		}
 	}
 	return w.await(ctx, w.main.request.Id, "succeeded")
+}
+
+func (w *Workload) runTiny(ctx context.Context) error {
+	if err := w.submit(ctx, w.tiny); err != nil {
+		return err
+	}
+	return w.await(ctx, w.tiny.request.Id, "succeeded")
 }
 
 // damage flips a bit in one of the main backup's files.

@@ -33,8 +33,21 @@ type Config struct {
 	// Duration is how long the faults will last. The main restore is paced to take most of it.
 	Duration time.Duration
 	// Scale multiplies the size of the main restore.
-	Scale  int64
-	Record *Recorder
+	Scale int64
+	// Tiny adds a restore of files so small that nodes rewrite them.
+	Tiny bool
+	// Unlimited leaves the main restore without a rate limit. The caller paces it, with StoreRate.
+	Unlimited bool
+	Record    *Recorder
+	Paths     *Paths // filled in by Finish
+}
+
+// Paths says how far the restores went beyond plain downloads.
+type Paths struct {
+	TinyFiles int64 `json:"tiny_files"`
+	PeerBytes int64 `json:"peer_bytes"`
+	Hedged    int64 `json:"hedged"`
+	Moved     int64 `json:"moved_replicas"`
 }
 
 // plan is what a seed chooses to do besides the main restore.
@@ -59,7 +72,8 @@ type Workload struct {
 	nodes     atomic.Pointer[[]nodeKV]
 
 	live, main, doomed *job     // restored before the faults; under them; and cancelled
-	tables             []*table // of all three, largest first, but for the churned
+	tiny               *job     // beside main, if Config.Tiny
+	tables             []*table // of all of them, largest first, but for the churned
 	churned            []*table
 	writes             atomic.Int64
 	healed             atomic.Bool
@@ -140,24 +154,42 @@ func (w *Workload) Start(ctx context.Context) {
 	if w.plan.Churn {
 		w.Go(ctx, "changing tables", func(ctx context.Context, random *rand.Rand) error { return w.churn(ctx, churn, random) })
 	}
+	if w.tiny != nil {
+		w.actorsDone.Go(func() { w.errand(ctx, "the restore of tiny files", w.runTiny) })
+	}
 }
 
-// StoreRate returns the bytes a second at which three copies of the main backup last through the faults.
+// NodesRate returns the bytes a second at which three copies of the main backup, and of the tiny
+// files, last through the faults.
+func (w *Workload) NodesRate() int64 {
+	bytes := w.main.backup.Summary.StoredBytes
+	if w.tiny != nil {
+		bytes += w.tiny.backup.Summary.StoredBytes
+	}
+	return int64(3 * float64(bytes) / w.config.Duration.Seconds())
+}
+
+// StoreRate returns the store's bandwidth at which the restores last through the faults.
 func (w *Workload) StoreRate() int64 {
-	return int64(3 * float64(w.main.backup.Summary.StoredBytes) / w.config.Duration.Seconds())
+	if w.config.Unlimited && w.plan.Source != api.Source_SOURCE_STORE {
+		return w.NodesRate() / 3 // only this holds replicas that share a download back
+	}
+	return w.NodesRate()
 }
 
 // Go runs an operator's errand, for which Finish waits. If it fails, so does the run, unless
 // ctx was cancelled, for which the caller records the reason.
 func (w *Workload) Go(ctx context.Context, what string, errand func(context.Context, *rand.Rand) error) {
 	random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
-	w.actorsDone.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, w.config.Duration+serveTime+jobTime)
-		defer cancel()
-		if err := errand(ctx, random); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
-			w.record.Addf(history.Failed, "%s: %v", what, err)
-		}
-	})
+	w.actorsDone.Go(func() { w.errand(ctx, what, func(ctx context.Context) error { return errand(ctx, random) }) })
+}
+
+func (w *Workload) errand(ctx context.Context, what string, do func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(ctx, w.config.Duration+serveTime+jobTime)
+	defer cancel()
+	if err := do(ctx); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		w.record.Addf(history.Failed, "%s: %v", what, err)
+	}
 }
 
 // Close stops whatever still runs.
