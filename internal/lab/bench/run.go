@@ -196,7 +196,16 @@ func (r *run) measure(request *api.RestoreRequest) error {
 	if !r.degraded {
 		r.note(r.VerifyReplicas(r.ctx, r.backup, ""))
 	}
-	return nil
+	if s.rival == nil {
+		return nil
+	}
+	// Its copies take the place of the cluster's, so that a run needs no more room than any other.
+	if !r.options.Keep {
+		if err := r.RemoveCluster(); err != nil {
+			return err
+		}
+	}
+	return s.rival(r)
 }
 
 // checkShape checks P4 and P5, and records the balance.

@@ -40,6 +40,7 @@ type Scenario struct {
 
 	steer steering         // what an operator does to the job
 	after func(*run) error // measures more, as soon as the restore has succeeded
+	rival func(*run) error // times another program on the same files, after the checks
 }
 
 // Event is a fault in the course of a restore. Each one hits a process that no earlier one did.

@@ -98,7 +98,7 @@ func Scenarios() (all []Scenario) {
 	s.Clients = clientRate
 	add("backup/busy", "a backup while clients use other tables", s, atMost(clientP99OverAllowed, 1), atMost(clientErrors, 0))
 
-	s = Scenario{Nodes: 3, Cores: 8, Data: gen.FixedFiles(12, 12*gb, 32*mb, 0), after: (*run).raceRclone}
+	s = Scenario{Nodes: 3, Cores: 8, Data: gen.FixedFiles(12, 12*gb, 32*mb, 0), rival: (*run).raceRclone}
 	uncapped := []Goal{atMost(cpuPerGB, 3.3), atMost(rcloneRatio, 1)}
 	add("uncapped/disk", "no caps, large files", s, uncapped...)
 	s.InRAM = true

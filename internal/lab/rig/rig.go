@@ -186,6 +186,18 @@ func (r *Rig) killAll() error {
 	return group.Wait()
 }
 
+// RemoveCluster kills every process and deletes the nodes' data. The store goes on.
+func (r *Rig) RemoveCluster() error {
+	if err := r.killAll(); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, node := range r.Cluster.Nodes() {
+		group.Go(func() error { return os.RemoveAll(r.Cluster.DataDir(node.Name)) })
+	}
+	return group.Wait()
+}
+
 func (r *Rig) connect(context.Context) error {
 	folder, err := trust.Load(r.Cluster.Dir())
 	if err != nil {
