@@ -33,10 +33,12 @@ func (l *Lease) Attach(pack *Pack, files []File) error {
 		if err := e.readFiles(external, nil); err != nil {
 			return err
 		}
-		if err := pack.file.writer.Sync(); err != nil {
+		if err := pack.sync(); err != nil {
 			return err
 		}
-		e.packs.markAttached(pack.file)
+		for _, part := range pack.parts {
+			e.packs.markAttached(part.file)
+		}
 		return l.replace(external, func(untouched bool) error {
 			if untouched {
 				return e.externalIngests.do(external...)
@@ -103,15 +105,19 @@ func (l *Lease) replace(files []pebble.ExternalFile, ingest func(untouched bool)
 func describe(pack *Pack, files []File) ([]pebble.ExternalFile, error) {
 	external := make([]pebble.ExternalFile, len(files))
 	for i, f := range files {
-		if f.Offset < 0 || f.Size <= 0 || f.Size > pack.size-f.Offset {
-			return nil, fmt.Errorf("a file of %d bytes at %d is outside a pack of %d", f.Size, f.Offset, pack.size)
+		if f.Size <= 0 {
+			return nil, fmt.Errorf("a file of table %d cannot have %d bytes", f.Table, f.Size)
+		}
+		file, at, err := pack.locate(f.Offset, f.Size)
+		if err != nil {
+			return nil, err
 		}
 		if len(f.FirstKey) == 0 || bytes.Compare(f.FirstKey, f.LastKey) > 0 {
 			return nil, fmt.Errorf("a file of table %d has the impossible bounds %q to %q", f.Table, f.FirstKey, f.LastKey)
 		}
 		external[i] = pebble.ExternalFile{
 			Locator:           packLocator,
-			ObjName:           extent{pack.file.id, pack.base + f.Offset, f.Size}.name(),
+			ObjName:           extent{file.id, at, f.Size}.name(),
 			Size:              uint64(f.Size),
 			StartKey:          keys.Encode(f.Table, f.FirstKey),
 			EndKey:            keys.Encode(f.Table, f.LastKey),

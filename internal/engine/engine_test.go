@@ -115,6 +115,34 @@ func TestSmallPacksShareAFileButNoBytes(t *testing.T) {
 	}
 }
 
+func TestEachLargePartOfAPackIsAFile(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	e := openSwept(t, disk)
+	data := randomTables(1, 1, 3, 2000, 200)
+	packed, files := backupFiles(data, 2000)
+	pack := must(e.CreatePack(files[0].Size, files[1].Size, files[2].Size))
+	for _, f := range files {
+		must(pack.WriteAt(packed[f.Offset:f.Offset+f.Size], f.Offset))
+	}
+	edge := files[1].Offset - 1
+	if _, err := pack.WriteAt([]byte("xy"), edge); err == nil {
+		t.Error("a write across two parts was accepted")
+	}
+	if _, err := pack.ReadAt(make([]byte, 2), edge); err == nil {
+		t.Error("a read across two parts was accepted")
+	}
+	span := keys.TablesSpan(1, 3)
+	check(t, must(e.Claim(span)).Attach(pack, files))
+	check(t, pack.Close())
+
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	lease := must(open(t, testConfig(disk)).Claim(span))
+	if expect(t, lease, data); len(filesIn(disk, packDir, "")) != len(files) {
+		t.Errorf("%d parts are in the files %v", len(files), filesIn(disk, packDir, ""))
+	}
+}
+
 func TestBadAttachesChangeNothing(t *testing.T) {
 	t.Parallel()
 	e := openSwept(t, vfs.NewMem())

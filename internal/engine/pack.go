@@ -1,37 +1,70 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"sort"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Pack is local room for backup files, side by side. Its bytes stay on disk while it is open or
 // any of its files is attached.
+//
+// It is made of parts, each in a file of its own unless it is small, because the kernel has writers
+// to one file take turns. No read, write or backup file crosses from one part into the next.
 type Pack struct {
-	engine     *Engine
-	file       *packFile // which small packs share
-	base, size int64     // the pack's place in file
+	engine *Engine
+	parts  []packPart // in order; at least one
+	size   int64
 
 	mu     sync.RWMutex // shared by every use, so that Close waits for them
 	closed bool
 }
 
-// CreatePack starts a pack of size bytes, or fails with ErrDiskFull.
-func (e *Engine) CreatePack(size int64) (*Pack, error) {
+// packPart holds a pack's bytes from start up to end.
+type packPart struct {
+	start, end int64
+	file       *packFile
+	base       int64 // the part's place in file
+}
+
+// CreatePack starts a pack with parts of the given sizes, or fails with ErrDiskFull.
+func (e *Engine) CreatePack(parts ...int64) (*Pack, error) {
 	if err := e.enter(); err != nil {
 		return nil, err
 	}
 	defer e.leave()
-	if size < 0 {
-		return nil, fmt.Errorf("a pack cannot have %d bytes", size)
+	if len(parts) == 0 {
+		parts = []int64{0}
 	}
-	if err := e.checkRoom(size); err != nil {
+	p := &Pack{engine: e, parts: make([]packPart, len(parts))}
+	for i, size := range parts {
+		if size < 0 {
+			return nil, fmt.Errorf("a pack cannot have %d bytes", size)
+		}
+		p.parts[i] = packPart{start: p.size, end: p.size + size}
+		p.size += size
+	}
+	if err := e.checkRoom(p.size); err != nil {
 		return nil, err
 	}
-	file, base := e.packs.allocate(size)
-	return &Pack{engine: e, file: file, base: base, size: size}, nil
+	for i, size := range parts {
+		p.parts[i].file, p.parts[i].base = e.packs.allocate(size)
+	}
+	return p, nil
+}
+
+// locate returns the file that holds size bytes at offset, and their place in it.
+func (p *Pack) locate(offset, size int64) (*packFile, int64, error) {
+	part := p.parts[sort.Search(len(p.parts)-1, func(i int) bool { return offset < p.parts[i].end })]
+	if offset < 0 || size > part.end-offset {
+		return nil, 0, fmt.Errorf("%d bytes at %d are outside the part from %d to %d of a pack", size, offset, part.start, part.end)
+	}
+	return part.file, part.base + offset - part.start, nil
 }
 
 // whileOpen runs use while the pack cannot be closed.
@@ -44,26 +77,31 @@ func (p *Pack) whileOpen(use func() error) error {
 	return use()
 }
 
-// WriteAt writes inside the pack's size. The bytes of an attached file must not change.
+// WriteAt writes inside one part. The bytes of an attached file must not change.
 func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
-	if offset < 0 || int64(len(b)) > p.size-offset {
-		return 0, fmt.Errorf("a write of %d bytes at %d is outside a pack of %d", len(b), offset, p.size)
+	file, at, err := p.locate(offset, int64(len(b)))
+	if err != nil {
+		return 0, err
 	}
 	err = p.whileOpen(func() error {
-		n, err = p.file.writer.WriteAt(b, p.base+offset)
+		n, err = file.writer.WriteAt(b, at)
 		return err
 	})
 	return n, err
 }
 
-// ReadAt reads what has been written, before or after it is attached.
+// ReadAt reads what has been written to one part, before or after it is attached.
 func (p *Pack) ReadAt(b []byte, offset int64) (n int, err error) {
 	if offset < 0 || offset > p.size {
 		return 0, fmt.Errorf("a read at %d is outside a pack of %d", offset, p.size)
 	}
 	inside := b[:min(int64(len(b)), p.size-offset)]
+	file, at, err := p.locate(offset, int64(len(inside)))
+	if err != nil {
+		return 0, err
+	}
 	err = p.whileOpen(func() error {
-		n, err = p.engine.packs.readAt(p.file.id, inside, p.base+offset)
+		n, err = p.engine.packs.readAt(file.id, inside, at)
 		return err
 	})
 	if err == nil && n < len(b) {
@@ -73,10 +111,19 @@ func (p *Pack) ReadAt(b []byte, offset int64) (n int, err error) {
 }
 
 // Sync makes the writes so far durable. Attach does so too.
-func (p *Pack) Sync() error { return p.whileOpen(p.file.writer.Sync) }
+func (p *Pack) Sync() error { return p.whileOpen(p.sync) }
+
+// sync syncs the parts together, so that they share the file system's commits.
+func (p *Pack) sync() error {
+	var others errgroup.Group
+	for _, part := range p.parts[1:] {
+		others.Go(part.file.writer.Sync)
+	}
+	return errors.Join(p.parts[0].file.writer.Sync(), others.Wait())
+}
 
 // Close discards whatever of the pack is not attached. It may be repeated.
-func (p *Pack) Close() error {
+func (p *Pack) Close() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -84,5 +131,8 @@ func (p *Pack) Close() error {
 	}
 	p.closed = true
 	defer p.engine.janitor.packClosed()
-	return p.engine.packs.release(p.file)
+	for _, part := range p.parts {
+		err = errors.Join(err, p.engine.packs.release(part.file))
+	}
+	return err
 }

@@ -50,6 +50,8 @@ type file struct {
 	hash   hash.Hash
 	hashed int64
 
+	beginsPart bool // no earlier file is in the same part of the pack
+
 	checked bool   // the pack holds the right bytes, which never change again
 	damage  string // what is lastingly wrong in the store
 
@@ -102,10 +104,10 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 }
 
 func newDownload(c *content) *download {
-	d := &download{content: c, pack: &pack{size: c.size}, files: make([]file, len(c.entries)), left: len(c.entries), ended: make(chan struct{})}
+	d := &download{content: c, pack: &pack{}, files: make([]file, len(c.entries)), left: len(c.entries), ended: make(chan struct{})}
 	var offset int64
 	for i, e := range c.entries {
-		d.files[i] = file{entry: e, index: i, offset: offset}
+		d.files[i] = file{entry: e, index: i, offset: offset, beginsPart: d.pack.add(e.Size)}
 		offset += e.Size
 	}
 	return d
@@ -128,7 +130,7 @@ func (d *download) inherit(old *download) bool {
 	d.pack = old.pack
 	for i, was := range places {
 		f := &d.files[i]
-		f.offset = was.offset
+		f.offset, f.beginsPart = was.offset, was.beginsPart
 		if was.checked {
 			f.checked, f.next = true, f.Size
 			d.fetched.Add(f.Size)
@@ -145,6 +147,11 @@ func (d *download) wants() bool {
 		d.cursor++
 	}
 	return (len(d.again) > 0 || d.cursor < len(d.files)) && d.ctx.Err() == nil
+}
+
+// opensPart reports whether the next piece, of a download that wants one, is the first in its part of the pack.
+func (d *download) opensPart() bool {
+	return len(d.again) == 0 && d.files[d.cursor].beginsPart && d.files[d.cursor].next == 0
 }
 
 // take returns the next piece, of about size bytes at most, of a download that wants one.

@@ -8,20 +8,33 @@ import (
 	"github.com/longshore-db/longshore/internal/engine"
 )
 
-// pack is a download's file, which is made when the first bytes are about to be fetched.
+// partSize is the size at which a part of a pack takes no further file. Large files can thus be
+// written side by side, and small ones share their syncs.
+const partSize = 16 << 20
+
+// pack is a download's place on the disk, which is made when the first bytes are about to be fetched.
 type pack struct {
-	size int64
-	mu   sync.Mutex
-	file *engine.Pack // does not change once open has succeeded
+	parts []int64 // their sizes
+	mu    sync.Mutex
+	file  *engine.Pack // does not change once open has succeeded
 	// troubled says that the disk refused the pack or a write to it, and has taken none since.
 	troubled atomic.Bool
+}
+
+// add makes room for the next file, and reports whether that begins a part.
+func (p *pack) add(size int64) (begins bool) {
+	if begins = len(p.parts) == 0 || p.parts[len(p.parts)-1] >= partSize; begins {
+		p.parts = append(p.parts, 0)
+	}
+	p.parts[len(p.parts)-1] += size
+	return begins
 }
 
 func (p *pack) open(e *engine.Engine) (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.file == nil {
-		p.file, err = e.CreatePack(p.size)
+		p.file, err = e.CreatePack(p.parts...)
 		p.troubled.Store(err != nil)
 	}
 	return err

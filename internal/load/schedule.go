@@ -186,9 +186,9 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	return second
 }
 
-// crowded reports whether d's pack is being written as fast as one file can be.
+// crowded reports whether d's next piece would go to a file that is being written as fast as one can be.
 func (l *Loader) crowded(d *download) bool {
-	return float64(d.requests)*l.window.Rate() > packRate*float64(l.window.InFlight())
+	return !d.opensPart() && float64(d.requests)*l.window.Rate() > packRate*float64(l.window.InFlight())
 }
 
 // mayStart holds new downloads back while finished ones pile up.
