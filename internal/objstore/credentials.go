@@ -7,10 +7,27 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
+	"github.com/aws/smithy-go/logging"
 )
 
-// reloadInterval keeps a flood of refused requests from becoming a flood of reloads.
-const reloadInterval = time.Second
+const (
+	// reloadInterval keeps a flood of refused requests from becoming a flood of reloads.
+	reloadInterval = time.Second
+	// sourceTimeout bounds a request for credentials. The SDK sets no bound, ignores its callers'
+	// contexts there, and has every later caller wait for the request in flight.
+	sourceTimeout = 10 * time.Second
+)
+
+// loadSettings reads the standard AWS settings. A region that is not empty overrides theirs.
+func loadSettings(ctx context.Context, region string) (aws.Config, error) {
+	client := awshttp.NewBuildableClient().WithTimeout(sourceTimeout)
+	return config.LoadDefaultConfig(ctx, config.WithRegion(region), config.WithDefaultRegion(defaultRegion),
+		config.WithHTTPClient(client), config.WithLogger(logging.Nop{}),
+		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }))
+}
 
 // errNoCredentials leaves out the provider's own error, which can quote the output of a credential process.
 var errNoCredentials = fmt.Errorf("%w: no usable AWS credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
@@ -19,7 +36,7 @@ var errNoCredentials = fmt.Errorf("%w: no usable AWS credentials: set AWS_ACCESS
 // credentials reads the standard AWS settings again after the store has refused what they gave.
 // The SDK refreshes only credentials whose expiry it knows, which excludes keys in a shared file.
 type credentials struct {
-	load func(context.Context) (aws.Config, error)
+	region string
 
 	mu       sync.Mutex
 	provider aws.CredentialsProvider
@@ -50,7 +67,7 @@ func (c *credentials) current(ctx context.Context) aws.CredentialsProvider {
 	if c.refused && time.Since(c.reloaded) >= reloadInterval {
 		c.reloaded = time.Now()
 		// Settings that are being rewritten may not parse; the old keys stay until they do.
-		if cfg, err := c.load(ctx); err == nil {
+		if cfg, err := loadSettings(ctx, c.region); err == nil {
 			c.provider, c.refused = cfg.Credentials, false
 		}
 	}

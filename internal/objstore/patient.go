@@ -47,7 +47,7 @@ func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) 
 	return retry(ctx, func(w *watchdog) error { return p.store.Put(w.ctx, name, watchedBody{body, w}) })
 }
 
-// PutNew stores an object, or fails with fs.ErrExist.
+// PutNew stores an object, or fails with fs.ErrExist if another write has taken the name.
 func (p PatientStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
 	attempts := 0
 	err := retry(ctx, func(w *watchdog) error {
@@ -55,8 +55,12 @@ func (p PatientStore) PutNew(ctx context.Context, name string, body io.ReadSeeke
 		return p.store.PutNew(w.ctx, name, watchedBody{body, w})
 	})
 	// An attempt whose answer was lost may be what took the name.
-	if attempts > 1 && errors.Is(err, fs.ErrExist) && p.holds(ctx, name, body) {
-		return nil
+	if attempts > 1 && errors.Is(err, fs.ErrExist) {
+		if ours, err := p.holds(ctx, name, body); err != nil {
+			return fmt.Errorf("cannot tell whether %s was written: %w", name, err)
+		} else if ours {
+			return nil
+		}
 	}
 	return err
 }
@@ -66,17 +70,17 @@ func (p PatientStore) Delete(ctx context.Context, name string) error {
 	return retry(ctx, func(w *watchdog) error { return p.store.Delete(w.ctx, name) })
 }
 
-// holds reports whether the object is known to equal body.
-func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker) bool {
+// holds reports whether the object equals body.
+func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker) (bool, error) {
 	stored, err := p.Get(ctx, name)
 	if err != nil {
-		return false
+		return false, err
 	}
 	got, want := sha256.New(), sha256.New()
 	_, storedErr := io.Copy(got, stored)
 	_, seekErr := body.Seek(0, io.SeekStart)
 	_, bodyErr := io.Copy(want, body)
-	return errors.Join(storedErr, seekErr, bodyErr, stored.Close()) == nil && bytes.Equal(got.Sum(nil), want.Sum(nil))
+	return bytes.Equal(got.Sum(nil), want.Sum(nil)), errors.Join(storedErr, seekErr, bodyErr, stored.Close())
 }
 
 func retry(ctx context.Context, attempt func(*watchdog) error) error {

@@ -1,9 +1,12 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"path"
@@ -14,10 +17,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyauth "github.com/aws/smithy-go/auth"
 	"github.com/aws/smithy-go/encoding/httpbinding"
-	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 const (
@@ -31,30 +34,29 @@ const (
 // s3Store writes through the SDK's client. It reads with the SDK's endpoint rules and signer but a
 // plain HTTP request, which takes under half of the CPU and half of the header bytes.
 type s3Store struct {
-	at          location
-	bucketURL   string // without a trailing slash
-	region      string
-	client      *s3.Client
-	transport   *http.Transport
-	signer      *v4.Signer
-	credentials *credentials
+	at              location
+	bucketURL       string // without a trailing slash
+	service, region string // that requests are signed for
+	checksums       bool
+	client          *s3.Client
+	transport       *http.Transport
+	signer          *v4.Signer
+	credentials     *credentials
 }
 
 func openS3(ctx context.Context, at location, o Options) (*s3Store, error) {
-	load := func(ctx context.Context) (aws.Config, error) {
-		return config.LoadDefaultConfig(ctx, config.WithRegion(at.region), config.WithDefaultRegion(defaultRegion),
-			config.WithHTTPClient(awshttp.NewBuildableClient()), config.WithLogger(logging.Nop{}))
-	}
-	cfg, err := load(ctx)
+	cfg, err := loadSettings(ctx, at.region)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the AWS settings cannot be read: %w", ErrDenied, err)
 	}
 	s := &s3Store{
 		at:          at,
+		service:     "s3",
 		region:      cfg.Region,
+		checksums:   cfg.RequestChecksumCalculation == aws.RequestChecksumCalculationWhenSupported,
 		transport:   cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport(), // carries any AWS_CA_BUNDLE
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
-		credentials: &credentials{load: load, provider: cfg.Credentials},
+		credentials: &credentials{region: at.region, provider: cfg.Credentials},
 	}
 	s.transport.MaxConnsPerHost = 0
 	s.transport.MaxIdleConns = idleConnections
@@ -73,6 +75,7 @@ func openS3(ctx context.Context, at location, o Options) (*s3Store, error) {
 		o.UsePathStyle = o.BaseEndpoint != nil
 		o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
 		o.Credentials = s.credentials
+		o.DisableS3ExpressSessionAuth = new(true) // a directory bucket also takes the signature that reads use
 		o.HTTPClient = &http.Client{
 			Transport:     s.transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -80,17 +83,24 @@ func openS3(ctx context.Context, at location, o Options) (*s3Store, error) {
 	})
 	options := s.client.Options()
 	endpoint, err := options.EndpointResolverV2.ResolveEndpoint(ctx, s3.EndpointParameters{
-		Bucket:         &at.bucket,
-		Region:         &s.region,
-		Endpoint:       options.BaseEndpoint,
-		ForcePathStyle: &options.UsePathStyle,
-		UseFIPS:        new(options.EndpointOptions.UseFIPSEndpoint == aws.FIPSEndpointStateEnabled),
-		UseDualStack:   new(options.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled),
+		Bucket:                      &at.bucket,
+		Region:                      &s.region,
+		Endpoint:                    options.BaseEndpoint,
+		ForcePathStyle:              &options.UsePathStyle,
+		DisableS3ExpressSessionAuth: options.DisableS3ExpressSessionAuth,
+		UseFIPS:                     new(options.EndpointOptions.UseFIPSEndpoint == aws.FIPSEndpointStateEnabled),
+		UseDualStack:                new(options.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("find the address of bucket %s: %w", at.bucket, err)
 	}
 	s.bucketURL = strings.TrimSuffix(endpoint.URI.String(), "/")
+	schemes, _ := smithyauth.GetAuthOptions(&endpoint.Properties)
+	for _, scheme := range schemes {
+		service, _ := smithyhttp.GetSigV4SigningName(&scheme.SignerProperties)
+		region, _ := smithyhttp.GetSigV4SigningRegion(&scheme.SignerProperties)
+		s.service, s.region = cmp.Or(service, s.service), cmp.Or(region, s.region)
+	}
 	return s, nil
 }
 
@@ -127,7 +137,7 @@ func (s *s3Store) get(ctx context.Context, name string, offset, length int64) (*
 		return nil, err
 	}
 	req.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
-	if err := s.signer.SignHTTP(ctx, keys, req, unsignedPayload, "s3", s.region, time.Now()); err != nil {
+	if err := s.signer.SignHTTP(ctx, keys, req, unsignedPayload, s.service, s.region, time.Now()); err != nil {
 		return nil, err
 	}
 	req.Header.Set("User-Agent", "") // omits the header
@@ -174,11 +184,24 @@ func (s *s3Store) put(ctx context.Context, name string, body io.ReadSeeker, ifNo
 	if err := checkName(name); err != nil {
 		return err
 	}
+	request := &s3.PutObjectInput{Bucket: &s.at.bucket, Key: new(s.key(name)), Body: body, IfNoneMatch: ifNoneMatch}
 	_, err := body.Seek(0, io.SeekStart)
+	if err == nil && s.checksums {
+		request.ChecksumCRC32, err = checksum(body)
+	}
 	if err == nil {
-		_, err = s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.at.bucket, Key: new(s.key(name)), Body: body, IfNoneMatch: ifNoneMatch})
+		_, err = s.client.PutObject(ctx, request)
 	}
 	return s.fail("write", name, sdkRefusal(err))
+}
+
+// checksum returns the header for body, and rewinds it. Left to the SDK, the checksum would follow
+// the body over TLS, in a framing that some stores refuse and others keep as part of the object.
+func checksum(body io.ReadSeeker) (*string, error) {
+	sum := crc32.NewIEEE()
+	_, readErr := io.Copy(sum, body)
+	_, seekErr := body.Seek(0, io.SeekStart)
+	return new(base64.StdEncoding.EncodeToString(sum.Sum(nil))), errors.Join(readErr, seekErr)
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 )
 
 // location is a parsed store URL. Exactly one of dir and bucket is set.
@@ -30,6 +31,7 @@ var (
 	errURLSecret   = errors.New("the backup URL holds credentials: remove them, and give them to each process through the standard AWS settings")
 	errURLOption   = errors.New("the backup URL has an unknown or repeated option: s3:// URLs take only endpoint and region, and credentials come from the standard AWS settings")
 	errURLEndpoint = errors.New("the backup URL's endpoint is not valid: use http://host:port or https://host")
+	errURLText     = errors.New("the backup's path is not UTF-8: rename the folder, or give a link to it")
 	errURLRegion   = errors.New("the backup URL's region is not valid: use a name such as us-east-1")
 )
 
@@ -68,7 +70,7 @@ func parseLocation(raw string) (location, error) {
 		if err != nil {
 			return location{}, fmt.Errorf("resolve the backup path: %w", err)
 		}
-		return location{dir: dir}, nil
+		return directory(dir)
 	}
 	// A secret key may hold a slash, which hides the "@" from url.Parse.
 	_, rest, _ := strings.Cut(raw, "://")
@@ -88,7 +90,15 @@ func parseLocation(raw string) (location, error) {
 	case u.RawQuery != "":
 		return location{}, errURLOption
 	}
-	return location{dir: filepath.Clean(filepath.FromSlash(u.Path))}, nil
+	return directory(filepath.Clean(filepath.FromSlash(u.Path)))
+}
+
+// directory refuses a path that could not be quoted in the cluster's messages.
+func directory(path string) (location, error) {
+	if !utf8.ValidString(path) {
+		return location{}, errURLText
+	}
+	return location{dir: path}, nil
 }
 
 func parseS3(u *url.URL) (location, error) {
