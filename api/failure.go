@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -31,7 +32,8 @@ func NotLeader(leader string) error {
 }
 
 func failure(f *Failure, message string) error {
-	s, err := status.New(reasonCodes[f.Reason], message).WithDetails(f)
+	// gRPC drops the details of a status whose message is not UTF-8.
+	s, err := status.New(reasonCodes[f.Reason], strings.ToValidUTF8(message, "?")).WithDetails(f)
 	if err != nil {
 		panic(err) // only a reason without a code gets here
 	}

@@ -140,7 +140,7 @@ func (s *session) send(ctx context.Context) {
 	report.Hello = s.Node.Hello()
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
-	for more := false; s.stream.Send(report) == nil; {
+	for more := false; s.stream.Send(sendable(report)) == nil; {
 		var probes []*pb.ProbeResult
 		if !more {
 			select {

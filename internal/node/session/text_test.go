@@ -1,0 +1,47 @@
+package session
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const latin1 = "open /donn\xe9es: no space left"
+
+type troubledNode struct{ Node }
+
+func (troubledNode) Hello() *pb.Hello { return &pb.Hello{} }
+
+func (troubledNode) Vitals() *pb.Report {
+	return &pb.Report{Jobs: []*pb.JobReport{{Trouble: latin1}}}
+}
+
+// wire encodes as gRPC does, and ends the session once it has carried a replica and a probe.
+type wire struct {
+	pb.Control_SessionClient
+	replicas, probes bool
+	err              error
+}
+
+func (w *wire) Send(report *pb.Report) error {
+	_, w.err = proto.Marshal(report)
+	w.replicas, w.probes = w.replicas || report.Replicas != nil, w.probes || report.Probes != nil
+	if w.replicas && w.probes {
+		return context.Canceled
+	}
+	return w.err
+}
+
+func TestErrorsThatAreNotUTF8AreReported(t *testing.T) {
+	out := new(wire)
+	s := &session{Client: &Client{Node: troubledNode{}, Outbox: NewOutbox()}, stream: out, probed: make(chan *pb.ProbeResult, 1)}
+	s.following.Store(true)
+	s.Outbox.Put(&pb.ReplicaReport{Note: latin1, Damage: []*pb.Damage{{Reason: latin1}}})
+	s.probed <- &pb.ProbeResult{Error: latin1}
+	if s.send(t.Context()); out.err != nil {
+		t.Error(out.err)
+	}
+}
