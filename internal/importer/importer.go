@@ -69,6 +69,9 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 	if err == nil && out.totals != sorted.totals {
 		err = fmt.Errorf("sorting changed the data (%v became %v); check the disk that holds temporary files", sorted.totals, out.totals)
 	}
+	if err == nil { // hours may have passed, and some stores ignore the root's condition
+		err = backup.CheckAbsent(ctx, store)
+	}
 	if err != nil {
 		return nil, errors.Join(err, out.discard(ctx))
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
@@ -148,6 +149,23 @@ func TestStoreFailures(t *testing.T) {
 	})
 	if !errors.Is(err, backup.ErrExists) || !reflect.DeepEqual(backuptest.Read(t, store), winner) {
 		t.Errorf("a lost race gave %v, or harmed the winner", err)
+	}
+}
+
+// carelessStore ignores a write's condition, as some S3 servers do.
+type carelessStore struct{ hookedStore }
+
+func (s carelessStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
+	return s.Memory.Put(ctx, name, body)
+}
+
+func TestABackupMadeDuringAnImportIsKept(t *testing.T) {
+	memory, winner := new(backuptest.Memory), contents{"t": {"k": "v"}}
+	overtake := sync.OnceFunc(func() { backuptest.Write(t, memory, winner, 1) })
+	_, text := shuffled(3, 10)
+	_, err := Import(t.Context(), strings.NewReader(text), carelessStore{hookedStore{memory, func(string) error { overtake(); return nil }}}, Options{})
+	if !errors.Is(err, backup.ErrExists) || !reflect.DeepEqual(backuptest.Read(t, memory), winner) {
+		t.Errorf("the import gave %v, or replaced the other backup", err)
 	}
 }
 

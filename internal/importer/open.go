@@ -1,12 +1,12 @@
 package importer
 
 import (
+	"compress/gzip" // klauspost's takes a cut in a later part's header for the end
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 )
 
