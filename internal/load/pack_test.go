@@ -2,13 +2,15 @@ package load
 
 import "testing"
 
-func TestALargeShardIsWrittenInParts(t *testing.T) {
+func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 3, 1, partSize*2/3/1000) // two files fill a part
+	s := w.shard(1, 2, 3, partSize*3/10/1000) // four files fill a part, and two a section
 	leader, follower := w.node(1), w.node(2)
 	leader.share(s)
-	leader.outcome(s)
+	if got := leader.outcome(s).ReadBack.GetKeys(); got != uint64(2*len(w.pairs[100])) {
+		t.Errorf("read back %d keys, want two tables of %d", got, len(w.pairs[100]))
+	}
 	follower.share(s)
 	for _, n := range []*node{follower, leader} {
 		if n.seal(s); len(n.packs()) != 2 {

@@ -9,13 +9,20 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// namedFiles bounds how many files one reason for damage names.
-const namedFiles = 8
+const (
+	// namedFiles bounds how many files one reason for damage names.
+	namedFiles = 8
+	// sectionSize is about the fewest stored bytes that are worth reading back on a core of their own.
+	sectionSize = 8 << 20
+)
 
 var errLocalCopy = errors.New("a checked file has changed on the local disk; check the disk")
 
@@ -26,17 +33,15 @@ func (m mismatch) Error() string { return m[0].Reason }
 
 // readBack sums the whole span through the engine, and compares each table with the backup's totals.
 func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) (sum backup.Totals, err error) {
-	found := map[uint64]backup.Totals{}
-	err = l.reading.do(ctx, func() error {
-		tables, err := lease.Totals(ctx)
-		for _, t := range tables {
-			found[t.Table] = t.Totals
-			sum.Add(t.Totals)
-		}
-		return err
-	})
+	tables, err := l.sumSections(ctx, lease, c)
 	if err != nil {
 		return sum, fmt.Errorf("read back: %w", err)
+	}
+	found := map[uint64]backup.Totals{}
+	for _, t := range tables {
+		sum.Add(t.Totals)
+		t.Add(found[t.Table])
+		found[t.Table] = t.Totals
 	}
 	var wrong mismatch
 	for _, t := range c.tables {
@@ -54,6 +59,43 @@ func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) 
 		return sum, wrong
 	}
 	return sum, nil
+}
+
+// sumSections sums the lease on as many cores as are free. A table may appear more than once.
+func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *content) ([]engine.TableTotals, error) {
+	view, err := lease.View()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	sections := c.sections(view.Span())
+	sums := make([][]engine.TableTotals, len(sections))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, section := range sections {
+		group.Go(func() error {
+			return l.reading.do(ctx, func() (err error) {
+				sums[i], err = view.Totals(ctx, section)
+				return err
+			})
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(sums...), err
+}
+
+// sections cuts span at the start of a file after each sectionSize. They leave no key of span out,
+// so a pair that belongs to no file is read too.
+func (c *content) sections(span keys.Span) (sections []keys.Span) {
+	var size int64
+	for _, e := range c.entries {
+		if size >= sectionSize {
+			cut := keys.Encode(e.table, e.FirstKey)
+			sections = append(sections, keys.Span{Start: span.Start, End: cut})
+			span.Start, size = cut, 0
+		}
+		size += e.Size
+	}
+	return append(sections, span)
 }
 
 func (c *content) describeMismatch(t table, found backup.Totals) string {
