@@ -40,15 +40,26 @@ more, from single runs with different seeds and loads, so it does not prove that
 
 ## The misses
 
-**Catalog bytes per table** double once, between 10,000 and 64,000 tables, and then stay flat to a million. The catalog writes
-its first checkpoint when its log passes 1 MiB, and from then on checkpoints cost about as much as the log. Checkpointing
-small catalogs too would meet the goal by making them worse, so it was left. The log alone is held flat by a test in
+**Catalog bytes per table** doubled once, between 10,000 and 64,000 tables. The catalog wrote its first checkpoint when its log
+passed 1 MiB, and from then on checkpoints cost about as much as the log. We first left this, seeing only one way out: to checkpoint
+small catalogs too, which meets the goal by making them worse. The better way was to ask what those checkpoints bought. A restore's log
+is nearly all live records, so a restart reads it as fast as a checkpoint of it. A checkpoint now waits until the log is twice the
+state, and the figures are 36, 36 and 38 bytes at 2,000, 10,000 and 64,000 tables. The log is held flat by a test in
 `internal/simulation`, as are commands and visits per shard, and allocations per heartbeat, status call and tick. That test
 would not notice a scan that allocates nothing.
 
 **The slowest status call** is the worst of about 1,200, and includes the scheduling of the benchmark's own process on a machine
-that also runs 153 others. A call's work does not depend on tables or shards. We did not record when the slow call came, or the
-median; the start of the job, when every node lists its shards, is the suspect.
+that also runs 153 others. A call's work does not depend on tables or shards. We suspected the lock, at the start of the job when every node lists
+its shards. **That was wrong.** In a full run with timers in the coordinator, on a machine at load 120, only five holds of the lock
+by the loop or a report passed 15 ms, and the longest was 29 ms. About 110 calls took over 30 ms, up to 262 ms, all through the run, and
+nearly all of that time was the ReadIndex round that proves the leader still leads. It needs a follower to get a CPU too.
+
+Skipping that proof for a running job would remove the wait. We did not: a deposed leader that wakes could then say `running` of a
+job that a client has already seen succeed.
+
+**A takeover at full size**, once, at load 140, with every key read back: the job had 3.25 GB at 64 s, just before the kill, and
+3.63 GB at 71 s. That is 54 MB/s against 55 before, as downloads go on without a leader. The new one answered after 2.7 s, and the
+whole run took 121.9 s, within the range of those with no kill.
 
 ## Looked at and left
 
