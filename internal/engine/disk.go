@@ -103,6 +103,9 @@ func (d *Disk) open(foreign string, openRest func(fresh bool) error) (err error)
 	if d.lock, err = d.fs.Lock(d.path(lockFile)); err != nil {
 		return fmt.Errorf("lock %s (is another process using it?): %w", d.dir, err)
 	}
+	if err := d.checkFormat(); err != nil {
+		return errors.Join(fmt.Errorf("open %s: %w", d.dir, err), d.lock.Close())
+	}
 	err = d.openOnce(openRest)
 	if isDamage(err) {
 		// Damage stays, and a fault that only looked like it does not.

@@ -14,7 +14,7 @@ import (
 const (
 	bottomLevel = 6
 	// diskFormat is raised only on purpose: Pebble upgrades a database as it opens it, and an
-	// older release would then set the whole disk aside as damaged.
+	// older release would then refuse the disk.
 	diskFormat = pebble.FormatValueSeparation
 
 	// Caches and memtables start small and grow to these sizes with use.

@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+)
+
+// laterFormat begins the name of a file that a release must make in the data directory, such as
+// FORMAT-2, before it stores anything that earlier releases would misread. The first format has none.
+const laterFormat = "FORMAT-"
+
+// ErrLaterFormat refuses a disk that a later release has used. Nothing on it has been changed.
+var ErrLaterFormat = errors.New("a later release of Longshore wrote this data; run that release or a newer one")
+
+// checkFormat comes before anything is opened, since what cannot be read would pass for damage.
+func (d *Disk) checkFormat() error {
+	names, err := d.fs.List(d.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, laterFormat) {
+			return fmt.Errorf("%w (it holds %s)", ErrLaterFormat, name)
+		}
+	}
+	for _, database := range []string{logDir, dataDir} {
+		// Pebble's own errors do not tell an unknown format from a garbled marker, which is damage.
+		marker, err := atomicfs.ReadMarker(d.fs, d.path(database), "format-version")
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		if format, err := strconv.ParseUint(marker, 10, 64); err == nil && format > uint64(diskFormat) {
+			return fmt.Errorf("%w (its %s database has format %d, and this release reads up to %d)", ErrLaterFormat, database, format, diskFormat)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Going back a release on every node must not empty the cluster.
+func TestALaterFormatIsRefusedAndLeftAlone(t *testing.T) {
+	t.Parallel()
+	marker := fmt.Sprintf("marker.format-version.000099.%03d", diskFormat+1)
+	for _, name := range []string{"FORMAT-2", logDir + "/" + marker, dataDir + "/" + marker} {
+		disk, id, data := usedDisk(t)
+		path := disk.PathJoin(testDir, name)
+		check(t, must(disk.Create(path, vfs.WriteCategoryUnspecified)).Close())
+		before := disk.String()
+		if _, err := Open(testConfig(disk)); !errors.Is(err, ErrLaterFormat) || disk.String() != before {
+			t.Fatalf("with %s, opening gave %v and left\n%s", name, err, disk)
+		}
+		check(t, disk.Remove(path))
+		e := open(t, testConfig(disk))
+		if e.DiskID() != id {
+			t.Fatalf("with %s, the disk lost its identity", name)
+		}
+		expect(t, must(e.Claim(everything)), data)
+	}
+}
