@@ -1,32 +1,18 @@
 package cli
 
 import (
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/export"
+	"github.com/longshore-db/longshore/internal/pairs"
 	"github.com/longshore-db/longshore/internal/units"
 )
 
 // exportTimeout lets a long export ride out a restart.
 const exportTimeout = time.Minute
-
-// incompleteExport ends the output of an export that failed. Import refuses it, and so makes no backup of a part.
-const incompleteExport = `{"export_failed":"the lines above are not all of the data"}` + "\n"
-
-// usedWriter notes whether anything has been written.
-type usedWriter struct {
-	io.Writer
-	used bool
-}
-
-func (w *usedWriter) Write(p []byte) (int, error) {
-	w.used = true
-	return w.Writer.Write(p)
-}
 
 func newExportCommand(env *environment) *cobra.Command {
 	var flags dataFlags
@@ -37,19 +23,17 @@ func newExportCommand(env *environment) *cobra.Command {
 		Long: `Print the pairs of ready tables as JSON Lines, in order of table and key.
 
 Tables that are not restored yet are left out, and counted on stderr. If a ready
-table cannot be read to its end, the command fails, and ends what it has printed
-with a line that import refuses. Writes made meanwhile may or may not appear.`,
+table cannot be read to its end, the command fails. Import refuses the output of an
+export that failed or was killed. Writes made meanwhile may or may not appear.`,
 		Example: `  longshore export > all.jsonl
   longshore export --tables 'billing/*' | longshore import - --to s3://backups/billing`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			skipped, example := 0, ""
 			options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
-			out := &usedWriter{Writer: env.stdout}
+			out := pairs.NewGuard(env.stdout)
 			err := flags.withClient(env, func(c *client.Client) error { return export.Write(command.Context(), c, out, options) })
-			if err != nil && out.used {
-				_, _ = io.WriteString(out, incompleteExport) // it may be the output that failed
-			}
+			err = out.Finish(err)
 			if skipped > 0 {
 				env.logf("Tables left out because they are not restored: %s, such as %q. See `longshore tables`.", units.Count(skipped), example)
 			}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -40,5 +41,26 @@ func TestImportRefusesAnExportThatFailed(t *testing.T) {
 	status := Run(t.Context(), []string{"import", "-", "--to", t.TempDir()}, &exported, io.Discard, &stderr)
 	if status != 1 || !strings.Contains(stderr.String(), "export_failed") {
 		t.Errorf("import exited with %d: %s", status, &stderr)
+	}
+}
+
+func TestImportRefusesAnExportThatNeverBeganAndAScanThatFailed(t *testing.T) {
+	cluster := routetest.Start(t, map[string]*routetest.Table{
+		"a": {ID: 1, State: "ready", Pairs: map[string]string{"1": "", "2": "", "3": "", "4": ""}},
+	})
+	for refusal, args := range map[string][]string{"no records": {"export", "--tables", "typo"}, "export_failed": {"scan", "a", "--json"}} {
+		var printed, stderr bytes.Buffer
+		out := writerFunc(func(p []byte) (int, error) {
+			cluster.With(func(s *routetest.State) { delete(s.Tables, "a") })
+			return printed.Write(p)
+		})
+		if status := Run(t.Context(), append(args, "--cluster", cluster.Folders.ClientDir), nil, out, &stderr); status != 1 {
+			t.Fatalf("%v exited with %d: %s", args, status, &stderr)
+		}
+		to := t.TempDir()
+		status := Run(t.Context(), []string{"import", "-", "--to", to}, &printed, io.Discard, &stderr)
+		if left, _ := os.ReadDir(to); status != 1 || !strings.Contains(stderr.String(), refusal) || len(left) > 0 {
+			t.Errorf("after %v, import exited with %d and left %v: %s", args, status, left, &stderr)
+		}
 	}
 }

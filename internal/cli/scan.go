@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -37,21 +39,14 @@ pairs as export does.`,
 				keys = client.Prefix(common)
 			}
 			keys.Limit = limit
-			return flags.withClient(env, func(c *client.Client) error {
-				var lines []byte
-				for page, err := range c.ScanPages(command.Context(), args[0], keys) {
-					if err == nil {
-						lines, err = appendPage(env, lines[:0], args[0], page)
-					}
-					if err == nil {
-						_, err = env.stdout.Write(lines)
-					}
-					if err != nil {
-						return err
-					}
-				}
-				return nil
-			})
+			scan := func(out io.Writer) error {
+				return flags.withClient(env, func(c *client.Client) error { return env.printScan(command.Context(), c, out, args[0], keys) })
+			}
+			if !env.json {
+				return scan(env.stdout)
+			}
+			out := pairs.NewGuard(env.stdout)
+			return out.Finish(scan(out))
 		},
 	}
 	flags.addTo(command)
@@ -62,6 +57,22 @@ pairs as export does.`,
 	command.MarkFlagsMutuallyExclusive("prefix", "start")
 	command.MarkFlagsMutuallyExclusive("prefix", "end")
 	return command
+}
+
+func (env *environment) printScan(ctx context.Context, c *client.Client, out io.Writer, table string, keys client.Range) error {
+	var lines []byte
+	for page, err := range c.ScanPages(ctx, table, keys) {
+		if err == nil {
+			lines, err = appendPage(env, lines[:0], table, page)
+		}
+		if err == nil {
+			_, err = out.Write(lines)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func appendPage(env *environment, lines []byte, table string, page []client.Pair) (_ []byte, err error) {
