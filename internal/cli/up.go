@@ -51,12 +51,22 @@ command's environment.`,
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
-		if err := cluster.Up(ctx); err != nil {
+		removed, err := cluster.UpAloud(ctx, func(what string) { env.logf("Waiting for %s", printable(what)) })
+		if err != nil {
 			return err
 		}
 		coordinators, nodes := len(cluster.Coordinators()), len(cluster.Nodes())
+		for _, p := range removed {
+			env.logf("%s was removed from the cluster. To have it join afresh, stop it, delete %s and run this again.", p.Name, cluster.DataDir(p.Name))
+			if p.Role == local.Node {
+				nodes--
+			} else {
+				coordinators--
+			}
+		}
 		return env.result(map[string]any{"dir": cluster.Dir(), "coordinators": coordinators, "nodes": nodes},
-			"%d coordinators and %s are started, and the cluster is ready. Use it with --cluster %s", coordinators, counted(nodes, "node"), shellWord(dir))
+			"%s and %s are started, and the cluster is ready. Use it with --cluster %s",
+			counted(coordinators, "coordinator"), counted(nodes, "node"), shellWord(dir))
 	}
 	return command
 }

@@ -58,6 +58,9 @@ type standIn struct {
 }
 
 func (s standIn) ListNodes(context.Context, *api.ListNodesRequest) (*api.ListNodesResponse, error) {
+	if exists(filepath.Join(s.dir, "leaderless")) {
+		return nil, api.Errorf(api.Reason_REASON_NOT_LEADER, "two disks are empty")
+	}
 	l, err := readLayout(s.dir)
 	reply := new(api.ListNodesResponse)
 	for _, p := range l.Processes {
@@ -178,7 +181,25 @@ func TestUpNamesAProcessThatExitsUnlessItIsRetired(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	must(t, os.WriteFile(filepath.Join(c.Dir(), "node-2.gone"), nil, 0o600))
+	if removed, err := c.UpAloud(t.Context(), func(string) {}); err != nil || len(removed) != 1 || removed[0].Name != "node-2" {
+		t.Fatalf("got %v, with %v removed", err, removed)
+	}
+}
+
+func TestUpSaysWhatItWaitsFor(t *testing.T) {
+	c := open(t, t.TempDir(), Options{Nodes: 1})
 	must(t, up(t, c))
+	must(t, os.WriteFile(filepath.Join(c.Dir(), "leaderless"), nil, 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	told := ""
+	_, err := c.UpAloud(ctx, func(waitsFor string) {
+		told = waitsFor
+		cancel()
+	})
+	if !strings.Contains(told, "two disks are empty") || err == nil || !strings.Contains(err.Error(), told) {
+		t.Fatalf("it said %q, and ended with %v", told, err)
+	}
 }
 
 func TestStoppedClustersKeepTheirPorts(t *testing.T) {

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -23,6 +25,8 @@ const (
 	parallelism  = 32
 	roundPause   = 50 * time.Millisecond
 	roundTimeout = 3 * time.Second
+	// tellAfter is how long Up waits before it says what for, and between saying so.
+	tellAfter = 5 * time.Second
 )
 
 // member is what Up knows of one process.
@@ -32,15 +36,23 @@ type member struct {
 	starts  int
 	answers bool // this run of it has answered a health check
 	failed  bool // it exited after every start
+	removed bool // the cluster has retired it
 }
 
 // Up starts the processes that are not running. It returns once each answers and the leading
 // coordinator counts it as live, apart from those that the cluster has retired. If that fails, or ctx
 // ends first, the processes that did start are left running.
 func (c *Cluster) Up(ctx context.Context) error {
+	_, err := c.UpAloud(ctx, func(string) {})
+	return err
+}
+
+// UpAloud is Up for a person. Every few seconds it says what it waits for, and it returns the
+// processes that are no longer part of the cluster.
+func (c *Cluster) UpAloud(ctx context.Context, tell func(waitsFor string)) (removed []Process, _ error) {
 	folder, err := trust.Load(c.dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	pool := rpc.NewPool(folder, nil)
 	defer pool.Close()
@@ -51,28 +63,66 @@ func (c *Cluster) Up(ctx context.Context) error {
 		files, _ := os.ReadDir(c.DataDir(p.Name)) // A missing folder is an empty one.
 		members[i] = &member{Process: p, empty: len(files) == 0}
 	}
-	for {
+	waitsFor := "the processes to start"
+	for told := time.Now(); ; {
 		if err := forEach(members, c.keepRunning); err != nil {
-			return err
+			return nil, err
 		}
-		round, cancel := context.WithTimeout(ctx, roundTimeout)
-		listed := make(chan map[string]*api.Node, 1)
-		go func() { listed <- listNodes(round, admin) }()
-		_ = forEach(members, func(m *member) error {
-			m.answers = m.answers || healthy(round, pool.HTTP(), m.Listen)
-			return nil
-		})
-		waiting, err := c.unready(members, <-listed)
-		cancel()
-		if err != nil || len(waiting) == 0 {
-			return err
+		waiting, err := c.look(ctx, members, admin, pool.HTTP())
+		switch {
+		case err != nil:
+			return nil, err
+		case waiting == "":
+			return removedOf(members), nil
+		case ctx.Err() == nil: // a look that was cut short knows less than the one before
+			waitsFor = waiting
 		}
-		select {
-		case <-time.After(roundPause):
-		case <-ctx.Done():
-			return fmt.Errorf("the cluster is not ready: still waiting for %s (%w); see the logs in %s", abridge(waiting), ctx.Err(), c.dir)
+		if !parallel.Sleep(ctx, roundPause) {
+			return nil, fmt.Errorf("the cluster is not ready (%w): still waiting for %s. The processes are left running; see their logs in %s",
+				ctx.Err(), waitsFor, c.dir)
+		}
+		if time.Since(told) >= tellAfter {
+			tell(waitsFor)
+			told = time.Now()
 		}
 	}
+}
+
+// look says what Up still waits for, if anything, or fails if waiting is useless.
+func (c *Cluster) look(ctx context.Context, members []*member, admin api.AdminClient, client *http.Client) (waitsFor string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	var listed map[string]*api.Node
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		listed, err = listNodes(ctx, admin)
+		return err
+	})
+	_ = forEach(members, func(m *member) error {
+		m.answers = m.answers || healthy(ctx, client, m.Listen)
+		return nil
+	})
+	leaderless := listing.Wait()
+	waiting, err := c.unready(members, listed)
+	switch {
+	case err != nil:
+		return "", err
+	case leaderless != nil:
+		waiting = append([]string{"a leading coordinator"}, waiting...)
+		return fmt.Sprintf("%s (%s)", abridge(waiting), status.Convert(leaderless).Message()), nil
+	case len(waiting) > 0:
+		return fmt.Sprintf("%s (the log of %s ends with: %s)", abridge(waiting), waiting[0], lastLine(c.LogFile(waiting[0]))), nil
+	}
+	return "", nil
+}
+
+func removedOf(members []*member) (removed []Process) {
+	for _, m := range members {
+		if m.removed {
+			removed = append(removed, m.Process)
+		}
+	}
+	return removed
 }
 
 func forEach(members []*member, do func(*member) error) error {
@@ -98,17 +148,17 @@ func (c *Cluster) keepRunning(m *member) error {
 	return err
 }
 
-// listNodes returns the leading coordinator's view by address, or nil if none answers.
-func listNodes(ctx context.Context, admin api.AdminClient) map[string]*api.Node {
+// listNodes returns the leading coordinator's view by address.
+func listNodes(ctx context.Context, admin api.AdminClient) (map[string]*api.Node, error) {
 	reply, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	listed := make(map[string]*api.Node, len(reply.Nodes))
 	for _, node := range reply.Nodes {
 		listed[node.Address] = node
 	}
-	return listed
+	return listed, nil
 }
 
 func healthy(ctx context.Context, client *http.Client, address string) bool {
@@ -125,21 +175,18 @@ func healthy(ctx context.Context, client *http.Client, address string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-// unready names what Up still waits for, or fails if waiting is useless.
+// unready names the processes that are not ready. listed is nil if no coordinator leads.
 func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiting []string, err error) {
 	for _, m := range members {
 		node := listed[m.Advertise]
 		retired := node.GetState() == "gone" || listed != nil && node == nil && m.Role == Coordinator
-		switch {
-		case retired && (!m.empty || m.failed):
+		switch m.removed = retired && (!m.empty || m.failed); {
+		case m.removed:
 		case m.failed && (listed != nil || m.Role == Coordinator):
 			return nil, fmt.Errorf("%s exits as soon as it starts; %s ends with: %s", m.Name, c.LogFile(m.Name), lastLine(c.LogFile(m.Name)))
 		case m.failed || !m.answers || (listed != nil && !node.GetLive()):
 			waiting = append(waiting, m.Name)
 		}
-	}
-	if listed == nil {
-		waiting = append([]string{"a leading coordinator"}, waiting...)
 	}
 	return waiting, nil
 }

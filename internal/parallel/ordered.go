@@ -1,4 +1,5 @@
-// Package parallel runs numbered pieces of work at once and uses their results in order.
+// Package parallel holds two small helpers for concurrent code: work whose results are used in
+// order, and a sleep that a context can end.
 package parallel
 
 import (
