@@ -1295,8 +1295,12 @@ func (x *GetJobRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+// Jobs come oldest first. Of those that have ended and left nothing to resume
+// or delete, the cluster remembers the last 1,000.
 type ListJobsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero, or the `next` of the page before.
+	From          uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,9 +1335,18 @@ func (*ListJobsRequest) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *ListJobsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 type ListJobsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Zero on the last page.
+	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,6 +1386,13 @@ func (x *ListJobsResponse) GetJobs() []*Job {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *ListJobsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
 }
 
 type ControlJobRequest struct {
@@ -1658,7 +1678,9 @@ type ListNodesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Bytes of catalog log and checkpoints that the leading coordinator has written.
-	CatalogBytes  int64 `protobuf:"varint,2,opt,name=catalog_bytes,json=catalogBytes,proto3" json:"catalog_bytes,omitempty"`
+	CatalogBytes int64 `protobuf:"varint,2,opt,name=catalog_bytes,json=catalogBytes,proto3" json:"catalog_bytes,omitempty"`
+	// Rises with every change to the catalog.
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1725,13 @@ func (x *ListNodesResponse) GetNodes() []*Node {
 func (x *ListNodesResponse) GetCatalogBytes() int64 {
 	if x != nil {
 		return x.CatalogBytes
+	}
+	return 0
+}
+
+func (x *ListNodesResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -1857,7 +1886,10 @@ type ChangeTableRequest struct {
 	Name    string                    `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	NewName string                    `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	// Random for each command, so that a repeat changes nothing twice.
-	Token         uint64 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
+	// A revision from ListNodes, read before the first try. Only the latest tokens
+	// are remembered, so a repeat that is older than all of them is refused.
+	Since         uint64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1916,6 +1948,13 @@ func (x *ChangeTableRequest) GetNewName() string {
 func (x *ChangeTableRequest) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *ChangeTableRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -2197,8 +2236,10 @@ func (x *VerifyRequest) GetTables() []string {
 }
 
 type VerifyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*VerifiedTable       `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*VerifiedTable       `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Selected tables that are not restored yet, and so have nothing to verify. Add up the pages.
+	NotRestored   int64 `protobuf:"varint,2,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2238,6 +2279,13 @@ func (x *VerifyResponse) GetTables() []*VerifiedTable {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *VerifyResponse) GetNotRestored() int64 {
+	if x != nil {
+		return x.NotRestored
+	}
+	return 0
 }
 
 type VerifiedTable struct {
@@ -2442,10 +2490,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06hedged\x18\x06 \x01(\x03R\x06hedged\"8\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x11\n" +
-	"\x0fListJobsRequest\"9\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"%\n" +
+	"\x0fListJobsRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\"M\n" +
 	"\x10ListJobsResponse\x12%\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\"\x96\x02\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x96\x02\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -2470,10 +2520,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04note\x18\a \x01(\tR\x04note\"\x12\n" +
-	"\x10ListNodesRequest\"b\n" +
+	"\x10ListNodesRequest\"~\n" +
 	"\x11ListNodesResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +
-	"\rcatalog_bytes\x18\x02 \x01(\x03R\fcatalogBytes\"\xbe\x02\n" +
+	"\rcatalog_bytes\x18\x02 \x01(\x03R\fcatalogBytes\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xbe\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -2489,12 +2540,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\v \x01(\x03R\tfreeBytes\x12\x12\n" +
 	"\x04rate\x18\f \x01(\x01R\x04rate\x12\x12\n" +
-	"\x04note\x18\r \x01(\tR\x04note\"\xf3\x01\n" +
+	"\x04note\x18\r \x01(\tR\x04note\"\x89\x02\n" +
 	"\x12ChangeTableRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.longshore.v1.ChangeTableRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x03 \x01(\tR\anewName\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"W\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x04R\x05since\"W\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CREATE\x10\x01\x12\x0f\n" +
@@ -2516,9 +2568,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fRecoverResponse\x12\x14\n" +
 	"\x05risks\x18\x01 \x03(\tR\x05risks\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\tR\x06tables\"E\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\"h\n" +
 	"\x0eVerifyResponse\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.longshore.v1.VerifiedTableR\x06tables\"\xaa\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.longshore.v1.VerifiedTableR\x06tables\x12!\n" +
+	"\fnot_restored\x18\x02 \x01(\x03R\vnotRestored\"\xaa\x01\n" +
 	"\rVerifiedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\x04R\x04keys\x12\x14\n" +

@@ -868,7 +868,10 @@ type ListTablesRequest struct {
 	// Globs. None selects every table.
 	Patterns []string `protobuf:"bytes,1,rep,name=patterns,proto3" json:"patterns,omitempty"`
 	// Only names after this one, to go on with a broken listing.
-	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// With `after`, the naming of the broken listing. If a table has been renamed
+	// since, going on could miss it, and the call fails with REFUSED.
+	Naming        uint64 `protobuf:"varint,3,opt,name=naming,proto3" json:"naming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,9 +920,19 @@ func (x *ListTablesRequest) GetAfter() string {
 	return ""
 }
 
+func (x *ListTablesRequest) GetNaming() uint64 {
+	if x != nil {
+		return x.Naming
+	}
+	return 0
+}
+
+// All the pages of one call show the names of one moment.
 type ListTablesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Changes with every rename, and is never zero.
+	Naming        uint64 `protobuf:"varint,2,opt,name=naming,proto3" json:"naming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +972,13 @@ func (x *ListTablesResponse) GetTables() []*Table {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *ListTablesResponse) GetNaming() uint64 {
+	if x != nil {
+		return x.Naming
+	}
+	return 0
 }
 
 type Table struct {
@@ -1110,12 +1130,14 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1c\n" +
-	"\taddresses\x18\x04 \x03(\tR\taddresses\"E\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\"]\n" +
 	"\x11ListTablesRequest\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"A\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x16\n" +
+	"\x06naming\x18\x03 \x01(\x04R\x06naming\"Y\n" +
 	"\x12ListTablesResponse\x12+\n" +
-	"\x06tables\x18\x01 \x03(\v2\x13.longshore.v1.TableR\x06tables\"\x9f\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x13.longshore.v1.TableR\x06tables\x12\x16\n" +
+	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\x9f\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +

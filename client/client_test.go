@@ -158,3 +158,19 @@ func TestBrokenListingGoesOn(t *testing.T) {
 		t.Errorf("listed %q", got)
 	}
 }
+
+func TestABrokenListingDoesNotGoOnPastARename(t *testing.T) {
+	cluster, c := start(t)
+	cluster.With(func(s *routetest.State) {
+		s.After = func(int, any) error {
+			s.Naming++
+			return status.Error(codes.Unavailable, "reset")
+		}
+	})
+	var err error
+	for _, err = range c.Tables(t.Context()) {
+	}
+	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "renamed") {
+		t.Errorf("the listing ended with %v", err)
+	}
+}

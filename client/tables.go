@@ -7,6 +7,8 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"github.com/longshore-db/longshore/api"
 )
 
@@ -34,8 +36,9 @@ type Table struct {
 }
 
 // Tables yields, in order of name, the tables that match any of the globs, or
-// all tables if there is none. An error ends it. If a coordinator fails
-// meanwhile, the listing goes on from the last name.
+// all tables if there is none. An error ends it. A table that exists throughout
+// appears exactly once, even if it is renamed. If a coordinator fails meanwhile,
+// the listing goes on from the last name or, after a rename, ends with [ErrUnavailable].
 func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, error] {
 	return func(yield func(Table, error) bool) {
 		l := listing{client: c, request: &api.ListTablesRequest{Patterns: globs}, ctx: ctx}
@@ -74,8 +77,14 @@ type listing struct {
 func (l *listing) next(ctx context.Context, _ struct{}) ([]*api.Table, error) {
 	for {
 		page, err := l.receive(ctx)
-		if err == nil || !errors.Is(sentinelOf(err), ErrUnavailable) {
-			return page.GetTables(), err
+		switch {
+		case err == nil:
+			l.request.Naming = page.Naming
+			return page.Tables, nil
+		case api.ReasonOf(err) == api.Reason_REASON_REFUSED:
+			return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "%s", status.Convert(err).Message())
+		case !errors.Is(sentinelOf(err), ErrUnavailable):
+			return nil, err
 		}
 		l.drop()
 		select {

@@ -10,7 +10,10 @@ import (
 
 // A backup's record orders what its objects may be used for: those of an
 // attempt are deleted only once it can no longer commit, and the root is
-// written only once the attempt can no longer be given up.
+// written only once the attempt's objects can no longer be deleted.
+
+// MaxBackups bounds the memory that nodes spend on uploads.
+const MaxBackups = 4
 
 // Backups returns, oldest first, the backups that are running or have objects to delete.
 func (c *Catalog) Backups() []*pb.JobRecord { return byNumber(c.backups) }
@@ -18,6 +21,20 @@ func (c *Catalog) Backups() []*pb.JobRecord { return byNumber(c.backups) }
 // RunningBackups returns the backups that have not ended, oldest first.
 func (c *Catalog) RunningBackups() []*pb.JobRecord {
 	return slices.DeleteFunc(c.Backups(), func(job *pb.JobRecord) bool { return job.State != pb.JobRecord_RUNNING })
+}
+
+// AdmitBackup says why no backup to url may start or resume now, or is nil.
+func (c *Catalog) AdmitBackup(url string) error {
+	running := c.RunningBackups()
+	for _, job := range running {
+		if job.Backup.Request.Url == url {
+			return fmt.Errorf("job %s is writing a backup there; choose another URL, or cancel it", job.Id)
+		}
+	}
+	if len(running) >= MaxBackups {
+		return fmt.Errorf("%d backups are running, which is the limit; wait for one or cancel it", len(running))
+	}
+	return nil
 }
 
 // Cuts returns the cuts that nodes must keep.
@@ -35,10 +52,11 @@ func Littered(job *pb.JobRecord) bool {
 	return job.Backup.Written && job.Backup.Phase == pb.BackupRecord_IDLE && job.State != pb.JobRecord_SUCCEEDED
 }
 
-// Layout returns a catalog with only the tables and shards, as they are now. It
+// Layout returns a catalog with only the tables, names and shards, as they are now. It
 // copies none of them, and may be read while c changes.
 func (c *Catalog) Layout() *Catalog {
-	return &Catalog{header: &pb.Header{Revision: c.header.Revision}, tables: c.tables.Clone(), shards: c.shards.Clone()}
+	header := &pb.Header{Revision: c.header.Revision, Renames: c.header.Renames}
+	return &Catalog{header: header, tables: c.tables.Clone(), names: c.names.Clone(), shards: c.shards.Clone()}
 }
 
 func (c *Catalog) indexBackup(job *pb.JobRecord) {
@@ -52,6 +70,9 @@ func (c *Catalog) indexBackup(job *pb.JobRecord) {
 func (c *Catalog) openBackup(job *pb.JobRecord) error {
 	if c.jobByID[job.Id] != nil {
 		return fmt.Errorf("opening a backup: %w", ErrStale)
+	}
+	if err := c.AdmitBackup(job.Backup.Request.Url); err != nil {
+		return err
 	}
 	c.header.LastJob++
 	job.Number, job.OpenedMs = c.header.LastJob, c.now
@@ -72,13 +93,15 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 	case *pb.StepBackup_Begin:
 		b.Phase, b.Attempt, b.Cut = pb.BackupRecord_CUTTING, b.Attempt+1, step.Begin
 	case *pb.StepBackup_Taken_:
-		b.Phase, b.Pieces, b.Written = pb.BackupRecord_COPYING, step.Taken.Pieces, true
+		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
 		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now
 	case *pb.StepBackup_Abandon:
 		b.Restarts++
 		dropCut(job)
 	case *pb.StepBackup_Swept:
 		b.Written = false
+	case *pb.StepBackup_Leave:
+		b.Written, b.Left = false, step.Leave
 	case *pb.StepBackup_Commit_:
 		commit := step.Commit
 		b.Phase, b.Root, b.Pages = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages
@@ -108,6 +131,8 @@ func mayStep(job *pb.JobRecord, cmd *pb.StepBackup) bool {
 		return phase == pb.BackupRecord_COPYING
 	case *pb.StepBackup_Swept:
 		return phase == pb.BackupRecord_IDLE
+	case *pb.StepBackup_Leave:
+		return !running
 	case *pb.StepBackup_Succeed:
 		return phase == pb.BackupRecord_COMMITTING
 	}
@@ -119,11 +144,10 @@ func dropCut(job *pb.JobRecord) {
 	job.PlannedMs, job.LoadedMs, job.Files, job.Verified = 0, 0, 0, nil
 }
 
-func (c *Catalog) cancelBackup(job *pb.JobRecord) error {
-	if job.Backup.Phase == pb.BackupRecord_COMMITTING {
-		return fmt.Errorf("job %s is writing its root, and it is too late to cancel it; delete the backup once it has ended", job.Id)
+func (c *Catalog) cancelBackup(job *pb.JobRecord) {
+	if b := job.Backup; b.Phase == pb.BackupRecord_COMMITTING {
+		b.Written, b.Left = false, "its root may have been written, and if `longshore inspect` finds one, the backup is whole"
 	}
 	dropCut(job)
 	c.end(job, pb.JobRecord_CANCELLED)
-	return nil
 }

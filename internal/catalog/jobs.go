@@ -11,13 +11,16 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// KeptJobs is how many jobs are remembered that have ended, and hold neither tables nor objects to delete.
+const KeptJobs = 1000
+
 // Job returns a job's record by its number, or nil.
 func (c *Catalog) Job(number uint64) *pb.JobRecord { return c.jobs[number] }
 
 // JobNamed returns a job's record by the id that operators use, or nil.
 func (c *Catalog) JobNamed(id string) *pb.JobRecord { return c.jobByID[id] }
 
-// Jobs returns every job, oldest first.
+// Jobs returns every job that is remembered, oldest first.
 func (c *Catalog) Jobs() []*pb.JobRecord { return byNumber(c.jobs) }
 
 // Running returns the restores that have not ended, oldest first.
@@ -95,8 +98,25 @@ func (c *Catalog) running(number uint64) (*pb.JobRecord, error) {
 }
 
 func (c *Catalog) end(job *pb.JobRecord, state pb.JobRecord_State) {
-	job.State, job.Held, job.EndedMs = state, false, c.now
+	job.State, job.Held, job.EndedMs, job.EndedRevision = state, false, c.now, c.header.Revision
 	c.putJob(job)
+	c.forgetJobs()
+}
+
+// forgetJobs drops the records that ended longest ago. Ready tables and published shards may still bear their numbers.
+func (c *Catalog) forgetJobs() {
+	if len(c.jobs) <= KeptJobs {
+		return
+	}
+	done := slices.DeleteFunc(c.Jobs(), func(job *pb.JobRecord) bool {
+		holdsTables := job.Backup == nil && (job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED)
+		return holdsTables || c.backups[job.Number] != nil
+	})
+	slices.SortStableFunc(done, func(a, b *pb.JobRecord) int { return cmp.Compare(a.EndedRevision, b.EndedRevision) })
+	for _, job := range done[:max(0, len(done)-KeptJobs)] {
+		delete(c.jobs, job.Number)
+		delete(c.jobByID, job.Id)
+	}
 }
 
 // finishJob ends a job that has nothing left to do. Only the catalog's own
@@ -139,15 +159,21 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		}
 		job.Held = true
 	case api.ControlJobRequest_ACTION_RESUME:
+		if job.Backup != nil && job.State == pb.JobRecord_FAILED {
+			if err := c.AdmitBackup(job.Backup.Request.Url); err != nil {
+				return err
+			}
+		}
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
 		c.putJob(job)
 	case api.ControlJobRequest_ACTION_LIMIT:
 		job.RateLimit = cmd.RateLimit
 	case api.ControlJobRequest_ACTION_CANCEL:
 		if job.Backup != nil {
-			return c.cancelBackup(job)
+			c.cancelBackup(job)
+		} else {
+			c.cancel(job)
 		}
-		c.cancel(job)
 	default:
 		return fmt.Errorf("unknown job action %v", cmd.Action)
 	}

@@ -38,6 +38,9 @@ func (c *Catalog) Named(text string) *pb.TableRecord {
 	return c.Table(n.table)
 }
 
+// Naming is never zero, and changes whenever a table moves in the order of names.
+func (c *Catalog) Naming() uint64 { return c.header.Renames + 1 }
+
 // NamesFrom yields the claimed names from `from` on, in order, with their tables' ids.
 func (c *Catalog) NamesFrom(from string) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
@@ -116,6 +119,10 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 	if _, repeated := c.Changed(r.Token); repeated {
 		return nil
 	}
+	if r.Since < c.header.ForgottenRevision {
+		return fmt.Errorf("outcome unknown: over %d other table changes were made while this one was tried; "+
+			"`longshore tables` shows whether it was made", keptChanges)
+	}
 	var (
 		id  uint64
 		err error
@@ -128,8 +135,10 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 	if err != nil {
 		return err
 	}
-	changes := append(c.header.Changes, &pb.TableChange{Token: r.Token, Table: id})
-	c.header.Changes = changes[max(0, len(changes)-keptChanges):]
+	h := c.header
+	if h.Changes = append(h.Changes, &pb.TableChange{Token: r.Token, Table: id, Revision: h.Revision}); len(h.Changes) > keptChanges {
+		h.ForgottenRevision, h.Changes = h.Changes[0].Revision, h.Changes[1:]
+	}
 	return nil
 }
 
@@ -234,6 +243,7 @@ func (c *Catalog) countFences(fences []*pb.Fence) {
 			t = proto.CloneOf(t)
 			t.State, t.Name, t.NewName, t.Fences = pb.TableRecord_READY, t.NewName, "", 0
 			c.addTable(t)
+			c.header.Renames++
 		}
 	}
 }

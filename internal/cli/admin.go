@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -97,7 +98,7 @@ func ask[Request, Reply any](ctx context.Context, timeout time.Duration, call me
 // await makes a call that may take long. It fails if the cluster is unavailable from the start, and
 // otherwise outlasts any outage, since the call may already have had its effect.
 func await[Request, Reply any](ctx context.Context, a *admin, call method[Request, Reply], request Request) (Reply, error) {
-	if _, err := ask(ctx, reachTimeout, a.ListJobs, &api.ListJobsRequest{}); err != nil {
+	if _, err := ask(ctx, reachTimeout, a.ListJobs, &api.ListJobsRequest{From: math.MaxUint64}); err != nil {
 		var none Reply
 		return none, err
 	}

@@ -123,7 +123,7 @@ func TestRecoverSaysWhatMayBeLostFirst(t *testing.T) {
 
 func TestOutputIsSafeToShow(t *testing.T) {
 	f := newFakeAdmin(t, api.Errorf(api.Reason_REASON_REFUSED, "table x\x1b[2J exists"))
-	f.run(t, "jobs").want(0, `a\x1b[2Jb`)
+	f.run(t, "jobs").want(0, "on-the-first-page", `a\x1b[2Jb`)
 	f.run(t, "restore", "/b").want(1, `x\x1b[2J`)
 	if r := f.run(t, "restore", "s3://key:hunter2@bucket/b").want(2); strings.Contains(r.stderr, "hunter2") {
 		t.Errorf("a secret is echoed: %s", r.stderr)

@@ -60,7 +60,10 @@ func scripted[Reply any](f *fakeAdmin, request proto.Message) (*Reply, error) {
 	return nil, api.Errorf(api.Reason_REASON_INVALID, "the script has ended")
 }
 
-func (f *fakeAdmin) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+func (f *fakeAdmin) ListJobs(_ context.Context, r *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+	if r.From == 0 {
+		return &api.ListJobsResponse{Jobs: []*api.Job{{Id: "on-the-first-page", State: "failed"}}, Next: 2}, nil
+	}
 	return &api.ListJobsResponse{Jobs: []*api.Job{{Id: "a\x1b[2Jb", State: "running"}}}, nil
 }
 

@@ -46,7 +46,13 @@ func (env *environment) changesTable(action api.ChangeTableRequest_Action, done 
 			request.NewName = args[1]
 			result, subject = append(result, member{"new_name", request.NewName}), subject+" to "+request.NewName
 		}
-		if _, err := await(ctx, a, a.ChangeTable, request); err != nil {
+		cluster, err := ask(ctx, reachTimeout, a.ListNodes, &api.ListNodesRequest{})
+		if err != nil {
+			return err
+		}
+		request.Since = cluster.Revision
+		// From here on the change may have been made, so it outlasts any outage.
+		if _, err := a.ChangeTable(ctx, request); err != nil {
 			if ctx.Err() != nil {
 				return errors.New("interrupted before the cluster answered; `longshore tables` shows whether the change was made")
 			}

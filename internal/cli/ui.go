@@ -70,8 +70,7 @@ type watched struct {
 }
 
 func (w watched) Jobs(ctx context.Context) ([]*api.Job, error) {
-	reply, err := ask(ctx, pollTimeout, w.admin.ListJobs, &api.ListJobsRequest{})
-	return reply.GetJobs(), err
+	return w.admin.jobs(ctx, pollTimeout)
 }
 
 func (w watched) Nodes(ctx context.Context) ([]*api.Node, error) {

@@ -36,8 +36,10 @@ to since it was restored no longer equals its backup, which is shown and is not 
 
 func (env *environment) printVerified(pages []*api.VerifyResponse) error {
 	var total, bad, asRestored int
+	var notRestored int64
 	list := env.list("TABLE", "KEYS", "BYTES", "CHECKSUM", "RESULT")
 	for _, page := range pages {
+		notRestored += page.NotRestored
 		for _, table := range page.Tables {
 			total++
 			result := "replicas agree"
@@ -56,6 +58,9 @@ func (env *environment) printVerified(pages []*api.VerifyResponse) error {
 	}
 	if err := list.flush(); err != nil {
 		return err
+	}
+	if notRestored > 0 {
+		env.logf("Tables left out because they are not restored: %s. See `longshore tables`.", units.Count(notRestored))
 	}
 	if bad > 0 {
 		return fmt.Errorf("%s of %s could not be verified; each row says why, and `longshore shards` shows the replicas",

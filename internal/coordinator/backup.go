@@ -19,12 +19,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	// maxBackups bounds the memory that nodes spend on uploads.
-	maxBackups = 4
-	// sweepPatience is how long a cancel waits for the job's objects to be deleted.
-	sweepPatience = 15 * time.Second
-)
+// cancelPatience is how long a cancel waits for a root to be written, or for the job's objects to be deleted.
+const cancelPatience = 15 * time.Second
 
 // Backup implements api.AdminServer. It changes nothing unless the patterns
 // match, and the store can be written and holds no backup.
@@ -122,7 +118,7 @@ func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupReco
 	if err := store.List(ctx, folder, func(objstore.Entry) {}); err != nil {
 		return err
 	}
-	// The root is written in this way, when it is too late to cancel.
+	// The root is written in this way, once everything else has been copied.
 	if err := store.PutNew(ctx, folder+"/probe", strings.NewReader("probe")); err != nil {
 		return fmt.Errorf("%w (a backup needs conditional writes, or in a directory hard links)", err)
 	}
@@ -153,18 +149,12 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 			return job, nil
 		}
 	}
-	running := l.view.RunningBackups()
-	for _, job := range running {
+	for _, job := range l.view.RunningBackups() {
 		if r.Id == "" && same(job) {
 			return job, nil
-		} else if job.Backup.Request.Url == r.Url {
-			return nil, fmt.Errorf("job %s is writing a backup there; choose another URL, or cancel it", job.Id)
 		}
 	}
-	if len(running) >= maxBackups {
-		return nil, fmt.Errorf("%d backups are running, which is the limit; wait for one or cancel it", len(running))
-	}
-	return nil, nil
+	return nil, l.view.AdmitBackup(r.Url)
 }
 
 func (l *leader) layout() *catalog.Catalog {
@@ -194,6 +184,14 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 	if r.Action == api.ControlJobRequest_ACTION_FIRST {
 		return nil, refusal(fmt.Errorf("job %s is a backup, which finishes all its tables at once", r.Id))
 	}
+	cancelling := r.Action == api.ControlJobRequest_ACTION_CANCEL
+	patience, stop := context.WithTimeout(ctx, cancelPatience)
+	defer stop()
+	// A job that is cancelled while it writes its root must leave its objects, so let it finish if it can.
+	settled := func() bool { return !cancelling || job.Backup.Phase != pb.BackupRecord_COMMITTING }
+	if err := l.await(patience, settled); err != nil && (patience.Err() == nil || ctx.Err() != nil) {
+		return nil, err
+	}
 	commands, err := plainControl(job, r)
 	if err == nil {
 		err = l.propose(commands...)
@@ -204,12 +202,9 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 	unlock := l.lock()
 	l.startBackups()
 	unlock()
-	if r.Action == api.ControlJobRequest_ACTION_CANCEL {
-		ctx, cancel := context.WithTimeout(ctx, sweepPatience)
-		defer cancel()
-		if err := l.await(ctx, func() bool { return !catalog.Littered(job) }); err != nil && ctx.Err() == nil {
-			return nil, err
-		}
+	swept := func() bool { return !cancelling || !catalog.Littered(job) }
+	if err := l.await(patience, swept); err != nil && patience.Err() == nil {
+		return nil, err
 	}
 	defer l.rlock()()
 	return l.describe(job), nil

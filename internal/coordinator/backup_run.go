@@ -17,13 +17,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	// A step that fails is tried again after a rest, which grows to longestRest.
-	firstRest   = 250 * time.Millisecond
-	longestRest = 4 * time.Second
-	// quietFailures is how many failures in a row do not yet show the job as paused.
-	quietFailures = 2
-)
+// quietFailures is how many failures in a row do not yet show the job as paused.
+const quietFailures = 2
 
 // backupRun is the leader's part in a backup. It takes one step after another,
 // each chosen by the job's record alone, so a new leader just carries on.
@@ -64,14 +59,19 @@ func (r *backupRun) run() {
 			r.note(func(n *cut.Notes) { n.Trouble, n.Bottleneck = "", "" })
 			continue
 		}
-		r.Log.Info("a backup's step will be tried again", "job", r.job.Id, "error", err)
 		failures++
+		rest, again := cut.Retry(r.job, failures, time.Now())
+		if !again && r.advance(&pb.StepBackup{Step: &pb.StepBackup_Leave{Leave: err.Error()}}) == nil {
+			r.Log.Warn("a backup's objects cannot be deleted, and are left", "job", r.job.Id, "error", err)
+			continue
+		}
+		r.Log.Info("a backup's step will be tried again", "job", r.job.Id, "error", err)
 		r.note(func(n *cut.Notes) {
 			if n.Bottleneck = err.Error(); failures > quietFailures || !errors.Is(err, errNoCut) {
 				n.Trouble, n.Bottleneck = err.Error(), ""
 			}
 		})
-		r.rest(min(firstRest<<min(failures-1, 8), longestRest))
+		r.rest(rest)
 	}
 }
 

@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -74,48 +76,54 @@ func (c *coordinator) ListTables(r *api.ListTablesRequest, stream grpc.ServerStr
 	if err := l.informed(stream.Context()); err != nil {
 		return err
 	}
-	return l.eachTable(r.Patterns, r.After, func(tables []*pb.TableRecord) error {
+	return l.listTables(r, stream.Send)
+}
+
+func (l *leader) listTables(r *api.ListTablesRequest, send func(*api.ListTablesResponse) error) error {
+	globs, err := backup.CompileGlobs(r.Patterns)
+	if err != nil {
+		return invalid(err)
+	}
+	layout := l.layout()
+	if r.Naming != 0 && r.Naming != layout.Naming() {
+		return api.Errorf(api.Reason_REASON_REFUSED, "the listing broke off, and a table has been renamed since; list the tables again")
+	}
+	for tables := range selectTables(layout, r.After, func(name string) bool { return len(r.Patterns) == 0 || globs.Match(name) }) {
 		response, err := l.describeTables(tables)
 		if err != nil {
 			return err
 		}
-		return stream.Send(response)
-	})
-}
-
-// eachTable passes on the tables that match, or all if there is no pattern,
-// in name order and in chunks. It does not hold the lock while use runs.
-func (l *leader) eachTable(patterns []string, after string, use func([]*pb.TableRecord) error) error {
-	globs, err := backup.CompileGlobs(patterns)
-	if err != nil {
-		return invalid(err)
-	}
-	for more := true; more; {
-		var tables []*pb.TableRecord
-		visited := 0
-		more = false
-		unlock := l.rlock()
-		for name, id := range l.view.NamesFrom(after + "\x00") {
-			if visited++; visited > listChunk {
-				more = true
-				break
-			}
-			after = name
-			if len(patterns) > 0 && !globs.Match(name) {
-				continue
-			}
-			if t := l.view.Table(id); t.Name == name && t.State != pb.TableRecord_CREATING {
-				tables = append(tables, t)
-			}
-		}
-		unlock()
-		if len(tables) > 0 {
-			if err := use(tables); err != nil {
-				return err
-			}
+		response.Naming = layout.Naming()
+		if err := send(response); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// selectTables yields the tables that match, in name order and in chunks. It
+// reads a layout because in the live catalog a rename could carry a table past it.
+func selectTables(layout *catalog.Catalog, after string, match func(name string) bool) iter.Seq[[]*pb.TableRecord] {
+	return func(yield func([]*pb.TableRecord) bool) {
+		var tables []*pb.TableRecord
+		for name, id := range layout.NamesFrom(after + "\x00") {
+			if !match(name) {
+				continue
+			}
+			if t := layout.Table(id); t.Name == name && t.State != pb.TableRecord_CREATING {
+				tables = append(tables, t)
+			}
+			if len(tables) == listChunk {
+				if !yield(tables) {
+					return
+				}
+				tables = nil
+			}
+		}
+		if len(tables) > 0 {
+			yield(tables)
+		}
+	}
 }
 
 func (l *leader) describeTables(tables []*pb.TableRecord) (*api.ListTablesResponse, error) {

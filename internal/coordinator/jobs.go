@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -54,17 +56,29 @@ func (c *coordinator) GetJob(ctx context.Context, r *api.GetJobRequest) (*api.Jo
 }
 
 // ListJobs implements api.AdminServer.
-func (c *coordinator) ListJobs(ctx context.Context, _ *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*api.ListJobsResponse, error) {
 	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return l.describeJobs(r.From), nil
+}
+
+// describeJobs returns a page of the jobs, beginning at a job's number.
+func (l *leader) describeJobs(from uint64) *api.ListJobsResponse {
 	defer l.rlock()()
-	response := &api.ListJobsResponse{}
+	page, size := &api.ListJobsResponse{}, 0
 	for _, job := range l.view.Jobs() {
-		response.Jobs = append(response.Jobs, l.describe(job))
+		if size > messageBytes {
+			page.Next = job.Number
+			break
+		}
+		if job.Number >= from {
+			described := l.describe(job)
+			page.Jobs, size = append(page.Jobs, described), size+proto.Size(described)
+		}
 	}
-	return response, nil
+	return page
 }
 
 // ControlJob implements api.AdminServer.

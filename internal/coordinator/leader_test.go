@@ -39,9 +39,13 @@ func newTestLeader(t *testing.T) testLeader {
 
 func (l testLeader) apply(commands ...*pb.Command) {
 	l.t.Helper()
-	if err := errors.Join(l.catalog.Apply(l.catalog.Revision()+1, &pb.Batch{Commands: commands})...); err != nil {
+	if err := l.try(commands...); err != nil {
 		l.t.Fatal(err)
 	}
+}
+
+func (l testLeader) try(commands ...*pb.Command) error {
+	return errors.Join(l.catalog.Apply(l.catalog.Revision()+1, &pb.Batch{Commands: commands})...)
 }
 
 func (l testLeader) join(node string, disk uint64) {

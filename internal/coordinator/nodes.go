@@ -26,6 +26,7 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 		})
 	}
 	defer l.rlock()()
+	response.Revision = l.view.Revision()
 	for _, n := range l.view.Nodes() {
 		h, status := l.view.Holding(n.Name), l.view.Status(n.Name)
 		node := &api.Node{

@@ -19,6 +19,7 @@ import (
 // run is the leader's part in a running job: it holds the manifest for the
 // nodes, and finishes the plan if that was interrupted. Guarded by mu.
 type run struct {
+	job      *pb.JobRecord      // which the catalog may forget, once it has ended
 	manifest *manifest.Manifest // nil while it is being read
 	notes    restore.Notes
 }
@@ -32,7 +33,7 @@ func (l *leader) startRun(number uint64, m *manifest.Manifest) {
 		}
 		return
 	}
-	r := &run{manifest: m}
+	r := &run{job: l.view.Job(number), manifest: m}
 	l.runs[number] = r
 	l.tasks.Go(func() {
 		for l.keepRun(number, r) {
@@ -51,7 +52,7 @@ func (l *leader) startRun(number uint64, m *manifest.Manifest) {
 // keepRun reports whether the run is still needed, and ends it if not.
 func (l *leader) keepRun(number uint64, r *run) bool {
 	unlock := l.lock()
-	job, m := l.view.Job(number), r.manifest
+	job, m := r.job, r.manifest
 	if job.State == pb.JobRecord_RUNNING && l.ctx.Err() == nil {
 		unlock()
 		return true
@@ -70,7 +71,7 @@ func (l *leader) keepRun(number uint64, r *run) bool {
 // prepare makes sure that the manifest is at hand and the plan is complete.
 func (l *leader) prepare(number uint64, r *run) (err error) {
 	unlock := l.rlock()
-	job, m := l.view.Job(number), r.manifest
+	job, m := r.job, r.manifest
 	planned := catalog.Planned(job)
 	idle := restore.Settling(l.view, job)
 	unlock()
@@ -99,7 +100,7 @@ func (l *leader) writePlan(number uint64, m *manifest.Manifest, p *scattered) (e
 	unlock := l.rlock()
 	job := proto.CloneOf(l.view.Job(number))
 	unlock()
-	if catalog.Planned(job) || job.State != pb.JobRecord_RUNNING {
+	if job == nil || catalog.Planned(job) || job.State != pb.JobRecord_RUNNING {
 		return nil
 	}
 	if err := restore.CheckSplit(job, m.Split); err != nil {

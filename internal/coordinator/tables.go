@@ -31,6 +31,11 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
+	if r.Since == 0 {
+		unlock := l.rlock()
+		r.Since = l.view.Revision()
+		unlock()
+	}
 	for began := time.Now(); ctx.Err() == nil; {
 		commands, done, stuck := l.nextChange(r)
 		switch {

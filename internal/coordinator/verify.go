@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -23,6 +24,32 @@ const verifyPatience = 15 * time.Second
 type verification struct {
 	records []*pb.TableRecord
 	results []*api.VerifiedTable
+	// notRestored counts the selected tables that have nothing to verify yet.
+	notRestored int64
+}
+
+// newVerification selects the tables that have data. Each pattern must match one.
+func newVerification(layout *catalog.Catalog, patterns []string) (*verification, error) {
+	globs, err := backup.CompileGlobs(patterns)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	v := &verification{}
+	var names []string
+	for tables := range selectTables(layout, "", func(name string) bool { return len(patterns) == 0 || globs.Match(name) }) {
+		for _, t := range tables {
+			switch t.State {
+			case pb.TableRecord_READY, pb.TableRecord_RENAMING: // sums go by id, whatever the name
+				v.records, names = append(v.records, t), append(names, t.Name)
+			case pb.TableRecord_RESTORING, pb.TableRecord_FAILED:
+				v.notRestored++
+			}
+		}
+	}
+	if err := globs.CheckMatched(slices.Values(names)); err != nil {
+		return nil, api.Errorf(api.Reason_REASON_REFUSED, "%v that is ready; `longshore tables` lists them", err)
+	}
+	return v, nil
 }
 
 // Verify implements api.AdminServer. Each shard's replicas sum their data at
@@ -33,19 +60,12 @@ func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingSe
 	if err != nil {
 		return err
 	}
-	var v verification
-	err = l.eachTable(r.Tables, "", func(tables []*pb.TableRecord) error {
-		v.records = append(v.records, slices.DeleteFunc(tables, func(t *pb.TableRecord) bool { return t.State != pb.TableRecord_READY })...)
-		return nil
-	})
+	v, err := newVerification(l.layout(), r.Tables)
 	if err != nil {
 		return err
 	}
-	if len(v.records) == 0 && len(r.Tables) > 0 {
-		return api.Errorf(api.Reason_REASON_REFUSED, "no ready table matches %q; `longshore tables` lists them", r.Tables)
-	}
 	byName := v.sortByID()
-	if err := l.sumAll(ctx, &v); err != nil {
+	if err := l.sumAll(ctx, v); err != nil {
 		return err
 	}
 	for i, t := range v.records {
@@ -57,7 +77,7 @@ func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingSe
 			return err
 		}
 	}
-	return nil
+	return stream.Send(&api.VerifyResponse{NotRestored: v.notRestored})
 }
 
 // sumAll adds up the shards in whatever order they answer, so that a slow one holds up no other.

@@ -77,6 +77,9 @@ func endReason(job *pb.JobRecord, notes Notes) string {
 	if catalog.Littered(job) {
 		reasons = append(reasons, strings.TrimSuffix("its objects are still being deleted: "+notes.Trouble, ": "))
 	}
+	if b := job.Backup; b.Left != "" {
+		reasons = append(reasons, fmt.Sprintf("its objects are left under %s and %s: %s", DataFolder(b), PageFolder(b), b.Left))
+	}
 	return strings.Join(reasons, "; ")
 }
 

@@ -29,7 +29,7 @@ const (
 	BackupRecord_IDLE    BackupRecord_Phase = 0
 	BackupRecord_CUTTING BackupRecord_Phase = 1
 	BackupRecord_COPYING BackupRecord_Phase = 2
-	// The root may be in the store, so there is no going back.
+	// The root may be in the store, so nothing that it names may be deleted.
 	BackupRecord_COMMITTING BackupRecord_Phase = 3
 )
 
@@ -151,7 +151,9 @@ type BackupRecord struct {
 	Pages   string `protobuf:"bytes,9,opt,name=pages,proto3" json:"pages,omitempty"`
 	Failure string `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	// How many cuts were lost after copying had begun.
-	Restarts      int64 `protobuf:"varint,11,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Restarts int64 `protobuf:"varint,11,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	// Why a job that has ended leaves objects in the store for good.
+	Left          string `protobuf:"bytes,12,opt,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *BackupRecord) GetRestarts() int64 {
 	return 0
 }
 
+func (x *BackupRecord) GetLeft() string {
+	if x != nil {
+		return x.Left
+	}
+	return ""
+}
+
 // StepBackup moves a backup on, if it is still at the given attempt.
 type StepBackup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -277,6 +286,7 @@ type StepBackup struct {
 	//	*StepBackup_Commit_
 	//	*StepBackup_Succeed
 	//	*StepBackup_Fail
+	//	*StepBackup_Leave
 	Step          isStepBackup_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -396,6 +406,15 @@ func (x *StepBackup) GetFail() string {
 	return ""
 }
 
+func (x *StepBackup) GetLeave() string {
+	if x != nil {
+		if x, ok := x.Step.(*StepBackup_Leave); ok {
+			return x.Leave
+		}
+	}
+	return ""
+}
+
 type isStepBackup_Step interface {
 	isStepBackup_Step()
 }
@@ -430,6 +449,11 @@ type StepBackup_Fail struct {
 	Fail string `protobuf:"bytes,9,opt,name=fail,proto3,oneof"`
 }
 
+type StepBackup_Leave struct {
+	// Gives up deleting an ended job's objects, for this reason.
+	Leave string `protobuf:"bytes,10,opt,name=leave,proto3,oneof"`
+}
+
 func (*StepBackup_Begin) isStepBackup_Step() {}
 
 func (*StepBackup_Taken_) isStepBackup_Step() {}
@@ -443,6 +467,8 @@ func (*StepBackup_Commit_) isStepBackup_Step() {}
 func (*StepBackup_Succeed) isStepBackup_Step() {}
 
 func (*StepBackup_Fail) isStepBackup_Step() {}
+
+func (*StepBackup_Leave) isStepBackup_Step() {}
 
 // Piece is the unit of a backup's work: some tables' pairs in one shard.
 type Piece struct {
@@ -1276,7 +1302,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\x96\x03\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xaa\x03\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -1289,13 +1315,14 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05pages\x18\t \x01(\tR\x05pages\x12\x18\n" +
 	"\afailure\x18\n" +
 	" \x01(\tR\afailure\x12\x1a\n" +
-	"\brestarts\x18\v \x01(\x03R\brestarts\";\n" +
+	"\brestarts\x18\v \x01(\x03R\brestarts\x12\x12\n" +
+	"\x04left\x18\f \x01(\tR\x04left\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xea\x04\n" +
+	"COMMITTING\x10\x03\"\x82\x05\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1306,7 +1333,9 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x05swept\x18\x06 \x01(\bH\x00R\x05swept\x12?\n" +
 	"\x06commit\x18\a \x01(\v2%.longshore.internal.StepBackup.CommitH\x00R\x06commit\x12\x1a\n" +
 	"\asucceed\x18\b \x01(\bH\x00R\asucceed\x12\x14\n" +
-	"\x04fail\x18\t \x01(\tH\x00R\x04fail\x1ae\n" +
+	"\x04fail\x18\t \x01(\tH\x00R\x04fail\x12\x16\n" +
+	"\x05leave\x18\n" +
+	" \x01(\tH\x00R\x05leave\x1ae\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -1464,6 +1493,7 @@ func file_internal_pb_backup_proto_init() {
 		(*StepBackup_Commit_)(nil),
 		(*StepBackup_Succeed)(nil),
 		(*StepBackup_Fail)(nil),
+		(*StepBackup_Leave)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

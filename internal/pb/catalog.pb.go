@@ -349,7 +349,11 @@ type Header struct {
 	// The latest table changes, oldest first, so that a repeat has no effect.
 	Changes []*TableChange `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Raised each time the catalog is rebuilt from one survivor.
-	Leap          uint64 `protobuf:"varint,11,opt,name=leap,proto3" json:"leap,omitempty"`
+	Leap uint64 `protobuf:"varint,11,opt,name=leap,proto3" json:"leap,omitempty"`
+	// The revision of the newest change that has left `changes`.
+	ForgottenRevision uint64 `protobuf:"varint,20,opt,name=forgotten_revision,json=forgottenRevision,proto3" json:"forgotten_revision,omitempty"`
+	// How many renames have finished.
+	Renames       uint64 `protobuf:"varint,21,opt,name=renames,proto3" json:"renames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,10 +465,25 @@ func (x *Header) GetLeap() uint64 {
 	return 0
 }
 
+func (x *Header) GetForgottenRevision() uint64 {
+	if x != nil {
+		return x.ForgottenRevision
+	}
+	return 0
+}
+
+func (x *Header) GetRenames() uint64 {
+	if x != nil {
+		return x.Renames
+	}
+	return 0
+}
+
 type TableChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
 	Table         uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +528,13 @@ func (x *TableChange) GetToken() uint64 {
 func (x *TableChange) GetTable() uint64 {
 	if x != nil {
 		return x.Table
+	}
+	return 0
+}
+
+func (x *TableChange) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -799,7 +825,9 @@ type JobRecord struct {
 	EndedMs     int64    `protobuf:"varint,30,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	Outcome     *Outcome `protobuf:"bytes,31,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Set for a backup, which has no request and no plan.
-	Backup        *BackupRecord `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup *BackupRecord `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Orders the jobs that have ended, for forgetting the oldest.
+	EndedRevision uint64 `protobuf:"varint,51,opt,name=ended_revision,json=endedRevision,proto3" json:"ended_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1084,13 @@ func (x *JobRecord) GetBackup() *BackupRecord {
 		return x.Backup
 	}
 	return nil
+}
+
+func (x *JobRecord) GetEndedRevision() uint64 {
+	if x != nil {
+		return x.EndedRevision
+	}
+	return 0
 }
 
 // Outcome is what the leading coordinator saw when a job ended.
@@ -2875,7 +2910,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x05table\x121\n" +
 	"\x05shard\x18\x05 \x01(\v2\x19.longshore.internal.ShardH\x00R\x05shard\x12\x12\n" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xf0\x02\n" +
+	"\x04kind\"\xb9\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -2892,10 +2927,13 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x0enames_revision\x18\t \x01(\x04R\rnamesRevision\x129\n" +
 	"\achanges\x18\n" +
 	" \x03(\v2\x1f.longshore.internal.TableChangeR\achanges\x12\x12\n" +
-	"\x04leap\x18\v \x01(\x04R\x04leap\"9\n" +
+	"\x04leap\x18\v \x01(\x04R\x04leap\x12-\n" +
+	"\x12forgotten_revision\x18\x14 \x01(\x04R\x11forgottenRevision\x12\x18\n" +
+	"\arenames\x18\x15 \x01(\x04R\arenames\"U\n" +
 	"\vTableChange\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\x04R\x05table\"\xed\x01\n" +
+	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xed\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2934,7 +2972,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xf0\b\n" +
+	"\bRENAMING\x10\x05\"\x97\t\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -2973,7 +3011,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\tloaded_ms\x18\x1d \x01(\x03R\bloadedMs\x12\x19\n" +
 	"\bended_ms\x18\x1e \x01(\x03R\aendedMs\x125\n" +
 	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\x128\n" +
-	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\">\n" +
+	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\x12%\n" +
+	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\">\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tSUCCEEDED\x10\x01\x12\n" +

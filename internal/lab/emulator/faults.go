@@ -20,6 +20,7 @@ type Faults struct {
 
 	Down     bool // connections close without an answer
 	Denied   bool // 403 AccessDenied
+	ReadOnly bool // the same, for all but GET
 	Archived bool // reads get 403 InvalidObjectState
 	// Expired answers 400 ExpiredToken, except to requests signed with AccessKeyID.
 	Expired bool
@@ -72,7 +73,7 @@ func (s *Server) draw(r *request) fate {
 		f.refusal = errExpired
 	case faults.AccessKeyID != "" && !trusted:
 		f.refusal = errUnknownKey
-	case faults.Denied:
+	case faults.Denied, faults.ReadOnly && r.Method != http.MethodGet:
 		f.refusal = errDenied
 	case faults.Archived && readsObject:
 		f.refusal = errArchived

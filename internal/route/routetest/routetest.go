@@ -46,6 +46,8 @@ type State struct {
 	Before, After func(server int, request any) error
 	// Writes counts the writes applied.
 	Writes int
+	// Naming is the catalog's, which a rename changes.
+	Naming uint64
 }
 
 // Cluster is four nodes and a coordinator.
@@ -240,15 +242,20 @@ func (s *server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamin
 		return api.Errorf(api.Reason_REASON_INVALID, "%v", err)
 	}
 	var tables []*api.Table
+	var naming uint64
 	s.cluster.With(func(state *State) {
+		naming = state.Naming + 1
 		for _, name := range slices.Sorted(maps.Keys(state.Tables)) {
 			if t := state.Tables[name]; name > r.After && (len(r.Patterns) == 0 || globs.Match(name)) {
 				tables = append(tables, &api.Table{Name: name, Id: t.ID, State: t.State, Keys: uint64(len(t.Pairs)), Bytes: t.Bytes})
 			}
 		}
 	})
+	if r.Naming != 0 && r.Naming != naming {
+		return api.Errorf(api.Reason_REASON_REFUSED, "a table has been renamed")
+	}
 	for page := range slices.Chunk(tables, pageTables) {
-		if err = stream.Send(&api.ListTablesResponse{Tables: page}); err == nil {
+		if err = stream.Send(&api.ListTablesResponse{Tables: page, Naming: naming}); err == nil {
 			s.cluster.With(func(state *State) { err = state.after(s.number, r) })
 		}
 		if err != nil {
