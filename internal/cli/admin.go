@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -66,7 +67,7 @@ type persistent struct{ *rpc.Leader }
 func (p persistent) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	for {
 		err := p.Leader.Invoke(ctx, method, request, reply, options...)
-		if !unavailable(err) || !rest(ctx, retryPause) {
+		if !unavailable(err) || !parallel.Sleep(ctx, retryPause) {
 			return err
 		}
 	}
@@ -75,15 +76,6 @@ func (p persistent) Invoke(ctx context.Context, method string, request, reply an
 // unavailable reports whether a call that failed with err may succeed when repeated.
 func unavailable(err error) bool {
 	return status.Code(err) == codes.Unavailable || api.ReasonOf(err) == api.Reason_REASON_OUTCOME_UNKNOWN
-}
-
-// rest waits for a while, and reports whether ctx is still live.
-func rest(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 type method[Request, Reply any] func(context.Context, Request, ...grpc.CallOption) (Reply, error)
@@ -122,7 +114,7 @@ func collect[Request, Page any](ctx context.Context, a *admin, call method[Reque
 		if errors.Is(err, io.EOF) {
 			return pages, nil
 		}
-		if !unavailable(err) || attempt == attempts || !rest(ctx, time.Duration(attempt)*retryPause) {
+		if !unavailable(err) || attempt == attempts || !parallel.Sleep(ctx, time.Duration(attempt)*retryPause) {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 func newNodeCommand(env *environment) *cobra.Command {
@@ -42,7 +43,7 @@ func (env *environment) changesNode(action api.ChangeNodeRequest_Action, done st
 				env.logf("%s still holds %s.", printable(name), counted(reply.ReplicasLeft, "replica"))
 				said = time.Now()
 			}
-			rest(ctx, retryPause)
+			parallel.Sleep(ctx, retryPause)
 			if reply, err = a.ChangeNode(ctx, request); err != nil && ctx.Err() != nil {
 				return fmt.Errorf("stopped waiting for %s, whose replicas go on moving; repeat the command to finish", name)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/units"
 )
 
@@ -73,7 +74,7 @@ func (env *environment) awaitNodes(ctx context.Context, a *admin, want uint) ([]
 			env.logf("%d of %d nodes are live.", live, want)
 			said = time.Now()
 		}
-		if !rest(ctx, retryPause) {
+		if !parallel.Sleep(ctx, retryPause) {
 			return nil, fmt.Errorf("only %d of %d nodes are live; `longshore nodes` lists them, and the others' logs say why they are not", live, want)
 		}
 	}

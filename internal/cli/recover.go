@@ -15,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
 
@@ -141,7 +142,7 @@ func (a *admin) recoverEverywhere(ctx context.Context, request *api.RecoverReque
 		if answered {
 			return risks, nil
 		}
-		if !rest(ctx, retryPause) {
+		if !parallel.Sleep(ctx, retryPause) {
 			return nil, fmt.Errorf("unavailable: no coordinator could do it; at least one must be running:\n%w", errors.Join(errs...))
 		}
 	}

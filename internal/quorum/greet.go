@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
 	"github.com/longshore-db/longshore/internal/replication"
 )
@@ -46,9 +47,9 @@ func (q *Quorum) greetForever() {
 			}
 		}
 		if q.Leader() == "" {
-			pause(q.ctx, retryDelay)
+			parallel.Sleep(q.ctx, retryDelay)
 		} else {
-			pause(q.ctx, greetDelay)
+			parallel.Sleep(q.ctx, greetDelay)
 		}
 	}
 }

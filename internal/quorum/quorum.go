@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -204,7 +205,7 @@ func (q *Quorum) Lead(ctx context.Context, work func(context.Context)) {
 				work(leading)
 				<-leading.Done()
 			}
-			pause(leading, retryDelay)
+			parallel.Sleep(leading, retryDelay)
 		}
 		depose()
 	}

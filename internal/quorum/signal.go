@@ -1,9 +1,7 @@
 package quorum
 
 import (
-	"context"
 	"sync"
-	"time"
 )
 
 // signal wakes everyone who is waiting for a change. Its zero value is ready.
@@ -28,12 +26,5 @@ func (s *signal) raise() {
 	if s.waiting != nil {
 		close(s.waiting)
 		s.waiting = nil
-	}
-}
-
-func pause(ctx context.Context, length time.Duration) {
-	select {
-	case <-time.After(length):
-	case <-ctx.Done():
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -23,9 +24,9 @@ const (
 // idleAndFailOver measures what an idle node costs, and how long a dead node's shards stop serving.
 func (r *run) idleAndFailOver() error {
 	r.options.Logf("Leaving the cluster idle.")
-	sleep(r.ctx, settleTime)
+	parallel.Sleep(r.ctx, settleTime)
 	before := r.readUsage()
-	sleep(r.ctx, referenceTime)
+	parallel.Sleep(r.ctx, referenceTime)
 	r.set(idleNodeCores, between(before, r.readUsage(), r.Cluster.Nodes()).cpu/referenceTime.Seconds()/float64(r.Nodes))
 
 	victim := r.victims[0]

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -69,7 +70,7 @@ func (r *run) killLeader(ctx context.Context) (time.Duration, error) {
 	if err := r.kill(name); err != nil {
 		return 0, err
 	}
-	for sleep(ctx, retryPause) {
+	for parallel.Sleep(ctx, retryPause) {
 		if job, err := r.Admin.GetJob(ctx, &api.GetJobRequest{Id: jobID}); err == nil && job.BytesDone > before.BytesDone {
 			break
 		}
@@ -104,7 +105,7 @@ func (r *run) restartNode() error {
 				if err == nil && !bytes.Equal(reply.Value, value) {
 					return fmt.Errorf("key %q of %s has the wrong value", key, d.TableName(t))
 				}
-				if err == nil || !sleep(ctx, retryPause) {
+				if err == nil || !parallel.Sleep(ctx, retryPause) {
 					return err
 				}
 			}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -137,7 +138,7 @@ func (r *run) follow(ctx context.Context, submit submit, each func(*api.Job)) (*
 		latest, err := r.Admin.GetJob(ctx, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(pollInterval.Milliseconds())})
 		if err == nil {
 			job = latest
-		} else if status.Code(err) != codes.Unavailable || !sleep(ctx, pollInterval) {
+		} else if status.Code(err) != codes.Unavailable || !parallel.Sleep(ctx, pollInterval) {
 			return job, fmt.Errorf("follow the job: %w", err)
 		}
 	}
@@ -154,7 +155,7 @@ func describe(job *api.Job) string {
 
 func (r *run) strikeOnTime(ctx context.Context, start time.Time, events []Event) error {
 	for _, event := range events {
-		if !sleep(ctx, time.Until(start.Add(seconds(event.At*r.scenario.healthyFloor(r.Bytes))))) {
+		if !parallel.Sleep(ctx, time.Until(start.Add(seconds(event.At*r.scenario.healthyFloor(r.Bytes))))) {
 			return nil
 		}
 		if err := r.strike(ctx, event.Kind); err != nil && ctx.Err() == nil {

@@ -232,12 +232,3 @@ func (r *run) checkShape() error {
 	r.set(byteSkew, bytes.Skew())
 	return nil
 }
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

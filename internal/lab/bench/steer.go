@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -47,7 +48,7 @@ func putFirst(rank int, at float64) steering {
 			request.First = names
 		}
 		return func(ctx context.Context) (map[string]float64, error) {
-			sleep(ctx, seconds(at*r.scenario.healthyFloor(r.Bytes)))
+			parallel.Sleep(ctx, seconds(at*r.scenario.healthyFloor(r.Bytes)))
 			asked := time.Now()
 			if at > 0 {
 				if _, err := r.Admin.ControlJob(ctx, &api.ControlJobRequest{Id: jobID, Action: api.ControlJobRequest_ACTION_FIRST, First: names}); err != nil {
@@ -64,7 +65,7 @@ func putFirst(rank int, at float64) steering {
 }
 
 func (r *run) awaitTable(ctx context.Context, name string) error {
-	for sleep(ctx, retryPause) {
+	for parallel.Sleep(ctx, retryPause) {
 		for table, err := range r.Client.Tables(ctx, name) {
 			if err != nil || table.State == client.StateReady {
 				return err
@@ -86,9 +87,9 @@ func changeLimits(r *run, request *api.RestoreRequest) func(context.Context) (ma
 					return nil, err
 				}
 			}
-			sleep(ctx, limitGrace)
+			parallel.Sleep(ctx, limitGrace)
 			start, before := time.Now(), r.Meter.Stats().Bytes
-			if !sleep(ctx, limitPeriod-limitGrace) {
+			if !parallel.Sleep(ctx, limitPeriod-limitGrace) {
 				return nil, ctx.Err()
 			}
 			ratio := float64(r.Meter.Stats().Bytes-before) / time.Since(start).Seconds() / float64(limit(i))

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const diskInterval = time.Second
@@ -112,7 +113,7 @@ func (r *run) watchDisk() (stop func()) {
 	peak := make(chan int64)
 	go func() {
 		most := r.diskUsed()
-		for sleep(ctx, diskInterval) {
+		for parallel.Sleep(ctx, diskInterval) {
 			most = max(most, r.diskUsed())
 		}
 		peak <- most

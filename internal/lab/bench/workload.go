@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -70,7 +71,7 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 
 	var mu sync.Mutex
 	var operations sync.WaitGroup
-	for due := time.Now(); sleep(stop, time.Until(due)); due = due.Add(time.Second / time.Duration(w.rate)) {
+	for due := time.Now(); parallel.Sleep(stop, time.Until(due)); due = due.Add(time.Second / time.Duration(w.rate)) {
 		high, low := bits.Mul64(zipf.Uint64()+1, scatterPrime)
 		n := bits.Rem64(high, low, pairs)
 		t := sort.Search(d.Tables, func(t int) bool { return ends[t] > n })
