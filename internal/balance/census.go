@@ -115,11 +115,8 @@ func leading(m *member) int  { return m.leading }
 
 // required returns the bounds that P5 sets on a count.
 func (c *census) required(count func(*member) int) bounds {
-	mean, factor := c.mean(count), 1.25
-	if c.mean(replicas) >= tightMean && !slices.ContainsFunc(c.members, func(m *member) bool { return m.exempt }) {
-		factor = 1.05
-	}
-	return bounds{int(mean / 2), Most(mean, factor)}
+	mean, faults := c.mean(count), slices.ContainsFunc(c.members, func(m *member) bool { return m.exempt })
+	return bounds{int(mean / 2), Most(mean, factor(c.mean(replicas), faults))}
 }
 
 // wanted returns the bounds to work towards now.

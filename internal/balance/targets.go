@@ -17,10 +17,19 @@ const maxFilling = 8
 // Most returns the largest count that P5 allows a node, given its factor over the mean.
 func Most(mean, factor float64) int { return int(max(mean*factor+1e-9, math.Ceil(mean-1e-9))) }
 
+// factor returns P5's factor over the mean, given the mean count of replicas.
+func factor(mean float64, faults bool) float64 {
+	if mean >= tightMean && !faults {
+		return 1.05
+	}
+	return 1.25
+}
+
 // Target is a node that can take replicas, with what it holds and has been given in this round.
 type Target struct {
 	Name, Zone string
 	Replicas   int
+	Bytes      int64
 	Filling    int
 	Room       int64
 }
@@ -32,8 +41,9 @@ type Round struct {
 	Targets  []*Target
 	Commands []*pb.Command
 
-	most, tight int // replicas that P5 allows one node, with faults and without
-	busy        map[uint64]bool
+	mean, meanBytes float64 // of a node
+	most, tight     int     // replicas that P5 allows one node, with faults and without
+	busy            map[uint64]bool
 	// jobPatience is how long an absent node may hold up a job now. Repair sets it.
 	jobPatience time.Duration
 }
@@ -43,10 +53,14 @@ func NewRound(v *health.View) *Round {
 	r := &Round{View: v, busy: map[uint64]bool{}}
 	for _, n := range v.Usable() {
 		h := v.Holding(n.Name)
-		r.Targets = append(r.Targets, &Target{Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Filling: filling(v, n), Room: Room(v, n.Name)})
+		r.Targets = append(r.Targets, &Target{
+			Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Bytes: h.Bytes, Filling: filling(v, n), Room: Room(v, n.Name),
+		})
+		r.meanBytes += float64(h.Bytes)
 	}
-	mean := float64(catalog.Copies*v.ShardCount()) / float64(max(1, len(r.Targets)))
-	r.most, r.tight = Most(mean, 1.25), Most(mean, 1.05)
+	nodes := float64(max(1, len(r.Targets)))
+	r.mean, r.meanBytes = float64(catalog.Copies*v.ShardCount())/nodes, r.meanBytes/nodes
+	r.most, r.tight = Most(r.mean, 1.25), Most(r.mean, 1.05)
 	return r
 }
 
@@ -86,11 +100,19 @@ func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
 // Crowded reports whether one more replica would put t past P5.
 func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
 
+// StaysEven reports whether P5 holds for both nodes, with no allowance for
+// faults, once a replica of so many bytes has gone from one to the other.
+func (r *Round) StaysEven(from, to *Target, bytes int64) bool {
+	factor := factor(r.mean, false)
+	return from.Replicas > int(r.mean/2) && to.Replicas < Most(r.mean, factor) && float64(to.Bytes+bytes) <= factor*r.meanBytes
+}
+
 // Move orders one of s's replicas to t.
 func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {
 	r.Add(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(s), Replica: from.Id, To: t.Name}}}, s)
 	if t.Name != from.Node {
 		t.Replicas++
+		t.Bytes += s.StoredBytes
 	}
 	t.Room -= s.StoredBytes
 	if s.State == pb.Shard_SEALED {

@@ -53,6 +53,9 @@ func (v *View) count(s *pb.Shard, sign int64) {
 	for _, r := range s.Replicas {
 		n, left := v.nodes[r.Node], v.Left(s, r)
 		f.Left += sign * left
+		if report := v.lastReport(s, r); left > 0 && report.GetFetched() >= s.StoredBytes {
+			n.Piled += sign * s.StoredBytes
+		}
 		f.Fetched += sign * max(0, s.StoredBytes-left)
 		f.StoreLeft -= n.StoreLeft(s.Job)
 		if n.Left[s.Job] += sign * left; n.Left[s.Job] == 0 {
@@ -89,9 +92,11 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 	v.setJobs(n, jobs)
 	if v.working(n) {
 		n.meter.add(v.Now, received)
+		n.finished.add(v.Now, n.justLoaded)
 	} else {
-		n.meter.pause()
+		n.pause()
 	}
+	n.justLoaded = 0
 }
 
 // setJobs replaces a node's reports on jobs, which say what it will copy from peers.
@@ -134,6 +139,37 @@ func (n *Status) Rate() (rate float64, current bool) { return n.meter.rate, n.Li
 func (n *Status) RateOver(span time.Duration) (float64, bool) {
 	rate, ok := n.meter.over(span)
 	return rate, ok && n.Live
+}
+
+// Speed is RateOver with credit for the replicas that the node has synced, attached and
+// read back meanwhile, since a node that is busy with those may download nothing.
+func (n *Status) Speed(span time.Duration) (float64, bool) {
+	fetched, ok := n.RateOver(span)
+	loaded, _ := n.finished.over(span)
+	return max(fetched, (fetched+loaded)/2), ok
+}
+
+// Watched returns the longest span over which the node's rates are known.
+func (n *Status) Watched() time.Duration {
+	samples := n.meter.samples
+	if len(samples) == 0 {
+		return 0
+	}
+	return samples[len(samples)-1].at.Sub(samples[0].at)
+}
+
+// Usual returns the node's speed over all that is remembered of its last spell of work, or zero.
+func (n *Status) Usual() float64 {
+	if speed, ok := n.Speed(n.Watched()); ok {
+		return speed
+	}
+	return n.usual
+}
+
+func (n *Status) pause() {
+	n.usual = n.Usual()
+	n.meter.pause()
+	n.finished.pause()
 }
 
 // meter measures rates over sliding windows of uninterrupted work.

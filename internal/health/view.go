@@ -38,12 +38,17 @@ type Status struct {
 	Free        int64
 	// Left holds, by job, the bytes that the node has yet to load.
 	Left map[uint64]int64
+	// Piled is the bytes of the replicas that it has fetched whole, and has yet to attach or read back.
+	Piled int64
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
 
 	since   time.Time                    // when it stopped being live
 	reports map[uint64]*pb.ReplicaReport // nil until it first connects
-	meter   meter
+
+	meter, finished meter   // of bytes received, and of replicas loaded; fed and paused together
+	justLoaded      int64   // bytes that finished has yet to be fed
+	usual           float64 // its speed before the meters last paused
 }
 
 // New returns the view of a leader that has heard from nobody yet. The owner
@@ -105,7 +110,7 @@ func (v *View) Connect(node string) {
 		v.setJobs(n, nil)
 	}
 	n.Live = true
-	n.meter.pause()
+	n.pause()
 }
 
 // Disconnect notes that a node's session has ended. Its reports stop counting.
@@ -121,6 +126,9 @@ func (v *View) Take(node string, report *pb.Report) {
 	n := v.nodes[node]
 	for _, r := range report.Replicas {
 		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
+			if was := n.reports[r.Shard]; was != nil && was.State == pb.ReplicaReport_LOADING && r.State == pb.ReplicaReport_LOADED {
+				n.justLoaded += r.Fetched
+			}
 			v.setReport(n, r.Shard, r)
 			v.Touch(r.Shard)
 		}

@@ -55,7 +55,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		}
 		if working = append(working, n.Name); waiting(status) {
 			starved++
-		} else if pace.lags(status, 0) && pace.lags(status, recent) {
+		} else if pace.crawls(status, recent) {
 			lagging = append(lagging, n.Name)
 		}
 	}

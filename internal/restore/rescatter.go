@@ -12,91 +12,15 @@ import (
 )
 
 const (
-	// slowShare is the share of the median rate under which a node is slow.
-	// Behind a full store every node is equally slow, and nothing moves.
-	slowShare = 0.5
 	// margin is the least gain, in seconds, that is worth a move.
 	margin = 0.5
-	// evidence is the share of the time left for which a node must have been slow. Early in a
-	// job much is at stake and nothing is lost by waiting, as the others have work of their own.
-	evidence = 0.25
-	// firstVerdict is how long a node with a clean record must have been slow, and how late it must
-	// look. The verdict loosens P5 for the whole job, which a second or two is not worth.
-	firstVerdict = 3 * time.Second
 	// helpers is how many nodes may take work from one slow node in one round.
 	helpers = 48
 	// stuck is how long a node must have been slow before it loses a replica that it has fetched whole.
 	stuck = 10 * time.Second
 )
 
-// pace is how fast the nodes load, and when each will be done.
-type pace struct {
-	median float64            // bytes a second
-	rate   map[string]float64 // the median, for a node not yet measured
-	eta    map[string]float64 // seconds
-	slow   []string
-}
-
-func measure(v *health.View) pace {
-	p := pace{rate: map[string]float64{}, eta: map[string]float64{}}
-	nodes := v.Usable()
-	var rates, etas []float64
-	for _, n := range nodes {
-		if rate, current := v.Status(n.Name).Rate(); current || rate > 0 {
-			p.rate[n.Name] = max(rate, 1)
-			rates = append(rates, rate)
-		}
-	}
-	if p.median = median(rates); p.median == 0 {
-		return p
-	}
-	for _, n := range nodes {
-		p.rate[n.Name] = cmp.Or(p.rate[n.Name], p.median)
-		p.eta[n.Name] = float64(v.Status(n.Name).Backlog()) / p.rate[n.Name]
-		etas = append(etas, p.eta[n.Name])
-	}
-	left := median(etas)
-	span := time.Duration(min(evidence*left, health.Memory.Seconds()) * float64(time.Second))
-	for _, n := range nodes {
-		status := v.Status(n.Name)
-		if p.eta[n.Name] <= 1.5*left+2*margin || waiting(status) || !p.lags(status, 0) || !p.lags(status, span) {
-			continue
-		}
-		rate, known := status.RateOver(firstVerdict)
-		late := known && rate < slowShare*p.median && float64(status.Backlog()) > rate*(1.5*left+firstVerdict.Seconds())
-		if late || slices.ContainsFunc(v.Running(), func(job *pb.JobRecord) bool { return slices.Contains(job.ExemptNodes, n.Name) }) {
-			p.slow = append(p.slow, n.Name)
-		}
-	}
-	return p
-}
-
-// lags reports whether a node has been slow over the last span.
-func (p pace) lags(status *health.Status, span time.Duration) bool {
-	rate, known := status.RateOver(span)
-	return known && rate < slowShare*p.median
-}
-
-// waiting reports whether a node's rate is set by the peers that it copies from, and so says nothing about it.
-func waiting(status *health.Status) bool {
-	for _, job := range status.Jobs {
-		if job.Waiting && job.Trouble == "" {
-			return true
-		}
-	}
-	return false
-}
-
-func median(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
-}
-
-// Rescatter moves unfinished replicas from slow nodes to nodes that will
-// finish them sooner, within P5. Started replicas move too, last of all.
+// Rescatter moves unfinished replicas to nodes that will finish them sooner, within P5.
 func Rescatter(r *balance.Round) {
 	v := r.View
 	movable := map[uint64]bool{}
@@ -110,9 +34,16 @@ func Rescatter(r *balance.Round) {
 	}
 	relieve(r, movable)
 	p := measure(v)
+	rescue(r, p, movable)
+	share(r, p, movable)
+}
+
+// rescue takes from each slow node all that others will finish sooner. Started replicas move too, last of all.
+func rescue(r *balance.Round, p pace, movable map[uint64]bool) {
 	if len(p.slow) == 0 {
 		return
 	}
+	v := r.View
 	soonest := slices.DeleteFunc(slices.Clone(r.Targets), r.Crowded)
 	slices.SortStableFunc(soonest, func(a, b *balance.Target) int { return cmp.Compare(p.eta[a.Name], p.eta[b.Name]) })
 	for _, node := range p.slow {

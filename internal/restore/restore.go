@@ -5,7 +5,9 @@
 //
 //	plan.go       open the job, then write its tables and its scattered shards
 //	orders.go     tell each node what to load, and how fast
+//	pace.go       judge which nodes are slow
 //	rescatter.go  move unfinished replicas away from slow nodes
+//	share.go      let nodes that run out of work take some from the others
 //	step.go       seal each shard when it is loaded and verified; publish its tables
 //	finish.go     succeed once the cluster is whole, compact and even; resume after damage
 //	progress.go   describe all this to the operator

@@ -17,7 +17,7 @@ func (w *world) checkCatalog() {
 	c := w.catalog
 	var end []byte
 	replicas := map[string]int{}
-	left := map[uint64]int64{}
+	left, piled := map[uint64]int64{}, map[string]int64{}
 	for s := range c.ShardsFrom(nil) {
 		if bytes.Compare(s.Start, end) < 0 {
 			w.t.Fatalf("shard %d overlaps the one before it", s.Id)
@@ -29,6 +29,9 @@ func (w *world) checkCatalog() {
 			replicas[r.Node]++
 			if s.State == pb.Shard_LOADING {
 				left[s.Job] += w.view.Left(s, r)
+				if w.view.Left(s, r) == 1 {
+					piled[r.Node] += s.StoredBytes
+				}
 			}
 		}
 		if len(nodes) != catalog.Copies || s.Member(s.Leader) == nil {
@@ -38,6 +41,11 @@ func (w *world) checkCatalog() {
 	for _, name := range w.names {
 		if got := c.Holding(name).Replicas; got != replicas[name] {
 			w.t.Fatalf("%s counts %d replicas and has %d", name, got, replicas[name])
+		}
+	}
+	for _, name := range w.names {
+		if got := w.view.Status(name).Piled; got < 0 || got > piled[name] {
+			w.t.Fatalf("%s counts %d bytes piled up and has at most %d", name, got, piled[name])
 		}
 	}
 	for _, job := range c.Jobs() {
@@ -110,10 +118,13 @@ func (w *world) checkEven(exempt ...string) {
 	}
 	usable := w.view.Usable()
 	for copies, counts := range map[int]map[string]int{catalog.Copies: replicas, 1: leaders} {
-		mean := float64(copies*w.catalog.ShardCount()) / float64(len(usable))
+		mean, factor := float64(copies*w.catalog.ShardCount())/float64(len(usable)), 1.25
+		if len(exempt) == 0 && catalog.Copies*w.catalog.ShardCount() >= 32*len(usable) {
+			factor = 1.05
+		}
 	nodes:
 		for _, n := range usable {
-			if float64(counts[n.Name]) > max(1.25*mean, math.Ceil(mean)) {
+			if float64(counts[n.Name]) > max(factor*mean+1e-9, math.Ceil(mean)) {
 				w.t.Fatalf("%s is over P5's maximum: %v", n.Name, counts)
 			}
 			for _, name := range exempt {

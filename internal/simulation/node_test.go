@@ -16,6 +16,10 @@ type node struct {
 	trouble  string // with its store
 	speed    int64  // bytes a step
 	received int64
+	// A node with one core downloads until pileUp replicas are fetched, and then only reads those
+	// back, each for as long as it took to fetch. Zero makes reading back free.
+	pileUp   int
+	draining bool
 	replicas map[uint64]*replica // by shard
 	sent     map[uint64]string   // the last report on each shard, in this session
 }
@@ -23,6 +27,7 @@ type node struct {
 type replica struct {
 	id, epoch uint64
 	fetched   int64
+	read      int64
 	state     pb.ReplicaReport_State
 	frozenGen uint64
 }
@@ -36,6 +41,9 @@ func (w *world) work(n *node) *pb.Report {
 		report.FreeBytes = 0
 	}
 	budget := n.speed
+	if n.pileUp > 0 {
+		budget -= w.readBack(n)
+	}
 	for _, id := range slices.Sorted(maps.Keys(held)) {
 		s := w.catalog.Shard(id)
 		member := s.ReplicaOn(n.record.Name, n.record.Disk)
@@ -69,6 +77,26 @@ func (w *world) work(n *node) *pb.Report {
 	return report
 }
 
+// readBack works off the pile of a node with one core, if it is time to, and returns the budget that this took.
+func (w *world) readBack(n *node) (used int64) {
+	var pile []*replica
+	fetching := false
+	for _, id := range slices.Sorted(maps.Keys(n.replicas)) {
+		if r := n.replicas[id]; r.state == pb.ReplicaReport_LOADING && r.fetched == w.catalog.Shard(id).StoredBytes {
+			pile = append(pile, r)
+		} else if r.state == pb.ReplicaReport_LOADING {
+			fetching = true
+		}
+	}
+	if n.draining = len(pile) >= n.pileUp || len(pile) > 0 && (n.draining || !fetching); n.draining {
+		for _, r := range pile {
+			take := min(n.speed-used, r.fetched-r.read)
+			r.read, used = r.read+take, used+take
+		}
+	}
+	return used
+}
+
 func (w *world) newReplica(n *node, s *pb.Shard, member *pb.Replica) *replica {
 	r := &replica{id: member.Id}
 	switch {
@@ -93,7 +121,7 @@ func (w *world) load(n *node, s *pb.Shard, r *replica, budget *int64) *pb.Replic
 	}
 	take := max(0, min(*budget, s.StoredBytes-r.fetched))
 	r.fetched, *budget, n.received = r.fetched+take, *budget-take, n.received+take
-	if said.Fetched = r.fetched; r.fetched < s.StoredBytes {
+	if said.Fetched = r.fetched; r.fetched < s.StoredBytes || n.pileUp > 0 && r.read < r.fetched {
 		return said
 	}
 	sum := &pb.Totals{}

@@ -102,6 +102,11 @@ func TestSlowTakeoverMovesNothing(t *testing.T) {
 		w.nodes[name].up = true
 		w.connect(w.nodes[name])
 		w.step()
+		for _, n := range w.nodes {
+			if !n.up {
+				w.work(n) // a node loads on while it looks for the leader
+			}
+		}
 	}
 	if w.finish(job); job.Moved > 0 {
 		t.Errorf("%d replicas moved, away from %v", job.Moved, job.ExemptNodes)
