@@ -8,7 +8,8 @@ import (
 
 // shareOut returns how many of the shards each cell gets: each in turn goes to
 // the cell that it leaves least loaded, among those with disk and within P5.
-func (c *cluster) shareOut(cells [][]int32, shards int) []int {
+// It also reports whether there always was such a cell.
+func (c *cluster) shareOut(cells [][]int32, shards int) (counts []int, withinP5 bool) {
 	type account struct {
 		held           int     // replicas before this job
 		room, withinP5 int     // shards that it can take
@@ -16,7 +17,8 @@ func (c *cluster) shareOut(cells [][]int32, shards int) []int {
 		rank           int     // of its next shard: 0 is fine, higher is worse
 		load           float64 // per node, with its next shard
 	}
-	counts, accounts := make([]int, len(cells)), make([]account, len(cells))
+	accounts := make([]account, len(cells))
+	counts, withinP5 = make([]int, len(cells)), true
 	update := func(i int) {
 		a := &accounts[i]
 		a.load = float64(a.held+Copies*(counts[i]+1)) / a.width
@@ -44,10 +46,11 @@ func (c *cluster) shareOut(cells [][]int32, shards int) []int {
 				best = i
 			}
 		}
+		withinP5 = withinP5 && counts[best] < accounts[best].withinP5
 		counts[best]++
 		update(best)
 	}
-	return counts
+	return counts, withinP5
 }
 
 // capacity returns how many shards, up to most, fit on a cell's nodes if each

@@ -109,16 +109,38 @@ func TestFreshClusterGetsExactCounts(t *testing.T) {
 	})
 }
 
-// A later job can, rarely, find every node of a fitting zone at its limit, and
-// only moving an older shard helps.
+// checkSeries places jobs one after another, and checks P5 after each. If the nodes that may
+// take a replica may not lead all of a job's shards, no placement keeps P5. Then it must be
+// enough to hand over the leads of older shards, as the balancer does before the job succeeds.
+func checkSeries(t rapid.TB, nodes []Node, jobs []int) {
+	t.Helper()
+	var teams []team
+	for _, shards := range jobs {
+		c, leads := newCluster(nodes, equalShards(shards)), 0
+		for _, n := range nodes {
+			leads += oneIf(n.Replicas < c.limit) * (c.leadLimit - n.Leaders)
+		}
+		if teams = append(teams, place(t, equalShards(shards), nodes).Replicas...); leads < shards {
+			e := election{teams: teams}
+			for _, n := range nodes {
+				e.leads = append(e.leads, n.Leaders)
+			}
+			e.level(slices.Concat(c.cells()...))
+			for i := range nodes {
+				nodes[i].Leaders = e.leads[i]
+			}
+		}
+		checkP5(t, nodes)
+	}
+}
+
 func TestTotalsKeepP5OverManyJobs(t *testing.T) {
+	checkSeries(t, evenZones(51, 3), []int{25, 9})      // the last places lie in two cells
+	checkSeries(t, evenZones(57, 3), []int{26, 19, 12}) // a node that leads nothing is full
 	rapid.Check(t, func(t *rapid.T) {
 		zones := rapid.SampledFrom([]int{1, 3}).Draw(t, "zones")
 		nodes := evenZones(max(3, zones*rapid.IntRange(1, 80/zones).Draw(t, "perZone")), zones)
-		for _, shards := range rapid.SliceOfN(rapid.IntRange(1, 150), 1, 6).Draw(t, "jobs") {
-			place(t, equalShards(shards), nodes)
-			checkP5(t, nodes)
-		}
+		checkSeries(t, nodes, rapid.SliceOfN(rapid.IntRange(1, 150), 1, 6).Draw(t, "jobs"))
 	})
 }
 

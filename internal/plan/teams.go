@@ -10,7 +10,15 @@ import (
 func (c *cluster) teams(shards int, random *rand.Rand) []team {
 	teams := make([]team, 0, shards)
 	cells := c.cells()
-	for i, count := range c.shareOut(cells, shards) {
+	counts, withinP5 := c.shareOut(cells, shards)
+	// Where P5 leaves no slack, the last places may lie one or two to a cell. Nodes
+	// with that few replicas need no cells to keep their partners few.
+	if !withinP5 && c.limit*(Copies-1) < maxCell {
+		all := slices.Concat(cells...)
+		slices.SortStableFunc(all, func(a, b int32) int { return c.zone[a] - c.zone[b] })
+		cells, counts = [][]int32{all}, []int{shards}
+	}
+	for i, count := range counts {
 		quota, leads := c.quotas(cells[i], count)
 		own := deal(cells[i], quota, count)
 		c.mix(own, random)
