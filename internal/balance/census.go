@@ -47,6 +47,8 @@ type census struct {
 	byName  map[string]*member
 	// settling means that a job waits for the bounds, so only moves that they need are made.
 	settling bool
+	// faults means that each such job has named a node, so that P5's looser bound applies.
+	faults bool
 	// moving means that an earlier order that changes the counts is still being carried out.
 	moving bool
 }
@@ -54,9 +56,9 @@ type census struct {
 func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	v := r.View
 	c := &census{Round: r, yield: yield, byName: map[string]*member{}, settling: len(settling) > 0}
+	c.faults = c.settling && !slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return len(job.ExemptNodes) == 0 })
 	for _, t := range r.Targets {
-		owed := slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return !slices.Contains(job.ExemptNodes, t.Name) })
-		c.byName[t.Name] = &member{Target: t, exempt: c.settling && !owed}
+		c.byName[t.Name] = &member{Target: t, exempt: c.settling && exempt(settling, t.Name)}
 		c.members = append(c.members, c.byName[t.Name])
 	}
 	for s := range v.ShardsInPieces(nil, pieceShards, yield) {
@@ -115,8 +117,8 @@ func leading(m *member) int  { return m.leading }
 
 // required returns the bounds that P5 sets on a count.
 func (c *census) required(count func(*member) int) bounds {
-	mean, faults := c.mean(count), slices.ContainsFunc(c.members, func(m *member) bool { return m.exempt })
-	return bounds{int(mean / 2), Most(mean, factor(c.mean(replicas), faults))}
+	mean := c.mean(count)
+	return bounds{int(mean / 2), Most(mean, factor(c.mean(replicas), c.faults))}
 }
 
 // wanted returns the bounds to work towards now.

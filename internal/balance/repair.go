@@ -38,6 +38,9 @@ func (b *Balancer) Repair(r *Round) {
 		suspects[id] = struct{}{}
 	}
 	running := v.Running()
+	if len(running) > 0 && len(suspects) > 0 {
+		r.speeds, _ = v.Speeds()
+	}
 	exempted := map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(suspects)) {
 		s := v.Shard(id)
@@ -115,6 +118,11 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 	t := r.Best(s, from, func(t *Target) float64 {
 		if t.Name == from.Node {
 			return 0 // staying put keeps the balance as it was
+		}
+		// A job waits for the last copy, and the nodes with the fewest replicas may be the slowest.
+		if speed := r.speeds[t.Name]; speed > 0 {
+			given := t.Bytes - v.Holding(t.Name).Bytes // in this round
+			return (v.Status(t.Name).Ahead() + float64(given+int64(t.Filling+1)*s.StoredBytes)) / speed
 		}
 		return float64(t.Replicas)
 	})

@@ -43,9 +43,11 @@ type Round struct {
 
 	mean, meanBytes float64 // of a node
 	most, tight     int     // replicas that P5 allows one node, with faults and without
+	loose           bool    // the running jobs have named a usable node, and so may end at the looser bound
 	busy            map[uint64]bool
-	// jobPatience is how long an absent node may hold up a job now. Repair sets it.
+	// Repair sets these: how long an absent node may hold up a job now, and while one runs, how fast nodes load.
 	jobPatience time.Duration
+	speeds      map[string]float64
 }
 
 // NewRound starts a pass over the cluster as v has it.
@@ -60,8 +62,18 @@ func NewRound(v *health.View) *Round {
 	}
 	nodes := float64(max(1, len(r.Targets)))
 	r.mean, r.meanBytes = float64(catalog.Copies*v.ShardCount())/nodes, r.meanBytes/nodes
+	jobs := v.Running()
+	r.loose = len(jobs) > 0 && slices.ContainsFunc(r.Targets, func(t *Target) bool { return exempt(jobs, t.Name) })
 	r.most, r.tight = Most(r.mean, 1.25), Most(r.mean, 1.05)
+	if r.loose {
+		r.tight = r.most
+	}
 	return r
+}
+
+// exempt reports whether none of the jobs owes a node P5's minimum.
+func exempt(jobs []*pb.JobRecord, node string) bool {
+	return !slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool { return !slices.Contains(job.ExemptNodes, node) })
 }
 
 // filling counts the snapshots that are on their way to a node. One that cannot
@@ -100,10 +112,10 @@ func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
 // Crowded reports whether one more replica would put t past P5.
 func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
 
-// StaysEven reports whether P5 holds for both nodes, with no allowance for
-// faults, once a replica of so many bytes has gone from one to the other.
+// StaysEven reports whether P5 holds for both nodes, with no allowance for any further
+// fault, once a replica of so many bytes has gone from one to the other.
 func (r *Round) StaysEven(from, to *Target, bytes int64) bool {
-	factor := factor(r.mean, false)
+	factor := factor(r.mean, r.loose)
 	return from.Replicas > int(r.mean/2) && to.Replicas < Most(r.mean, factor) && float64(to.Bytes+bytes) <= factor*r.meanBytes
 }
 

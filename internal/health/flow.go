@@ -1,6 +1,8 @@
 package health
 
 import (
+	"cmp"
+	"slices"
 	"sort"
 	"time"
 
@@ -91,6 +93,7 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 	}
 	v.setJobs(n, jobs)
 	if v.working(n) {
+		n.Worked = v.Now
 		n.meter.add(v.Now, received)
 		n.finished.add(v.Now, n.justLoaded)
 	} else {
@@ -149,28 +152,50 @@ func (n *Status) Speed(span time.Duration) (float64, bool) {
 	return max(fetched, (fetched+loaded)/2), ok
 }
 
-// Watched returns the longest span over which the node's rates are known.
-func (n *Status) Watched() time.Duration {
-	samples := n.meter.samples
-	if len(samples) == 0 {
-		return 0
+// usual returns the node's speed over all that is remembered of its last spell of work: at least 1, or 0 if unknown.
+func (n *Status) usual() float64 {
+	if samples := n.meter.samples; len(samples) > 0 {
+		if speed, ok := n.Speed(samples[len(samples)-1].at.Sub(samples[0].at)); ok {
+			return max(speed, 1)
+		}
 	}
-	return samples[len(samples)-1].at.Sub(samples[0].at)
-}
-
-// Usual returns the node's speed over all that is remembered of its last spell of work, or zero.
-func (n *Status) Usual() float64 {
-	if speed, ok := n.Speed(n.Watched()); ok {
-		return speed
-	}
-	return n.usual
+	return n.formerly
 }
 
 func (n *Status) pause() {
-	n.usual = n.Usual()
+	n.formerly = n.usual()
 	n.meter.pause()
 	n.finished.pause()
 }
+
+// Speeds returns the usual speed of each usable node, and their median, which
+// stands in for a node not yet measured. All are zero if none has been.
+func (v *View) Speeds() (speeds map[string]float64, median float64) {
+	speeds = map[string]float64{}
+	var known []float64
+	for _, n := range v.Usable() {
+		if speeds[n.Name] = v.nodes[n.Name].usual(); speeds[n.Name] > 0 {
+			known = append(known, speeds[n.Name])
+		}
+	}
+	median = Median(known)
+	for name, speed := range speeds {
+		speeds[name] = cmp.Or(speed, median)
+	}
+	return speeds, median
+}
+
+// Median sorts values and returns the middle one, or zero.
+func Median(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// Ahead returns the node's work left, in bytes. A replica that is fetched counts as half done.
+func (n *Status) Ahead() float64 { return float64(n.Backlog() + n.Piled/2) }
 
 // meter measures rates over sliding windows of uninterrupted work.
 type meter struct {

@@ -40,6 +40,8 @@ type Status struct {
 	Left map[uint64]int64
 	// Piled is the bytes of the replicas that it has fetched whole, and has yet to attach or read back.
 	Piled int64
+	// Worked is when it last reported while it had something to load.
+	Worked time.Time
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
 
@@ -48,7 +50,7 @@ type Status struct {
 
 	meter, finished meter   // of bytes received, and of replicas loaded; fed and paused together
 	justLoaded      int64   // bytes that finished has yet to be fed
-	usual           float64 // its speed before the meters last paused
+	formerly        float64 // its speed before the meters last paused
 }
 
 // New returns the view of a leader that has heard from nobody yet. The owner

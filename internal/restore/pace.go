@@ -1,17 +1,18 @@
 package restore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 const (
 	// slowShare is the share of the median speed under which a node is slow. Healthy machines
-	// differ by up to a factor of two. Behind a full store every node is equally slow.
+	// differ by up to a factor of two.
 	slowShare = 0.4
 	// evidence is the share of the time left for which a node must have been slow. Early in a
 	// job much is at stake and nothing is lost by waiting, as the others have work of their own.
@@ -23,6 +24,8 @@ const (
 	// lumpShards shards, and over pileTimes what it has fetched and not finished.
 	lumpShards = 2
 	pileTimes  = 4
+	// A store that sends under slack of its mean rate so far is not full.
+	slack = 0.6
 )
 
 // pace is how fast the nodes load, and when each will be done.
@@ -32,35 +35,39 @@ type pace struct {
 	rate   map[string]float64 // the median, for a node not yet measured
 	eta    map[string]float64 // seconds
 	slow   []string
+	// contended means that the store may be full, and shared out unfairly. Nodes find that out by
+	// copying from peers, so it stays open only while a job forbids that and keeps the store busy.
+	contended bool
 }
 
 func measure(v *health.View) pace {
-	p := pace{rate: map[string]float64{}, eta: map[string]float64{}}
+	p := pace{eta: map[string]float64{}}
 	nodes, jobs := v.Usable(), v.Running()
 	for _, job := range jobs {
 		p.shard = max(p.shard, float64(job.Bytes)/float64(max(1, job.Shards)))
 	}
-	var rates, etas []float64
+	if p.rate, p.median = v.Speeds(); p.median <= 1 {
+		return pace{}
+	}
+	var etas []float64
+	var inflow float64
 	for _, n := range nodes {
-		status := v.Status(n.Name)
-		if _, current := status.Rate(); current || status.Usual() > 0 {
-			p.rate[n.Name] = max(status.Usual(), 1)
-			rates = append(rates, status.Usual())
+		p.eta[n.Name] = v.Status(n.Name).Ahead() / p.rate[n.Name]
+		etas = append(etas, p.eta[n.Name])
+		// Those that were starved need a moment to take up what a finished node has left of the store.
+		if rate, _ := v.Status(n.Name).Rate(); v.Now.Sub(v.Status(n.Name).Worked) < firstVerdict {
+			inflow += rate
 		}
 	}
-	if p.median = median(rates); p.median == 0 {
-		return p
-	}
-	for _, n := range nodes {
-		p.rate[n.Name] = cmp.Or(p.rate[n.Name], p.median)
-		p.eta[n.Name] = ahead(v.Status(n.Name)) / p.rate[n.Name]
-		etas = append(etas, p.eta[n.Name])
-	}
-	left := median(etas)
+	p.contended = inflow > p.median && slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool {
+		fetched := float64(catalog.Copies*job.BytesSealed + v.Flow(job.Number).Fetched)
+		return job.Request.Source == api.Source_SOURCE_STORE && inflow*seconds(job.PlannedMs, v.Now.UnixMilli()) > slack*fetched
+	})
+	left := health.Median(etas)
 	for _, n := range nodes {
 		status := v.Status(n.Name)
 		span, late := duration(evidence*left), 2*margin
-		if !slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool { return slices.Contains(job.ExemptNodes, n.Name) }) {
+		if !named(jobs, n.Name) {
 			span, late = max(span, firstVerdict), firstVerdict.Seconds()
 		}
 		if waiting(status) || !p.crawls(status, 0) {
@@ -69,7 +76,7 @@ func measure(v *health.View) pace {
 		// It has slowed down, so its past says little.
 		rate, _ := status.RateOver(p.span(status, 0))
 		p.rate[n.Name] = max(rate, 1)
-		p.eta[n.Name] = ahead(status) / p.rate[n.Name]
+		p.eta[n.Name] = status.Ahead() / p.rate[n.Name]
 		if p.crawls(status, span) && p.eta[n.Name] > 1.5*left+late {
 			p.slow = append(p.slow, n.Name)
 		}
@@ -77,8 +84,10 @@ func measure(v *health.View) pace {
 	return p
 }
 
-// ahead returns a node's work left, in bytes. A replica that is fetched counts as half done.
-func ahead(status *health.Status) float64 { return float64(status.Backlog() + status.Piled/2) }
+// named reports whether one of the jobs already counts a node as slow or absent.
+func named(jobs []*pb.JobRecord, node string) bool {
+	return slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool { return slices.Contains(job.ExemptNodes, node) })
+}
 
 func duration(seconds float64) time.Duration {
 	return time.Duration(min(seconds, health.Memory.Seconds()) * float64(time.Second))
@@ -108,14 +117,6 @@ func waiting(status *health.Status) bool {
 		}
 	}
 	return false
-}
-
-func median(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
 }
 
 // troubled reports whether something stops a node's work on any job.

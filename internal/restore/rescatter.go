@@ -38,43 +38,56 @@ func Rescatter(r *balance.Round) {
 	share(r, p, movable)
 }
 
-// rescue takes from each slow node all that others will finish sooner. Started replicas move too, last of all.
+// rescue takes from each slow node all that others will finish sooner. Started replicas move too, last
+// of all. Where the store may be to blame, the node is not named, and P5 and the zones are kept in full.
 func rescue(r *balance.Round, p pace, movable map[uint64]bool) {
 	if len(p.slow) == 0 {
 		return
 	}
 	v := r.View
-	soonest := slices.DeleteFunc(slices.Clone(r.Targets), r.Crowded)
-	slices.SortStableFunc(soonest, func(a, b *balance.Target) int { return cmp.Compare(p.eta[a.Name], p.eta[b.Name]) })
-	for _, node := range p.slow {
-		targets := soonest[:min(helpers, len(soonest))]
-		moved, isStuck := false, p.lags(v.Status(node), stuck)
+	able := slices.DeleteFunc(slices.Clone(r.Targets), func(t *balance.Target) bool {
+		return r.Crowded(t) || troubled(v.Status(t.Name)) || p.rate[t.Name] < slowShare*p.median
+	})
+	slices.SortStableFunc(able, func(a, b *balance.Target) int { return cmp.Compare(p.eta[a.Name], p.eta[b.Name]) })
+	for _, from := range r.Targets {
+		node, status := from.Name, v.Status(from.Name)
+		if !slices.Contains(p.slow, node) {
+			continue
+		}
+		targets := able[:min(helpers, len(able))]
+		faulty := !p.contended || troubled(status) || named(v.Running(), node)
+		moved, isStuck := false, p.lags(status, stuck)
 		for _, w := range unfinished(v, node, movable) {
-			done := func(t *balance.Target) float64 {
-				if r.Crowded(t) || v.Status(t.Name).Jobs[w.shard.Job].GetTrouble() != "" {
-					return math.Inf(1)
-				}
-				if t.Zone != v.Node(node).Zone && r.Clashes(w.shard, w.replica, t.Zone) == len(w.shard.Replicas)-1 {
-					return math.Inf(1) // speed is not worth all replicas in one zone
-				}
-				if eta := p.eta[t.Name] + float64(w.shard.StoredBytes)/p.rate[t.Name]; eta+margin < p.eta[node] {
-					return eta
-				}
-				return math.Inf(1)
-			}
 			if r.Full() || r.Busy(w.shard) || w.left == 1 && !isStuck {
 				continue
+			}
+			clashes := r.Clashes(w.shard, w.replica, from.Zone)
+			if faulty && !slices.ContainsFunc(able, func(t *balance.Target) bool {
+				return !r.Crowded(t) && r.Clashes(w.shard, w.replica, t.Zone) <= clashes && r.Fits(w.shard, w.replica, t)
+			}) {
+				clashes = max(clashes, 1) // zones conflict with P5; but speed is not worth all replicas in one
+			}
+			done := func(t *balance.Target) float64 {
+				eta := p.eta[t.Name] + float64(w.shard.StoredBytes)/p.rate[t.Name]
+				if r.Crowded(t) || eta+margin >= p.eta[node] || r.Clashes(w.shard, w.replica, t.Zone) > clashes ||
+					!faulty && !r.StaysEven(from, t, w.shard.StoredBytes) {
+					return math.Inf(1)
+				}
+				return eta
 			}
 			if t := r.BestOf(targets, w.shard, w.replica, done); t != nil {
 				p.eta[t.Name] = done(t)
 				p.eta[node] -= float64(w.left) / p.rate[node]
 				r.Move(w.shard, w.replica, t)
+				from.Replicas--
 				moved = true
 			}
 		}
-		if moved {
+		if moved && faulty {
 			r.Exempt(node)
-			soonest = slices.Concat(soonest[len(targets):], targets) // the next slow node gets other helpers
+		}
+		if moved {
+			able = slices.Concat(able[len(targets):], targets) // the next slow node gets other helpers
 		}
 	}
 }

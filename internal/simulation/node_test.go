@@ -60,7 +60,7 @@ func (w *world) work(n *node) *pb.Report {
 		if s.State == pb.Shard_LOADING {
 			said = w.load(n, s, r, &budget)
 		} else {
-			said = w.replicate(n, s, r)
+			said = w.replicate(n, s, r, &budget)
 		}
 		said.Shard, said.Replica, said.State = id, r.id, r.state
 		if text := said.String(); text != n.sent[id] {
@@ -157,9 +157,15 @@ func (w *world) running(s *pb.Shard) (members []*pb.Replica) {
 	return members
 }
 
-func (w *world) replicate(n *node, s *pb.Shard, r *replica) *pb.ReplicaReport {
+func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.ReplicaReport {
 	running := w.running(s)
 	quorum := len(running) >= 2
+	if r.state == pb.ReplicaReport_JOINING && quorum && w.slowCopies {
+		take := min(*budget, s.StoredBytes-r.fetched)
+		if r.fetched, *budget = r.fetched+take, *budget-take; r.fetched < s.StoredBytes {
+			return &pb.ReplicaReport{}
+		}
+	}
 	switch {
 	case r.state == pb.ReplicaReport_LOADING:
 		w.t.Fatalf("shard %d was sealed before %s had loaded it", s.Id, n.record.Name)

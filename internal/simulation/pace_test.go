@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -67,4 +69,64 @@ func TestSlowNodeIsFoundAmongBusyOnes(t *testing.T) {
 			t.Errorf("at %d bytes a step, named %v", speed, job.ExemptNodes)
 		}
 	}
+}
+
+// Behind a full store, a node that has few requests in flight gets little, until the others have finished.
+func TestAnUnfairStoreNamesNobody(t *testing.T) {
+	for _, slow := range []bool{false, true} {
+		w := newWorld(t, 2, 12, 3)
+		job := w.submit("a", slices.Repeat([]int64{200 << 20}, 6))
+		job.Request.Source = api.Source_SOURCE_STORE
+		w.until("the job end", func() bool { // success checks P5's tighter bound on counts
+			weights, total := map[string]int64{}, int64(1)
+			for i, name := range w.names {
+				if w.view.Status(name).Backlog() > 0 {
+					weights[name] = []int64{1, 8, 8, 16}[i%4]
+					total += weights[name]
+				}
+			}
+			for _, name := range w.names {
+				w.nodes[name].speed = min(24<<20*max(weights[name], 1)/total, 16<<20)
+			}
+			if slow {
+				w.nodes["node-2"].speed = 100 << 10
+			}
+			return job.State != pb.JobRecord_RUNNING
+		})
+		if want := map[bool][]string{true: {"node-2"}}[slow]; !slices.Equal(job.ExemptNodes, want) || !slow && job.Outcome.Balance.ByteSkew > 1.05 {
+			t.Errorf("slow=%v: named %v, and ended at %v", slow, job.ExemptNodes, job.Outcome.Balance)
+		}
+	}
+}
+
+func TestWorkStaysInItsZoneWhileP5Allows(t *testing.T) {
+	for nodes, apart := range map[int]bool{24: true, 6: false} {
+		for _, dead := range []bool{false, true} {
+			w := newWorld(t, 3, nodes, 3)
+			job := w.submit("a", slices.Repeat([]int64{20 << 20}, 2*nodes))
+			if w.nodes["node-1"].speed /= 10; dead {
+				w.stop(w.nodes["node-1"])
+			}
+			w.finish(job)
+			most := balance.Most(float64(catalog.Copies*w.catalog.ShardCount())/float64(len(w.view.Usable())), 1.25)
+			if doubled, peer := w.doubledUp(), w.catalog.Holding("node-4").Replicas; apart != (doubled == 0) || !apart && peer < most {
+				t.Errorf("%d nodes, dead=%v: %d shards are doubled up, and a node of that zone holds %d of %d", nodes, dead, doubled, peer, most)
+			}
+		}
+	}
+}
+
+func TestADeadNodesReplicasAvoidSlowNodes(t *testing.T) {
+	w := newWorld(t, 4, 18, 1)
+	w.slowCopies = true
+	w.nodes["node-1"].speed /= 10
+	job := w.submit("a", slices.Repeat([]int64{300 << 20}, 6))
+	w.until("most of the job", func() bool { return job.BytesSealed > job.Bytes*3/4 })
+	before := w.catalog.Holding("node-1").Replicas
+	w.stop(w.nodes["node-2"])
+	steps := w.finish(job)
+	if after := w.catalog.Holding("node-1").Replicas; after > before {
+		t.Errorf("the slow node went from %d replicas to %d, and the job took %d more steps", before, after, steps)
+	}
+	t.Log(steps, "steps after the death")
 }

@@ -44,6 +44,7 @@ type world struct {
 	visited  int // shards that the leader has looked at after a change
 
 	tinyShards bool // jobs make a shard of every file
+	slowCopies bool // a snapshot arrives at its node's speed
 }
 
 func newWorld(t *testing.T, seed uint64, nodes, zones int) *world {
