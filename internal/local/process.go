@@ -138,8 +138,7 @@ func (c *Cluster) command(p Process) (*exec.Cmd, error) {
 	if p.Role == Node {
 		// Each Go runtime would otherwise keep threads and caches for every core of the machine.
 		// This comes first so that the user's own setting wins.
-		cores := runtime.GOMAXPROCS(0)
-		command.Env = []string{fmt.Sprintf("GOMAXPROCS=%d", min(cores, max(2, 4*cores/c.options.Nodes)))}
+		command.Env = []string{fmt.Sprint("GOMAXPROCS=", nodeCores(runtime.GOMAXPROCS(0), c.options.Nodes))}
 	}
 	command.Env = append(command.Env, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -150,6 +149,15 @@ func (c *Cluster) command(p Process) (*exec.Cmd, error) {
 		c.options.Launch(p, command)
 	}
 	return command, nil
+}
+
+// nodeCores returns how many cores each node may use at once. In a crowd, a second one is never
+// free, and waking a thread to look for work on it is a fifth of a node's CPU.
+func nodeCores(cores, nodes int) int {
+	if nodes > 8*cores {
+		return 1
+	}
+	return min(cores, max(2, 4*cores/nodes))
 }
 
 // signal sends signals to a process, if it is running, and returns its pid or zero.

@@ -176,6 +176,9 @@ func (r *Rig) launch(p local.Process, command *exec.Cmd) {
 	if r.config.Launch != nil {
 		r.config.Launch(p, command)
 	}
+	if p.Role == local.Node && r.config.Nodes > soloNodes {
+		giveWay(command)
+	}
 }
 
 func (r *Rig) killAll() error {
