@@ -20,7 +20,11 @@ const (
 func (m Mode) Copies() bool { return m == Trying || m == Shared }
 
 const (
-	sampleTime = 300 * time.Millisecond
+	// A sample lasts sampleTime. On a slow link it goes on until it holds sampleBytes, up to
+	// longestSample, since a few packets more or fewer would otherwise decide.
+	sampleTime    = 300 * time.Millisecond
+	sampleBytes   = 192 << 10
+	longestSample = time.Second
 	// The store's rate is measured until a sample is no more than rising times the last.
 	rising       = 1.2
 	maxMeasuring = 3 * time.Second
@@ -99,7 +103,7 @@ func (c *Chooser) Tick(s Sample) {
 		c.backlog += s.Time
 	}
 	c.starved = c.starved || !s.Hungry
-	if c.store.time < sampleTime {
+	if c.store.time < sampleTime || c.store.units+c.peers.units < sampleBytes && c.store.time < longestSample {
 		return
 	}
 	store, peers, starved := c.store.rate(), c.peers.rate(), c.starved

@@ -195,6 +195,29 @@ func TestChooserIsNotMisledByLeadersThatLag(t *testing.T) {
 	}
 }
 
+func TestChooserIsNotMisledByLumpsOnASlowLink(t *testing.T) {
+	// A link of 0.2 MB/s is the limit. It delivers in lumps, and holds back up to four of them.
+	const link, lump = 200e3, 8 << 10
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var c Chooser
+		held := 0.0
+		for at := tick; at < 90*time.Second; at += tick {
+			s := Sample{Time: tick, Hungry: true, Leads: true, Backlog: c.Mode().Copies(), Left: 1e12}
+			for held += link * tick.Seconds(); held >= lump*float64(1+random.IntN(5)); held -= lump {
+				if c.Mode().Copies() && random.IntN(2) == 0 {
+					s.Peers += lump
+				} else {
+					s.Store += lump
+				}
+			}
+			if c.Tick(s); c.Sharing() {
+				t.Fatalf("seed %d: shares after %v", seed, at)
+			}
+		}
+	}
+}
+
 func TestChooserMakesNoUselessTrial(t *testing.T) {
 	for why, s := range map[string]Sample{
 		"with a second's work left": {Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e6},
