@@ -76,7 +76,7 @@ func (l *leader) prepare(number uint64, r *run) (err error) {
 	idle := restore.Settling(l.view, job)
 	unlock()
 	if m == nil && !idle {
-		if m, err = l.loadManifest(l.ctx, job.Request, job.Digest, int(job.PlannedNodes)); err != nil {
+		if m, err = l.loadManifest(l.ctx, job.Request, job.Digest, int(job.PlannedNodes), nil); err != nil {
 			return fmt.Errorf("reading the backup's manifest: %w", err)
 		}
 		unlock := l.lock()
@@ -134,14 +134,14 @@ func (l *leader) clearSpools() {
 	}
 }
 
-func (l *leader) loadManifest(ctx context.Context, r *api.RestoreRequest, digest []byte, nodes int) (*manifest.Manifest, error) {
+func (l *leader) loadManifest(ctx context.Context, r *api.RestoreRequest, digest []byte, nodes int, opened func(digest []byte)) (*manifest.Manifest, error) {
 	if err := l.FS.MkdirAll(l.spools(), 0o700); err != nil {
 		return nil, err
 	}
 	began := time.Now()
 	m, err := manifest.Load(ctx, manifest.Request{
 		URL: r.Url, Selection: backup.Selection{Include: r.Tables, Exclude: r.Exclude}, First: r.First,
-		Digest: digest, Split: restore.SplitOptions(r, nodes), Dial: l.Dial,
+		Digest: digest, Opened: opened, Split: restore.SplitOptions(r, nodes), Dial: l.Dial,
 		SpoolFS: l.FS, SpoolPath: l.FS.PathJoin(l.spools(), fmt.Sprintf("%016x", rand.Uint64())),
 	})
 	if err == nil {

@@ -136,17 +136,15 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifes
 		return nil, 0, fmt.Errorf("too few nodes: %d are live and a restore needs %d (away: %s); start or add nodes",
 			nodes, catalog.Copies, restore.Some(absent))
 	}
-	digest, err := l.rootDigest(ctx, r.Url)
-	if err != nil {
-		return nil, 0, err
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		_, err := l.probeNodes(ctx, &pb.Probe{Url: r.Url, Digest: digest}, func(string) bool { return true })
-		return err
-	})
+	probe := func(digest []byte) {
+		group.Go(func() error {
+			_, err := l.probeNodes(ctx, &pb.Probe{Url: r.Url, Digest: digest}, func(string) bool { return true })
+			return err
+		})
+	}
 	group.Go(func() (err error) {
-		m, err = l.loadManifest(ctx, r, digest, nodes)
+		m, err = l.loadManifest(ctx, r, nil, nodes, probe)
 		return err
 	})
 	if err = group.Wait(); err != nil && m != nil {

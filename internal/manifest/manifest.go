@@ -29,6 +29,8 @@ type Request struct {
 	First []string
 	// Digest, if set, is what the root's digest must be.
 	Digest []byte
+	// Opened, if set, hears the root's digest before the rest is read.
+	Opened func(digest []byte)
 	Split  plan.Options
 	Dial   func(ctx context.Context, network, addr string) (net.Conn, error)
 
@@ -69,6 +71,9 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 	}
 	if len(r.Digest) > 0 && !bytes.Equal(r.Digest, b.Digest[:]) {
 		return nil, fmt.Errorf("%w; put the original %s back, or cancel the job and restore again", ErrChanged, backup.RootName)
+	}
+	if r.Opened != nil {
+		r.Opened(b.Digest[:])
 	}
 	tables, err := b.Tables(ctx, r.Selection)
 	if err != nil {

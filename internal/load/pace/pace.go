@@ -7,7 +7,7 @@
 //   - [Chooser]: whether replicas should share one download
 //
 // All are plain state machines with usable zero values. They have no clock, lock or goroutine: the
-// caller feeds them events, and a tick every 50 ms or so while there is work.
+// caller feeds them events, and a tick every 50 to 200 ms while there is work.
 package pace
 
 import (

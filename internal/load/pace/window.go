@@ -27,6 +27,13 @@ const (
 	smallestPiece = 32 << 10
 	ordinaryPiece = 512 << 10 // less is only asked for near the end
 
+	// Ticks come every ShortestTick. Once the rate has had settleTime to rise, a slow link gets one
+	// for every tickBytes: more would measure single packets, and cost more CPU than the bytes do.
+	ShortestTick = 50 * time.Millisecond
+	longestTick  = 200 * time.Millisecond
+	settleTime   = 2 * time.Second
+	tickBytes    = 32 << 10
+
 	firstPatience = 2 * time.Second
 	minPatience   = 400 * time.Millisecond
 	maxPatience   = 10 * time.Second
@@ -47,6 +54,7 @@ type Window struct {
 	rate     float64 // bytes a second; kept while there is too little work to measure it
 	previous tally   // the last tick
 	answered int64   // since the last tick
+	age      time.Duration
 
 	latency      time.Duration // mean time to the first byte when nothing queues
 	quiet, crowd batch
@@ -131,6 +139,7 @@ func (b *batch) add(latency time.Duration, size int) (mean time.Duration, full b
 func (w *Window) Tick(dt time.Duration, bytes int64, full bool) {
 	bytes += w.answered * overhead
 	w.answered = 0
+	w.age += dt
 	last, both := tally{float64(bytes), dt}, w.previous
 	both.add(bytes, dt)
 	w.previous = last
@@ -141,6 +150,14 @@ func (w *Window) Tick(dt time.Duration, bytes int64, full bool) {
 		w.rate = both.rate()
 	}
 	w.climb.tick(dt, bytes, w.requests, full)
+}
+
+// NextTick returns how long the next tick should be.
+func (w *Window) NextTick() time.Duration {
+	if w.age < settleTime {
+		return ShortestTick
+	}
+	return clamp(time.Duration(tickBytes/max(w.rate, 1)*float64(time.Second)), ShortestTick, longestTick)
 }
 
 // Piece returns how much of a large file to ask for. Pieces shrink with the bytes that are left, so

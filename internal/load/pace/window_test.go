@@ -24,6 +24,10 @@ type network struct {
 	random  *rand.Rand
 	windows []Window
 	flights []*flight
+	// Of each node, since its last tick.
+	arrived []float64
+	elapsed []time.Duration
+	ticks   int // of all nodes
 }
 
 type flight struct {
@@ -38,8 +42,9 @@ type flight struct {
 func (n *network) run(length time.Duration) (used, inFlight float64) {
 	if n.windows == nil {
 		n.windows, n.random, n.now = make([]Window, max(n.nodes, 1)), rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
+		n.arrived, n.elapsed = make([]float64, len(n.windows)), make([]time.Duration, len(n.windows))
 	}
-	arrived := make([]float64, len(n.windows))
+	arrived := n.arrived
 	for t := step; t <= length; t += step {
 		n.now = n.now.Add(step)
 		for i := range n.windows {
@@ -69,9 +74,10 @@ func (n *network) run(length time.Duration) (used, inFlight float64) {
 		n.flights = slices.DeleteFunc(n.flights, func(f *flight) bool { return f.left == 0 })
 		inFlight += float64(len(n.flights)) / float64(len(n.windows))
 		for i := range n.windows {
-			if t%tick == 0 {
-				n.windows[i].Tick(tick, int64(arrived[i]), true)
-				arrived[i] = 0
+			if n.elapsed[i] += step; n.elapsed[i] >= n.windows[i].NextTick() {
+				n.windows[i].Tick(n.elapsed[i], int64(arrived[i]), true)
+				arrived[i], n.elapsed[i] = 0, 0
+				n.ticks++
 			}
 		}
 	}
@@ -106,6 +112,16 @@ func TestWindowFillsTheBottleneckWithoutFloodingIt(t *testing.T) {
 				t.Errorf("want at least 0.95 with at most %.0f", c.most)
 			}
 		})
+	}
+}
+
+func TestASlowLinkGetsFewerTicks(t *testing.T) {
+	for rate, want := range map[float64]int{0.02e6: 80, 0.2e6: 90, 5e6: 200} {
+		n := network{rate: rate, stream: rate / 4, latency: 30 * time.Millisecond, file: 60e3}
+		n.run(10 * time.Second)
+		if n.ticks < want-5 || n.ticks > want+5 {
+			t.Errorf("%d ticks in 10 s at %.0f B/s", n.ticks, rate)
+		}
 	}
 }
 
