@@ -12,6 +12,10 @@ const (
 	// evenLeaders is the number of shards per node from which any count meets
 	// P5's 1.25 for leaders. An explicit size shrinks only that far.
 	evenLeaders = 4
+	// Tables that are wanted first get firstPerNode shards for each node, of leastFirstSize or more.
+	// They are ready when the node with the most of them is, and whole shards do not divide evenly.
+	firstPerNode   = 3
+	leastFirstSize = 3 * SmallBytes / 2
 	// modestSize is how large a table may be kept whole, past an explicit size,
 	// to avoid a small shard.
 	modestSize = 64 << 20
@@ -23,7 +27,8 @@ const (
 // never with files.
 type Splitter struct {
 	limits
-	bound  int64 // the operator's limit; limits.size may be lower
+	first  limits // for the tables that are wanted first
+	bound  int64  // the operator's limit; limits.size may be lower
 	nodes  int
 	tables []Table
 	pieces map[int][]Shard // by input table, for those heavier than a shard
@@ -38,9 +43,10 @@ type Splitter struct {
 // NewSplitter starts a split of tables. Pass each of their files to Add, then
 // call Finish.
 func NewSplitter(tables []Table, o Options) *Splitter {
-	var total int64
+	var total, first int64
 	for _, t := range tables {
 		total += t.Stored
+		first += t.Stored * int64(oneIf(t.First))
 	}
 	bound := min(cmp.Or(o.ShardSize, DefaultShardSize), largestSize)
 	size := bound
@@ -54,7 +60,12 @@ func NewSplitter(tables []Table, o Options) *Splitter {
 	if !o.AllowSmall {
 		size = max(size, SmallBytes)
 	}
+	firstSize := size
+	if o.Nodes > 0 {
+		firstSize = min(size, max(first/int64(o.Nodes*firstPerNode), leastFirstSize))
+	}
 	return &Splitter{
+		first:  limits{size: max(firstSize, 1), allowSmall: o.AllowSmall},
 		limits: limits{size: max(size, 1), allowSmall: o.AllowSmall},
 		bound:  bound,
 		nodes:  o.Nodes,
@@ -70,12 +81,16 @@ func NewSplitter(tables []Table, o Options) *Splitter {
 func (s *Splitter) Add(table int, f File) {
 	t := s.tables[table]
 	total := amount{stored: t.Stored, logical: t.Logical, files: t.Files}
-	if s.weight(total) <= s.size {
+	l := s.limits
+	if t.First {
+		l = s.first
+	}
+	if l.weight(total) <= l.size {
 		return
 	}
 	if table != s.table {
 		s.endTable()
-		s.table, s.cutter = table, newCutter(s.limits, total)
+		s.table, s.cutter = table, newCutter(l, total)
 		s.current = []Shard{{Tables: 1, Piece: true, FirstFile: t.FirstFile, First: t.First}}
 	}
 	piece := &s.current[len(s.current)-1]
@@ -141,10 +156,10 @@ func (s *Splitter) Finish() Split {
 	}
 	s.appendCut(&split, group[firstCut])
 	if s.enough(s.sum(group[firstWhole])) && s.enough(s.sum(group[laterWhole])) {
-		s.appendWhole(&split, group[firstWhole])
-		s.appendWhole(&split, group[laterWhole])
+		s.appendWhole(&split, group[firstWhole], s.first)
+		s.appendWhole(&split, group[laterWhole], s.limits)
 	} else {
-		s.appendWhole(&split, slices.Concat(group[firstWhole], group[laterWhole]))
+		s.appendWhole(&split, slices.Concat(group[firstWhole], group[laterWhole]), s.limits)
 	}
 	s.appendCut(&split, group[laterCut])
 	split.Shards = mergeToEvenCount(split.Shards, s.nodes, s.bound)
@@ -214,8 +229,8 @@ func (s *Splitter) appendCut(split *Split, tables []int) {
 }
 
 // appendWhole packs tables into shared shards.
-func (s *Splitter) appendWhole(split *Split, tables []int) {
-	c := newCutter(s.limits, s.sum(tables))
+func (s *Splitter) appendWhole(split *Split, tables []int, l limits) {
+	c := newCutter(l, s.sum(tables))
 	for i, table := range tables {
 		t := s.tables[table]
 		if cut := c.add(t.amount()); cut || i == 0 {
