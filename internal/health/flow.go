@@ -16,9 +16,15 @@ type Flow struct {
 	Fetched   int64 // bytes, over all the replicas of those shards
 	Left      int64 // bytes that those replicas still need
 	StoreLeft int64 // those of them that will come from the store, not from peers
-	Traffic   *api.Traffic
+	// FilesLeft is Left in files, of which one may count in part. The planned leaders need LedLeft and LedFilesLeft.
+	FilesLeft, LedLeft, LedFilesLeft int64
+
+	Traffic *api.Traffic
 	// When a node last said that the store throttled it, or that it had to repeat a request.
 	Throttled, Retried time.Time
+
+	trend trend
+	first first
 }
 
 // Flow returns a job's totals.
@@ -55,6 +61,14 @@ func (v *View) count(s *pb.Shard, sign int64) {
 	for _, r := range s.Replicas {
 		n, left := v.nodes[r.Node], v.Left(s, r)
 		f.Left += sign * left
+		files := int64(float64(s.Content.GetFiles()) * float64(left) / float64(max(1, s.StoredBytes)))
+		if f.FilesLeft += sign * files; r.Id == s.Leader {
+			f.LedLeft += sign * left
+			f.LedFilesLeft += sign * files
+			if s.Content.GetPriority() == 0 && left > 1 { // with one byte left, it is only being attached
+				f.first.left, f.first.heard = f.first.left+sign*left, v.Now
+			}
+		}
 		if report := v.lastReport(s, r); left > 0 && report.GetFetched() >= s.StoredBytes {
 			n.Piled += sign * s.StoredBytes
 		}
@@ -89,6 +103,10 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 		if more := now.GetThrottled() - was.GetThrottled(); more > 0 {
 			f.Traffic.Throttled += more
 			f.Throttled = v.Now
+		}
+		if store+peer > 0 {
+			v.follow(r.Job, f, was == nil)
+			v.followFirst(r.Job, f)
 		}
 	}
 	v.setJobs(n, jobs)

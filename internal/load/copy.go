@@ -85,9 +85,10 @@ func (l *Loader) copyLeft(j *job) (bytes int64) {
 // steerCopies starts the copies that a job's mode calls for, and ends the others.
 func (l *Loader) steerCopies(j *job, now time.Time) {
 	copies, running := j.runs() && j.mode().Copies(), 0
-	for _, d := range j.fetching {
+	pressing := len(j.pressing())
+	for i, d := range j.fetching {
 		peer := ""
-		if copies {
+		if copies && i < pressing {
 			peer = l.source(d, now)
 		}
 		switch {

@@ -41,6 +41,8 @@ type job struct {
 	listing  int         // replicas that wait for their file entries
 	fetching []*download // in the order of queue
 
+	precedence precedence
+
 	// served grows with each request. The job that has had least goes next.
 	served   int64
 	failures streak

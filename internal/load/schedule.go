@@ -168,7 +168,7 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	ownFirst := mode == pace.Direct && j.tokens() == 0 && len(j.queue) <= lastShards
 	inStep := mode == pace.Shared && j.order.RateLimit == 0 // a limit gives equal parts by itself
 	var second *download                                    // to be taken if nothing better follows
-	for i, d := range j.fetching {
+	for i, d := range j.pressing() {
 		if !d.wants() || !l.mayStart(d) || inStep && i >= maxLead && !d.started {
 			continue
 		}

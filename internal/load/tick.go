@@ -108,9 +108,10 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 		j.usualSpeed, j.idle = j.storeSpeed, 0
 	}
 
+	j.precedence.tick(dt, j.firsts())
 	j.throttle.Tick(dt)
 	s.Throttled = j.throttle.Rate() > 0
-	s.Leads = slices.ContainsFunc(j.fetching, func(d *download) bool { return d.replica.leads() && d.wants() })
+	s.Leads = slices.ContainsFunc(j.pressing(), func(d *download) bool { return d.replica.leads() && d.wants() })
 	for _, d := range j.fetching {
 		s.Left += d.size - d.fetched.Load()
 		s.Backlog = s.Backlog || d.copy != nil && d.copy.sending.Load()

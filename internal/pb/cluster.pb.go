@@ -820,7 +820,10 @@ type JobOrder struct {
 	Source    api.Source  `protobuf:"varint,5,opt,name=source,proto3,enum=longshore.v1.Source" json:"source,omitempty"`
 	Policy    *api.Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	// With the verify_at_end policy: every shard is loaded, so read back now.
-	ReadBack      bool `protobuf:"varint,7,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	ReadBack bool `protobuf:"varint,7,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	// Tables that are wanted first are still being read from the store. Nodes that
+	// share downloads leave the store to those.
+	FirstPending  bool `protobuf:"varint,8,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +903,13 @@ func (x *JobOrder) GetPolicy() *api.Policy {
 func (x *JobOrder) GetReadBack() bool {
 	if x != nil {
 		return x.ReadBack
+	}
+	return false
+}
+
+func (x *JobOrder) GetFirstPending() bool {
+	if x != nil {
+		return x.FirstPending
 	}
 	return false
 }
@@ -1585,7 +1595,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"\xde\x01\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\"\x83\x02\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -1594,7 +1604,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"rate_limit\x18\x04 \x01(\x03R\trateLimit\x12,\n" +
 	"\x06source\x18\x05 \x01(\x0e2\x14.longshore.v1.SourceR\x06source\x12,\n" +
 	"\x06policy\x18\x06 \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x1b\n" +
-	"\tread_back\x18\a \x01(\bR\breadBack\"\x97\x01\n" +
+	"\tread_back\x18\a \x01(\bR\breadBack\x12#\n" +
+	"\rfirst_pending\x18\b \x01(\bR\ffirstPending\"\x97\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +

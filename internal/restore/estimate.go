@@ -13,31 +13,15 @@ import (
 // recent is how long trouble is named for after it was last seen, and how long a lag must last to be named.
 const recent = 3 * time.Second
 
-// estimate returns a loading job's rate, and its time left or -1. Work moves to whichever node
-// will finish it soonest, so the nodes count as one pool.
-func estimate(v *health.View, job *pb.JobRecord) (rate, secondsLeft float64) {
-	left, now := float64(v.Flow(job.Number).Left), totalRate(v, job, 0)
-	if now == 0 {
-		return 0, -1
-	}
-	// The further off the end, the longer the past that predicts it, so that hours do not jump about.
-	span := time.Duration(min(left/now/10, health.Memory.Seconds()) * float64(time.Second))
-	return now / catalog.Copies, left / max(totalRate(v, job, span), now/2)
-}
-
-// totalRate sums the job's share of each node's rate over the last span, or of late if that is unknown.
-func totalRate(v *health.View, job *pb.JobRecord, span time.Duration) (total float64) {
+// currentRate returns the bytes of the backup that a job has been loading a second, of late.
+func currentRate(v *health.View, job *pb.JobRecord) (total float64) {
 	for _, n := range v.Usable() {
 		status := v.Status(n.Name)
-		rate, known := status.RateOver(span)
-		if !known {
-			rate, known = status.Rate()
-		}
-		if known {
+		if rate, known := status.Rate(); known {
 			total += rate * float64(status.Left[job.Number]) / float64(max(1, status.Backlog()))
 		}
 	}
-	return total
+	return total / catalog.Copies
 }
 
 // bottleneck says what holds a loading job up, the most urgent cause first.

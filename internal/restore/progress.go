@@ -53,7 +53,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	if p.Reason = pauseReason(v, job, notes); p.Reason != "" {
 		p.State = "paused"
 	} else if p.Phase == "load" {
-		p.Rate, p.SecondsLeft = estimate(v, job)
+		p.Rate, p.SecondsLeft = currentRate(v, job), timeLeft(v, job)
 		p.Bottleneck = bottleneck(v, job)
 	}
 	return p

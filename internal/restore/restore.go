@@ -10,6 +10,7 @@
 //	share.go      let nodes that run out of work take some from the others
 //	step.go       seal each shard when it is loaded and verified; publish its tables
 //	finish.go     succeed once the cluster is whole, compact and even; resume after damage
+//	timeleft.go   say when it will end
 //	progress.go   describe all this to the operator
 package restore
 

@@ -1,0 +1,33 @@
+package health
+
+import "time"
+
+const (
+	// firstPatience is how long the tables that are wanted first may stand still before others pass them.
+	firstPatience = 3 * time.Second
+	// Others also pass once the store sends less than firstShare of what it did, as behind a slow node.
+	firstShare = 0.25
+)
+
+// first follows the reading of a job's tables that are wanted first.
+type first struct {
+	left   int64     // bytes that their planned leaders still need
+	heard  time.Time // when any of those last changed
+	best   float64   // the store's highest bytes a second meanwhile
+	passed bool      // until none is left
+}
+
+func (v *View) followFirst(job uint64, f *Flow) {
+	if f.first.left == 0 {
+		f.first = first{}
+	} else if rates, known := v.Rates(job, 0); known {
+		f.first.best = max(f.first.best, rates.Store)
+		f.first.passed = f.first.passed || rates.Store < firstShare*f.first.best
+	}
+}
+
+// FirstPending reports whether a job's other tables should leave the store to those wanted first.
+func (v *View) FirstPending(job uint64) bool {
+	f := v.Flow(job).first
+	return f.left > 0 && !f.passed && v.Now.Sub(f.heard) < firstPatience
+}
