@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -19,6 +21,14 @@ func TestTheCatalogIsRebuiltFromOneSurvivor(t *testing.T) {
 	o.run("down", "--dir", o.dir)
 	o.wipe("coordinator-1")
 	o.wipe("coordinator-2")
+	stuck := o.start("up", "--dir", o.dir, "--timeout", "1h")
+	o.eventually(func() error {
+		said := stuck.stderr.String()
+		return unless(strings.Contains(said, "coordinator-1 and coordinator-2 have no working copy"), "up has said %q", said)
+	})
+	o.must(stuck.cmd.Process.Signal(os.Interrupt))
+	stuck.exits(1).says("not ready", "recover")
+	o.run("down", "--dir", o.dir)
 	o.fail("recover", "--catalog", filepath.Join(o.dir, "node-1"))
 	o.fail("recover", "--catalog", filepath.Join(o.work, "mistyped"))
 	o.run("recover", "--catalog", survivor).says("may lose")

@@ -33,8 +33,9 @@ The command first says what may be lost and, on a terminal, asks before it acts.
 process is stopped for good. To retire one that still works, use "longshore node remove".
 
 If two of the three coordinators' disks are lost, stop every process of the cluster, pass the data
-folder of the coordinator that is left as --catalog, and start them all again.`,
-		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --catalog /var/lib/longshore",
+folder of the coordinator that is left as --catalog, and start them all again. Run that as the user
+who owns the folder.`,
+		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --catalog /var/lib/longshore/coordinator",
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
 			if (gone == "") == (survivor == "") {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -155,14 +156,27 @@ func (c *coordinator) explainStalls(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
 		var note *string
 		if c.quorum.Leader() == "" {
-			for _, m := range c.quorum.Members(ctx) {
-				if len(m.WaitingFor) > 0 {
-					note = new(waitNote(m))
-				}
-			}
+			note = stallNote(c.quorum.Members(ctx))
 		}
 		c.stalled.Store(note)
 	}
+}
+
+// stallNote says why these coordinators elect no leader, if it is plain.
+func stallNote(members []quorum.Member) *string {
+	var empty []string
+	for _, m := range members {
+		if len(m.WaitingFor) > 0 {
+			return new(waitNote(m))
+		}
+		if m.Live && !m.Running {
+			empty = append(empty, m.Name)
+		}
+	}
+	if 2*len(empty) <= len(members) {
+		return nil
+	}
+	return new(fmt.Sprintf("%s have no working copy of the catalog (if their disks are lost, see `longshore recover --help`)", strings.Join(empty, " and ")))
 }
 
 // refusal turns an error from the catalog or a planner into one for a caller.
