@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/internal/coordinator"
+	"github.com/longshore-db/longshore/internal/local"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/trust"
@@ -87,6 +88,7 @@ func (f *serveFlags) complete() error {
 }
 
 func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (err error) {
+	local.KeepLock()
 	config := f.config
 	if config.Folder, err = env.folder(); err != nil {
 		return err

@@ -26,6 +26,13 @@ const (
 	stopGrace    = 10 * time.Second
 )
 
+// runDescriptor is where a process finds its run file.
+const runDescriptor = 3
+
+// KeepLock is for a server to call as it starts. A program that it runs later, such as a credential
+// helper, would otherwise hold its lock too, and vouch for its pid after it has died.
+func KeepLock() { syscall.CloseOnExec(runDescriptor) }
+
 // Pid returns a process's pid, or zero if it is not running. A paused process is running.
 func (c *Cluster) Pid(name string) (int, error) {
 	file, err := os.Open(c.runFile(name))
