@@ -115,6 +115,9 @@ func (env *environment) controlsJob(request *api.ControlJobRequest, command *cob
 		if job.RateLimit > 0 && !jobEnded(job) {
 			limit = ", with a limit of " + units.Rate(job.RateLimit)
 		}
+		if jobEnded(job) && job.Reason != "" {
+			env.logf("Note: %s.", printable(job.Reason))
+		}
 		return env.result(objectOf(job), "Job %s: %s%s.", printable(job.Id), job.State, limit)
 	})
 	return command

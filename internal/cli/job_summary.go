@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/units"
 )
 
@@ -40,7 +41,11 @@ func summarizeJob(job *api.Job) facts {
 		units.Size(job.BytesDone), units.Size(job.Bytes), counted(job.Files, "file"), counted(job.Shards, "shard"))
 	summarizePace(&f, job)
 	if t := job.Traffic; t.GetRequests() > 0 {
-		f.add("Traffic", "%s with the store, %s between nodes", units.Size(t.StoreBytes), units.Size(t.PeerBytes))
+		lost := ""
+		if job.Kind == "restore" && job.State == jobSucceeded && t.StoreBytes+t.PeerBytes < plan.Copies*job.Bytes {
+			lost = "; at least, as some nodes' counts were lost"
+		}
+		f.add("Traffic", "%s with the store, %s between nodes%s", units.Size(t.StoreBytes), units.Size(t.PeerBytes), lost)
 		f.add("Requests", "%s; %s retried, %s throttled, %s hedged",
 			units.Count(t.Requests), units.Count(t.Retries), units.Count(t.Throttled), units.Count(t.Hedged))
 	}

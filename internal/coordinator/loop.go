@@ -141,6 +141,7 @@ func (l *leader) survey(s *schedule) (commands []*pb.Command, wait time.Duration
 		rest = tick / 20 // a job is waiting
 	}
 	s.census.run(rest, func() {
+		v.ForgetJobs()
 		var waits map[uint64]string
 		commands, waits = restore.Census(v, l.balancer)
 		for job, run := range l.runs {

@@ -31,16 +31,11 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 	p := &api.Job{
 		Id: job.Id, Kind: "backup", State: strings.ToLower(job.State.String()), Url: b.Request.Url, Phase: "done",
 		Tables: job.Tables, Shards: job.Shards, Bytes: job.Bytes, Files: job.Files, RateLimit: job.RateLimit,
-		Seconds: float64(max(0, end-job.SubmittedMs)) / 1000, StartedUnixMs: job.SubmittedMs,
+		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
 		Traffic:      proto.CloneOf(cmp.Or(job.Outcome.GetTraffic(), notes.Traffic)),
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
 	}
-	marks := []int64{job.SubmittedMs, job.PlannedMs, job.LoadedMs, 0}
-	for i, name := range []string{"cut", "copy", "commit"} {
-		if marks[i] != 0 {
-			p.Phases = append(p.Phases, &api.Phase{Name: name, Seconds: float64(max(0, cmp.Or(marks[i+1], end)-marks[i])) / 1000})
-		}
-	}
+	p.Phases = pb.Phases([]string{"cut", "copy", "commit"}, []int64{job.SubmittedMs, job.PlannedMs, job.LoadedMs}, end)
 	if job.LoadedMs != 0 {
 		p.TablesDone, p.ShardsDone, p.BytesDone = job.Tables, job.Shards, job.Bytes
 	}
