@@ -57,12 +57,15 @@ type Loader struct {
 	tidying slots
 	clients clients
 
+	longReadBack int64 // bytes, for all the cores
+
 	mu       sync.Mutex
 	replicas map[uint64]*replica // by shard; dropped ones are gone from here at once
 	jobs     map[uint64]*job
 	requests map[*request]struct{}
-	// behind counts the downloads that are complete and wait for the disk or the CPU.
-	behind struct{ shards, bytes int64 }
+	// behind counts the downloads that are complete and wait for the disk or the CPU, and those of them
+	// that are in a long read-back.
+	behind struct{ shards, bytes, long int64 }
 
 	window     pace.Window
 	slack      bool    // the window has had room since the last tick
@@ -90,6 +93,8 @@ func New(config Config) (*Loader, error) {
 		replicas: map[uint64]*replica{},
 		jobs:     map[uint64]*job{},
 		requests: map[*request]struct{}{},
+
+		longReadBack: longReadBack * int64(runtime.GOMAXPROCS(0)),
 	}
 	if err := l.reclaim(); err != nil {
 		return nil, fmt.Errorf("find the loaded replicas: %w", err)

@@ -22,6 +22,11 @@ const (
 	behindShards = 4
 	behindTime   = 2 * time.Second
 
+	// A read-back is long if it has longReadBack bytes for each core. Streams would crowd it out, so
+	// a request starts beside it only while fewer than besideReadBack are in flight, and none beside two.
+	longReadBack   = 48 << 20
+	besideReadBack = 2
+
 	// Writes to one file take turns in the kernel, so beyond packRate bytes a second, requests go
 	// to the next shard.
 	packRate = 700e6
@@ -135,7 +140,7 @@ func (j *job) mode() pace.Mode {
 
 // mayRequest reports whether every limit lets a job send a request now.
 func (l *Loader) mayRequest(j *job, now time.Time) bool {
-	if tokens := j.tokens(); tokens > 0 && l.window.InFlight() >= tokens || tokens == 0 && !l.window.Open() {
+	if tokens := j.tokens(); tokens > 0 && l.window.InFlight() >= tokens || tokens == 0 && (!l.window.Open() || l.readingBack()) {
 		return false
 	}
 	due := j.requestMeter.Due()
@@ -152,6 +157,11 @@ func (l *Loader) mayRequest(j *job, now time.Time) bool {
 		return false
 	}
 	return true
+}
+
+// readingBack reports whether long read-backs leave no room for another request.
+func (l *Loader) readingBack() bool {
+	return l.behind.long > 1 || l.behind.long == 1 && l.window.InFlight() >= besideReadBack
 }
 
 // nextDownload returns the download that a job's next request to the store is for, if there is one.
@@ -194,7 +204,7 @@ func (l *Loader) crowded(d *download) bool {
 // mayStart holds new downloads back while finished ones pile up.
 func (l *Loader) mayStart(d *download) bool {
 	b := l.behind
-	return d.started || b.bytes < maxBehind && (b.shards < behindShards || float64(b.bytes) < l.inflow*behindTime.Seconds())
+	return d.started || b.long <= 1 && b.bytes < maxBehind && (b.shards < behindShards || float64(b.bytes) < l.inflow*behindTime.Seconds())
 }
 
 // pieceSize returns the most that d's next request should ask for.
