@@ -20,6 +20,10 @@ func (r *replica) apply(entry *raftpb.Entry) {
 		result = r.applyCommand(entry)
 	}
 	r.log.applied = entry.GetIndex()
+	if r.leadership != nil {
+		// A busy group always waits for someone, which must not make its retries rare.
+		r.leadership.nudge.rings = 0
+	}
 	r.answerProposal(entry, result)
 	if newTerm {
 		r.refuseProposalsBefore(entry.GetTerm())
@@ -47,6 +51,7 @@ func (r *replica) applyMove(entry *raftpb.Entry) {
 	if r.leadership != nil {
 		r.leadership.moving = false
 		r.leadership.nudge = alarm{}
+		r.reconfirmReads()
 	}
 }
 

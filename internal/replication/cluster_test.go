@@ -404,6 +404,15 @@ func (c *cluster) put(key byte, value string) {
 	c.retry("a write", func(ctx context.Context) bool { return c.tryPropose(ctx, putCommand(key, value), key) == nil })
 }
 
+// putLong waits for each attempt's outcome, since a second copy would only queue behind the first.
+func (c *cluster) putLong(key byte, value string) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	command := putCommand(key, value)
+	c.eventually("a long write", func() bool { return c.tryPropose(ctx, command, key) == nil })
+}
+
 func (c *cluster) expect(key byte, want string) {
 	c.t.Helper()
 	var got string

@@ -45,9 +45,9 @@ func (r *replica) backoff(n int) time.Duration {
 
 // nextAlarm returns the zero time if the replica may sleep.
 func (r *replica) nextAlarm() (next time.Time) {
-	dues := [4]time.Time{r.askAlarm.due, r.electAlarm.due}
+	dues := [5]time.Time{r.askAlarm.due, r.electAlarm.due, r.requests.giveUp.due}
 	if l := r.leadership; l != nil {
-		dues[2], dues[3] = l.nudge.due, l.handOver.due
+		dues[3], dues[4] = l.nudge.due, l.handOver.due
 	}
 	for _, due := range dues {
 		if !due.IsZero() && (next.IsZero() || due.Before(next)) {
@@ -76,6 +76,7 @@ func (r *replica) follow() {
 	if r.leader != raft.None && !r.live(r.leader) {
 		r.forgetLeader()
 	}
+	r.reviewOrphans()
 	voter := isVoter(r.seat(r.id))
 	switch {
 	case r.leader != raft.None:

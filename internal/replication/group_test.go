@@ -46,7 +46,7 @@ func TestCommandLimits(t *testing.T) {
 		}
 	}
 	largest := strings.Repeat("x", MaxCommand-2)
-	c.put(2, largest)
+	c.putLong(2, largest)
 	c.awaitValue("c", 1, 2, largest)
 }
 
@@ -58,7 +58,7 @@ func TestALongEntryCrossesASlowLink(t *testing.T) {
 		c.byteTime = 2 * (deadAfter + 1) * c.beat / size
 	})
 	value := strings.Repeat("x", size)
-	c.put(2, value)
+	c.putLong(2, value)
 	c.awaitValue("c", 1, 2, value)
 }
 

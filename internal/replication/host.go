@@ -50,7 +50,7 @@ type Config struct {
 	OnChange func(*Group)
 	Log      *slog.Logger
 	// Beat is the unit of every delay: hosts signal each other every 2 beats, and are
-	// dead after 5 silent ones. Zero means 500 ms.
+	// usually dead after 5 silent ones. Zero means 500 ms.
 	Beat time.Duration
 }
 

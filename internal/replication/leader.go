@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -59,7 +58,7 @@ func (l *leadership) of(id uint64) *follower {
 
 func (r *replica) beginLeadership() {
 	r.leadership = &leadership{followers: map[uint64]*follower{}}
-	r.electAlarm, r.eager = alarm{}, false
+	r.electAlarm, r.requests.giveUp, r.eager = alarm{}, alarm{}, false
 }
 
 // endLeadership tells the followers, which would otherwise sleep on.
@@ -106,11 +105,12 @@ func (r *replica) lead() {
 	}
 }
 
-// stepDown replaces the Raft node, which has no call for this, once it is flushed.
+// stepDown replaces the Raft node, which has no call for this, once it is flushed. Proposals
+// in the log wait on, as the next leader decides their fate.
 func (r *replica) stepDown() {
 	if !r.node.HasReady() {
 		r.startNode()
-		r.failRequests(errors.New("the leader lost touch with its group"))
+		r.follow()
 	}
 }
 
@@ -164,6 +164,8 @@ func (r *replica) neededByLiveMembers() uint64 {
 	return index
 }
 
+// reconfigure proposes the next move once no other is unapplied: leading rules out those of
+// earlier terms, and moving those of this one.
 func (r *replica) reconfigure() {
 	if l := r.leadership; !l.moving && l.successor == raft.None {
 		if m, ok := nextMove(r.roster(), r.want, r.id, r.health); ok {

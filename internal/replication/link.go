@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -120,7 +121,7 @@ func (p *peer) sendQueue(stream wire.Raft_LinkClient) error {
 func (p *peer) frame(data []byte) *wire.Frame {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	frame := &wire.Frame{WantsBeats: len(p.watchers) > 0, Deaf: p.silent > deadAfter, Stalled: p.host.stalled.Load(), Data: data}
+	frame := &wire.Frame{WantsBeats: len(p.watchers) > 0, Deaf: !p.silence.heard(), Stalled: p.host.stalled.Load(), Data: data}
 	if p.lost && p.connectedLocked() && p.queued < bulkQueue {
 		frame.Lost, p.lost = true, false
 		p.judgeLocked(true, false)
@@ -187,7 +188,11 @@ func (in *incoming) take(frame *wire.Frame) error {
 		if size > maxEnvelope || n < 0 && len(data) > protowire.SizeVarint(maxEnvelope) {
 			return fmt.Errorf("an envelope is longer than %d bytes", maxEnvelope)
 		}
-		if n < 0 || uint64(len(data)-n) < size {
+		if n < 0 {
+			break
+		}
+		if missing := n + int(size) - len(data); missing > 0 {
+			data = slices.Grow(data, missing+frameBytes) // once, and not with each frame
 			break
 		}
 		e := new(wire.Envelope)

@@ -91,9 +91,13 @@ func (r *replica) sendAll(messages []*raftpb.Message) (unreachable []uint64) {
 
 func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
 	e := &wire.Envelope{Raft: encode(m), Run: r.run, Promoted: r.seat(m.GetTo()).GetPromoted(), Commit: r.log.hard.commit}
-	if r.leadership != nil && m.GetTerm() == r.term {
+	switch {
+	case m.GetTerm() != r.term:
+	case r.leadership != nil:
 		e.Term, e.Match, e.MatchedByAll = r.term, r.leadership.of(m.GetTo()).Match, r.matchedByAll
 		e.MatchTerm, _ = r.log.Term(e.Match)
+	case m.GetTo() == r.leader:
+		e.Term = r.term
 	}
 	return e
 }
@@ -154,10 +158,16 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 	case raftpb.MsgVote:
 		return r.mayVoteFor(m)
 	case raftpb.MsgTimeoutNow:
+		// The library ignores this while a committed change of members is not applied.
+		r.flushAll()
 		return r.standing == trusted
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		return m.GetTerm() < r.term || r.admitFromLeader(e, m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.leadership == nil && e.Term != 0 {
+			// A late message of its own has made the sender follow it again.
+			r.send(e.From, &wire.Envelope{Kind: wire.Envelope_RESIGN, Term: e.Term})
+		}
 		if r.leadership != nil && m.GetTerm() == r.term && r.seat(e.From) != nil {
 			f := r.leadership.of(e.From)
 			f.run, f.commit, f.absent = e.Run, e.Commit, false

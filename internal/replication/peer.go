@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// deadAfter counts this host's own beats, so that a host that was paused or starved
-	// does not take everyone else for dead.
-	deadAfter = 5
 	// frameEvery spaces the frames on an idle link, which are most of an idle host's work.
 	frameEvery = 2
 
@@ -50,7 +47,7 @@ type peer struct {
 	mu       sync.Mutex
 	watchers map[*Group]struct{}
 	address  string // as its newest link gave it
-	silent   int    // beats since its last frame
+	silence  silence
 	// What its last frame said.
 	wantsBeats, deaf, stalled bool
 
@@ -81,7 +78,7 @@ func (h *Host) peer(node string, watcher *Group) *peer {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if len(p.watchers) == 0 {
-			p.silent, p.beatDue = 0, true
+			p.silence.beats, p.beatDue = 0, true
 			p.judgeLocked(false, false)
 			signal(p.wake)
 		}
@@ -98,7 +95,7 @@ func (p *peer) unwatch(g *Group) {
 	delete(p.watchers, g)
 }
 
-func (p *peer) connectedLocked() bool { return p.silent <= deadAfter && !p.deaf }
+func (p *peer) connectedLocked() bool { return p.silence.heard() && !p.deaf }
 
 // judgeLocked updates liveness and tells the watchers what they need to know.
 func (p *peer) judgeLocked(lost, restarted bool) {
@@ -106,7 +103,7 @@ func (p *peer) judgeLocked(lost, restarted bool) {
 	changed := p.live.Swap(live) != live
 	if changed {
 		p.host.config.Log.Info("peer liveness changed", "peer", p.node, "live", live,
-			"heard", p.silent <= deadAfter, "hears", !p.deaf, "stalled", p.stalled)
+			"heard", p.silence.heard(), "hears", !p.deaf, "stalled", p.stalled)
 	}
 	if !changed && (!live || !lost) {
 		return
@@ -160,12 +157,13 @@ func (p *peer) turnAway(e *wire.Envelope) {
 func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.silent > deadAfter || p.deaf && !frame.Deaf || frame.WantsBeats && !p.wantsBeats {
+	if !p.silence.heard() || p.deaf && !frame.Deaf || frame.WantsBeats && !p.wantsBeats {
 		p.beatDue = true
 		signal(p.wake)
 	}
 	p.address = cmp.Or(frame.FromAddress, p.address)
-	p.silent, p.wantsBeats, p.deaf, p.stalled = 0, frame.WantsBeats, frame.Deaf, frame.Stalled
+	p.silence.end(restarted)
+	p.wantsBeats, p.deaf, p.stalled = frame.WantsBeats, frame.Deaf, frame.Stalled
 	p.judgeLocked(lost || frame.Lost, restarted)
 }
 
@@ -178,8 +176,8 @@ func (p *peer) beat(now int64) bool {
 		p.judgeLocked(false, false)
 		return true
 	}
-	p.silent++
-	if len(p.watchers) == 0 && p.silent > deadAfter {
+	p.silence.beat()
+	if len(p.watchers) == 0 && !p.silence.heard() {
 		return false
 	}
 	p.judgeLocked(false, false)

@@ -165,16 +165,24 @@ func (r *replica) resumeFrom(checkpoint uint64) {
 	r.log.hard.commit = max(r.log.hard.commit, checkpoint)
 }
 
-// startNode makes a follower from what is stored. The node is ticked only to make
-// a leader send heartbeats, so it never times out by itself.
-func (r *replica) startNode() {
-	node, err := raft.NewRawNode(&raft.Config{
+// raftConfig describes a node that is ticked only to make a leader send heartbeats, and so
+// never times out by itself.
+func (r *replica) raftConfig() *raft.Config {
+	return &raft.Config{
 		ID: r.id, Storage: r.log, Applied: r.log.applied, Logger: raftLogger{},
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
 		MaxInflightMsgs: 64, MaxInflightBytes: 8 << 20,
-	})
+		// reconfigure allows one change at a time. The library's check also counts a change that it
+		// dropped, and then silently turns the next try into an empty entry.
+		DisableConfChangeValidation: true,
+	}
+}
+
+// startNode makes a follower from what is stored.
+func (r *replica) startNode() {
+	node, err := raft.NewRawNode(r.raftConfig())
 	must(err)
 	r.node, r.term = node, r.log.hard.term
 	r.observe()
@@ -270,6 +278,11 @@ func (r *replica) flush() bool {
 	r.finishReads(ready.ReadStates)
 	r.observe()
 	return true
+}
+
+func (r *replica) flushAll() {
+	for r.flush() {
+	}
 }
 
 // write commits a batch, under the host's watch for a stalled disk.

@@ -3,13 +3,18 @@ package replication
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxReadBatches bounds the rounds of confirmation in flight. Later reads share the next.
-const maxReadBatches = 4
+const (
+	// maxReadBatches bounds the rounds of confirmation in flight. Later reads share the next.
+	maxReadBatches = 4
+	// orphanPatience is how many beats a former leader's proposals wait for a new leader.
+	orphanPatience = 10
+)
 
 type proposal struct {
 	command []byte
@@ -34,6 +39,7 @@ type requests struct {
 	queued   []*proposal          // not yet given to the Raft node
 	accepted []*proposal          // the last entries of the next Ready
 	logged   map[uint64]*proposal // by index
+	giveUp   alarm                // set while logged proposals have no leader
 	reads    []*read
 	lastRead uint64
 }
@@ -108,6 +114,16 @@ func (r *replica) refuseProposalsBefore(term uint64) {
 	}
 }
 
+// reviewOrphans gives up on proposals that no leader has come to decide.
+func (r *replica) reviewOrphans() {
+	q := &r.requests
+	if len(q.logged) == 0 || r.leader != raft.None {
+		q.giveUp = alarm{}
+	} else if r.rings(&q.giveUp, func() time.Duration { return r.host.span(orphanPatience) }) {
+		r.abandonProposals(errors.New("the leader lost touch with its group"))
+	}
+}
+
 // abandonProposals answers those whose fate this replica will not learn.
 func (r *replica) abandonProposals(cause error) {
 	q := &r.requests
@@ -117,7 +133,7 @@ func (r *replica) abandonProposals(cause error) {
 	for _, p := range q.logged {
 		r.finish(p, nil, unknown(cause))
 	}
-	q.accepted, q.logged = nil, nil
+	q.accepted, q.logged, q.giveUp = nil, nil, alarm{}
 }
 
 // failRequests answers every call, on a replica that does not lead.
@@ -141,7 +157,19 @@ func (r *replica) startReads() {
 		q.lastRead++
 		batch.number = q.lastRead
 		q.reads = append(q.reads, batch)
-		r.node.ReadIndex(bigEndian.AppendUint64(nil, batch.number))
+		r.confirm(batch)
+	}
+}
+
+func (r *replica) confirm(batch *read) { r.node.ReadIndex(bigEndian.AppendUint64(nil, batch.number)) }
+
+// reconfirmReads follows a change of members. The library looks at waiting reads only when a
+// member answers, and a leader may have none left.
+func (r *replica) reconfirmReads() {
+	for _, batch := range r.requests.reads {
+		if batch.index == 0 {
+			r.confirm(batch)
+		}
 	}
 }
 

@@ -238,8 +238,7 @@ func (r *replica) admitSnapshot(a *arrival) bool {
 
 // offer gives a staged snapshot to the Raft node, which decides whether it is needed.
 func (r *replica) offer(a *arrival) {
-	for r.flush() {
-	}
+	r.flushAll()
 	if r.admitSnapshot(a) {
 		r.arrived = a
 		r.step(a.message)

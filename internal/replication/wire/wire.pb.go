@@ -245,6 +245,7 @@ type Envelope struct {
 	To    uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	// A raftpb.Message.
 	Raft []byte `protobuf:"bytes,5,opt,name=raft,proto3" json:"raft,omitempty"`
+	// With RAFT, set between a leader and a follower, as the sender sees them.
 	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// From a leader: how far the receiver, and all members, have acknowledged.
 	Match        uint64 `protobuf:"varint,7,opt,name=match,proto3" json:"match,omitempty"`
