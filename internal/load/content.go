@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -49,7 +50,7 @@ func (l *Loader) list(ctx context.Context, r *replica, o order) (*content, error
 			break
 		}
 		// A refusal means that a newer order is on its way.
-		if !sleep(ctx, min(backoff(tries), maxBackoff/4)) {
+		if !parallel.Sleep(ctx, min(backoff(tries), maxBackoff/4)) {
 			return nil, ctx.Err()
 		}
 		if tries%20 == 19 {

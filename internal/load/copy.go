@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/load/pace"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -249,6 +250,6 @@ func (l *Loader) yieldFor(ctx context.Context, n int) {
 	wait := l.yieldMeter.Due().Sub(now)
 	l.mu.Unlock()
 	if wait > 0 {
-		sleep(ctx, wait)
+		parallel.Sleep(ctx, wait)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -156,13 +157,13 @@ func TestALeaderThatSendsSlowlyIsLeft(t *testing.T) {
 	leader.serveWith(func(out http.ResponseWriter, r *http.Request) {
 		right := httptest.NewRecorder()
 		leader.ServeHTTP(right, r)
-		for sleep(r.Context(), tickEvery) {
+		for parallel.Sleep(r.Context(), tickEvery) {
 			_, _ = out.Write(right.Body.Next(2))
 			_ = http.NewResponseController(out).Flush()
 		}
 	})
 	w.setFault(func(ctx context.Context, _ string, _ int, _ []byte) (io.Reader, error) {
-		sleep(ctx, 2*tickEvery) // long enough to be measured
+		parallel.Sleep(ctx, 2*tickEvery) // long enough to be measured
 		return nil, nil
 	})
 	follower.share(followed, led)

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // A copy names a shard, its epoch and its digest in the query. Its body has a bit for each wanted
@@ -92,7 +94,7 @@ func (l *Loader) serve(ctx context.Context, w http.ResponseWriter, o *offer) err
 			return err
 		}
 		spoke = time.Now()
-		sleep(ctx, gatherTime)
+		parallel.Sleep(ctx, gatherTime)
 	}
 	return ctx.Err()
 }

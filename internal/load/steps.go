@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -105,7 +106,7 @@ func (l *Loader) attach(ctx context.Context, r *replica, o order, d *download) e
 	span := o.shard.Span()
 	lease, err := l.Engine.Claim(span)
 	// A dropped replica may not have let go of the span yet.
-	for errors.Is(err, engine.ErrOverlap) && sleep(ctx, firstBackoff) {
+	for errors.Is(err, engine.ErrOverlap) && parallel.Sleep(ctx, firstBackoff) {
 		lease, err = l.Engine.Claim(span)
 	}
 	if err != nil {
@@ -239,7 +240,7 @@ func (l *Loader) retry(ctx context.Context, r *replica, step func() error) {
 		}
 		l.Log.Warn("cannot load a shard; will try again", "shard", r.shardID, "error", err)
 		l.locked(func() { r.failures.add(time.Now(), fmt.Errorf("load shard %d: %w", r.shardID, err)) })
-		if !sleep(ctx, backoff(tries)) {
+		if !parallel.Sleep(ctx, backoff(tries)) {
 			return
 		}
 	}
@@ -249,14 +250,4 @@ func (l *Loader) retry(ctx context.Context, r *replica, step func() error) {
 func backoff(tries int) time.Duration {
 	d := min(firstBackoff<<min(tries, 16), maxBackoff)
 	return d/2 + rand.N(d)
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // DefaultDuration is how long the faults of a run last, at least.
@@ -124,7 +125,7 @@ func runExternal(ctx context.Context, o Options, config workload.Config) error {
 	if o.Started != nil {
 		o.Started()
 	}
-	workload.Sleep(ctx, o.Duration)
+	parallel.Sleep(ctx, o.Duration)
 	w.Finish(ctx)
 	return nil
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // These change the set of nodes, each at some time during the faults.
 
 func (n *nemesis) addNode(ctx context.Context, random *rand.Rand, w *workload.Workload) error {
-	workload.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
+	parallel.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
 	spare := n.Nodes()[n.nodes]
 	n.record.Addf(history.Note, "add %s", spare.Name)
 	if err := n.Start(spare.Name); err != nil {
@@ -29,7 +30,7 @@ func (n *nemesis) addNode(ctx context.Context, random *rand.Rand, w *workload.Wo
 
 // removeNode drains the last of the first nodes, and retires it.
 func (n *nemesis) removeNode(ctx context.Context, random *rand.Rand) error {
-	workload.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
+	parallel.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
 	name := n.Nodes()[n.nodes-1].Name
 	n.record.Addf(history.Note, "drain %s", name)
 	change := func(action api.ChangeNodeRequest_Action) error {
@@ -51,14 +52,14 @@ func (n *nemesis) removeNode(ctx context.Context, random *rand.Rand) error {
 
 // loseNode kills the node whose disk may be lost, and gives it up as an operator would.
 func (n *nemesis) loseNode(ctx context.Context, random *rand.Rand) error {
-	workload.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
+	parallel.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
 	name := n.Nodes()[n.victim%zones].Name
 	n.holdForGood(ctx, name)
 	if err := n.Kill(name); err != nil {
 		return err
 	}
 	n.record.Addf(history.Fault, "lose %s for good", name)
-	workload.Sleep(ctx, time.Duration(random.Int64N(int64(3*time.Second))))
+	parallel.Sleep(ctx, time.Duration(random.Int64N(int64(3*time.Second))))
 	defer n.record.Addf(history.Note, "gave up %s", name)
 	return workload.Retry(ctx, func() error {
 		_, err := n.admin.Recover(ctx, &api.RecoverRequest{Gone: name})
@@ -69,6 +70,6 @@ func (n *nemesis) loseNode(ctx context.Context, random *rand.Rand) error {
 // holdForGood keeps all later faults, and the watch for crashes, away from a process.
 func (n *nemesis) holdForGood(ctx context.Context, name string) {
 	for len(n.hold([]string{name})) == 0 && ctx.Err() == nil {
-		workload.Sleep(ctx, 50*time.Millisecond)
+		parallel.Sleep(ctx, 50*time.Millisecond)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
 	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const ambushTime = 7500 * time.Millisecond
@@ -36,12 +37,12 @@ type nemesis struct {
 type link struct{ from, to []string }
 
 func (n *nemesis) run(ctx context.Context) {
-	workload.Sleep(ctx, n.lead)
+	parallel.Sleep(ctx, n.lead)
 	for _, r := range n.rounds {
 		var faults sync.WaitGroup
 		for _, f := range r.faults {
 			faults.Go(func() {
-				if !workload.Sleep(ctx, f.after) {
+				if !parallel.Sleep(ctx, f.after) {
 					return
 				}
 				if err := n.inflict(ctx, &f); err != nil {
@@ -51,7 +52,7 @@ func (n *nemesis) run(ctx context.Context) {
 		}
 		faults.Wait()
 		n.record.Addf(history.Note, "calm")
-		workload.Sleep(ctx, r.calm)
+		parallel.Sleep(ctx, r.calm)
 	}
 }
 
@@ -59,7 +60,7 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 	if f.kind == storeFault {
 		n.store.SetFaults(f.store)
 		n.record.Addf(history.Fault, "store %+v for %v", f.store, f.lasts)
-		workload.Sleep(ctx, f.lasts)
+		parallel.Sleep(ctx, f.lasts)
 		n.store.SetFaults(n.usualFaults())
 		return nil
 	}
@@ -67,7 +68,7 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 	began := func() { n.record.Addf(history.Fault, "%s %v (%s) for %v", f.kind, targets, f.aim, f.lasts) }
 	wait := func() error {
 		began()
-		workload.Sleep(ctx, f.lasts)
+		parallel.Sleep(ctx, f.lasts)
 		return nil
 	}
 	if cuts := n.cutsFor(f, targets); cuts != nil {
@@ -117,7 +118,7 @@ func (n *nemesis) ambush(ctx context.Context, f *fault, victim string) error {
 	ahead, behind := peers(others[f.choice%2]), peers(others[1-f.choice%2])
 	defer n.release(slices.Concat(ahead, behind))
 	pause := func(share int) func() error {
-		return func() error { workload.Sleep(ctx, ambushTime*time.Duration(share)/100); return nil }
+		return func() error { parallel.Sleep(ctx, ambushTime*time.Duration(share)/100); return nil }
 	}
 	return errors.Join(
 		n.crash([]string{victim}, saveImage, nil), pause(15)(),
@@ -259,7 +260,7 @@ func (n *nemesis) noticeCrashes(names []string) (any bool) {
 
 // watch returns when a process has crashed, or ctx ends.
 func (n *nemesis) watch(ctx context.Context) {
-	for crashed := false; !crashed && workload.Sleep(ctx, 250*time.Millisecond); {
+	for crashed := false; !crashed && parallel.Sleep(ctx, 250*time.Millisecond); {
 		n.mu.Lock()
 		for _, p := range n.members {
 			crashed = crashed || !n.held[p.Name] && n.noticeCrashes([]string{p.Name})

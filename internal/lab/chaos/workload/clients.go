@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -25,7 +26,7 @@ func (w *Workload) startClients(ctx, stop context.Context) {
 	every := func(pause time.Duration, step func(context.Context, *rand.Rand)) {
 		random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
 		w.clientsDone.Go(func() {
-			for Sleep(stop, pause) {
+			for parallel.Sleep(stop, pause) {
 				step(ctx, random)
 			}
 		})

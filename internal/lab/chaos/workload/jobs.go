@@ -17,6 +17,7 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // shardSize is the least that restores take, so that little data makes many shards.
@@ -269,7 +270,7 @@ func eachFile(ctx context.Context, source backup.Source, include []string, visit
 
 // sometime waits for up to a share of the faults' duration.
 func (w *Workload) sometime(ctx context.Context, random *rand.Rand, share float64) {
-	Sleep(ctx, time.Duration(random.Float64()*share*float64(w.config.Duration)))
+	parallel.Sleep(ctx, time.Duration(random.Float64()*share*float64(w.config.Duration)))
 }
 
 func (w *Workload) pauseMain(ctx context.Context, random *rand.Rand) error {
@@ -300,7 +301,7 @@ func (w *Workload) runDoomed(ctx context.Context, random *rand.Rand) error {
 // churn creates, drops and renames tables, each change repeated until it is answered.
 func (w *Workload) churn(ctx, stop context.Context, random *rand.Rand) error {
 	exists := [history.ChurnedNames]bool{true, true}
-	for Sleep(stop, time.Duration(100+random.IntN(900))*time.Millisecond) {
+	for parallel.Sleep(stop, time.Duration(100+random.IntN(900))*time.Millisecond) {
 		i, free := random.IntN(len(exists)), slices.Index(exists[:], false)
 		request := &api.ChangeTableRequest{Name: w.churned[i].name, Token: rand.Uint64()}
 		e := history.Event{Table: request.Name, Call: w.record.Now(), Outcome: history.OK}

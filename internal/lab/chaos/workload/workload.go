@@ -19,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -203,15 +204,6 @@ func (w *Workload) Close() {
 	w.pool.Close()
 }
 
-// Sleep reports whether ctx outlasted the pause.
-func Sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // Retry calls try until it works or ctx ends. Its error is the last that ctx did not cause.
 func Retry(ctx context.Context, try func() error) (err error) {
 	for {
@@ -219,7 +211,7 @@ func Retry(ctx context.Context, try func() error) (err error) {
 		if latest == nil || err == nil || ctx.Err() == nil {
 			err = latest
 		}
-		if err == nil || !Sleep(ctx, 100*time.Millisecond) {
+		if err == nil || !parallel.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}
