@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/objstore"
@@ -15,15 +16,17 @@ import (
 // Such a job would copy everything and then wait for ever to write its root, past the point of cancelling.
 func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 	objstoretest.SetEnv(t)
-	for _, conditional := range []bool{true, false} {
+	// The answers to a conditional write of a free name, and then of a taken one.
+	for _, answers := range [][2]int{{http.StatusOK, http.StatusPreconditionFailed}, {http.StatusNotImplemented}, {http.StatusOK, http.StatusOK}} {
+		var writes atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case r.URL.Query().Has("list-type"):
 				_, _ = io.WriteString(w, "<ListBucketResult/>")
 			case r.Method == http.MethodGet:
 				w.WriteHeader(http.StatusNotFound)
-			case r.Header.Get("If-None-Match") != "" && !conditional:
-				w.WriteHeader(http.StatusNotImplemented)
+			case r.Header.Get("If-None-Match") != "":
+				w.WriteHeader(answers[writes.Add(1)-1])
 			}
 		}))
 		defer server.Close()
@@ -33,8 +36,9 @@ func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 		}
 		defer store.Close()
 		err = tryStore(t.Context(), objstore.Patient(store), &pb.BackupRecord{Folder: "job"})
+		conditional := answers[1] == http.StatusPreconditionFailed
 		if conditional != (err == nil) || err != nil && (!objstore.Lasting(err) || !strings.Contains(err.Error(), "conditional writes")) {
-			t.Errorf("with conditional writes %v: %v", conditional, err)
+			t.Errorf("with the answers %v: %v", answers, err)
 		}
 	}
 }
