@@ -52,4 +52,5 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Knowing which local processes are ours](local-processes.md)
 - [Other systems' bugs, tried on Longshore](other-systems-bugs.md)
 - [A newcomer's review](review.md)
+- [The code against its libraries](audit-libraries.md)
 - [The web page](web-page.md)
