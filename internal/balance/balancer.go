@@ -49,7 +49,7 @@ func New() *Balancer {
 func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	delete(b.ailing, s.Id)
 	for _, r := range s.Replicas {
-		if v.Ruined(s, r) {
+		if v.Ruined(s, r) || r.Abandoned {
 			b.ailing[s.Id] = struct{}{}
 		}
 	}

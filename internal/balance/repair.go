@@ -105,7 +105,7 @@ func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, running []*pb.JobRecord)
 	if s.Job == 0 && !s.Published || slices.ContainsFunc(running, func(job *pb.JobRecord) bool { return !job.Held && Owns(job, s) }) {
 		patience = r.jobPatience
 	}
-	return v.Ruined(s, replica) || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > patience
+	return v.Ruined(s, replica) || replica.Abandoned || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > patience
 }
 
 // replace moves a replica if the shard can fill a new one. If it cannot and
@@ -126,10 +126,27 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		}
 		return float64(t.Replicas)
 	})
-	if t == nil || s.State == pb.Shard_SEALED && t.Filling >= maxFilling {
+	if t == nil {
+		return r.abandon(s, from)
+	}
+	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling {
 		return false
 	}
 	r.Move(s, from, t)
+	return true
+}
+
+// abandon gives up a replica whose only other place is the node of a leaving one, which would wait
+// for it forever. The group then removes both through its own log, and that node is free.
+func (r *Round) abandon(s *pb.Shard, lost *pb.Replica) bool {
+	v := r.View
+	inTheWay := slices.ContainsFunc(r.Targets, func(t *Target) bool {
+		return t.Room >= s.StoredBytes && slices.ContainsFunc(s.Leaving, func(o *pb.Replica) bool { return o.Node == t.Name })
+	})
+	if !inTheWay || slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o.Abandoned || o != lost && !v.Runs(s, o) }) {
+		return false
+	}
+	r.Add(&pb.Command{Kind: &pb.Command_Abandon{Abandon: &pb.Abandon{At: catalog.At(s), Replica: lost.Id}}}, s)
 	return true
 }
 

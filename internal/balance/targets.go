@@ -142,25 +142,9 @@ func (r *Round) Fits(s *pb.Shard, from *pb.Replica, t *Target) bool {
 			return false
 		}
 	}
-	// A node deletes what it has of the shard to make way. Unless that is
-	// ruined anyway, the shard must be able to do without it.
-	for _, o := range s.Members() {
-		if o.Node == t.Name && !r.View.Ruined(s, o) && (o == from || !r.canSpare(s, o, from)) {
-			return false
-		}
-	}
-	return true
-}
-
-// canSpare reports whether s keeps a majority without a leaving replica, which
-// may still be a voter, and without from. It does if its other two replicas
-// run and vote, and nobody else has a vote: two of four would be no majority.
-func (r *Round) canSpare(s *pb.Shard, leaving, from *pb.Replica) bool {
-	_, report := r.View.Leader(s)
-	voters := slices.DeleteFunc(slices.Clone(report.GetVoters()), func(id uint64) bool { return id == leaving.Id })
-	return len(voters) == catalog.Copies-1 && !slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool {
-		return o != from && (!r.View.Runs(s, o) || !slices.Contains(voters, o.Id))
-	})
+	// A node deletes what it has of the shard to make way, and the group may need its vote.
+	// No report can rule that out, as a change of members may be on its way through the log.
+	return !slices.ContainsFunc(s.Members(), func(o *pb.Replica) bool { return o.Node == t.Name && !r.View.Ruined(s, o) })
 }
 
 // Clashes counts the replicas of s, other than from, that are in a zone.

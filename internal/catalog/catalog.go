@@ -156,6 +156,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 
 	case *pb.Command_Move:
 		return c.move(k.Move)
+	case *pb.Command_Abandon:
+		return c.abandon(k.Abandon)
 	case *pb.Command_Lead:
 		return c.lead(k.Lead)
 	case *pb.Command_Settle:

@@ -154,6 +154,22 @@ func (c *Catalog) move(cmd *pb.Move) error {
 	return nil
 }
 
+// abandon orders a shard's group down to two of its replicas.
+func (c *Catalog) abandon(cmd *pb.Abandon) error {
+	s, err := c.editAt(cmd.At)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return r.Id == cmd.Replica })
+	if i < 0 || len(s.Leaving) == 0 || s.Reshaping() || slices.ContainsFunc(s.Replicas, (*pb.Replica).GetAbandoned) {
+		return fmt.Errorf("abandoning replica %d of shard %d: %w", cmd.Replica, s.Id, ErrStale)
+	}
+	s.Replicas[i].Abandoned = true
+	c.order(s)
+	c.putShard(s)
+	return nil
+}
+
 func (c *Catalog) lead(cmd *pb.Lead) error {
 	s := c.shardByID[cmd.Shard]
 	if !slices.ContainsFunc(s.GetReplicas(), func(r *pb.Replica) bool { return r.Id == cmd.Replica }) {

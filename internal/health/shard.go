@@ -31,7 +31,7 @@ func (v *View) Runs(s *pb.Shard, r *pb.Replica) bool {
 
 // Ruined reports whether a replica can never work again.
 func (v *View) Ruined(s *pb.Shard, r *pb.Replica) bool {
-	return v.Vanished(r) || v.Report(s, r).GetState() == pb.ReplicaReport_BROKEN
+	return v.Vanished(r) || r.Abandoned && s.Settled || v.Report(s, r).GetState() == pb.ReplicaReport_BROKEN
 }
 
 // Leader returns the replica that leads in the latest term known, and its report, or nils.
@@ -52,7 +52,7 @@ func (v *View) Healthy(s *pb.Shard) bool {
 	led := false
 	for _, r := range s.Replicas {
 		report := v.Report(s, r)
-		if report.GetState() != pb.ReplicaReport_RUNNING {
+		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned {
 			return false
 		}
 		led = led || report.Leading

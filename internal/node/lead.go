@@ -22,11 +22,6 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 	if settled && order == nil && (report.Sizes != nil || record.Split == nil && record.Absorb == nil) {
 		report.DoneGen = record.Gen
 	}
-	if len(record.Leaving) > 0 {
-		for _, voter := range status.Voters {
-			report.Voters = append(report.Voters, voter.ID)
-		}
-	}
 	n.report(record, report)
 
 	// A fence need not wait for a new member to be filled, but a split copies the members.

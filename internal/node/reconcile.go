@@ -134,10 +134,15 @@ func (n *node) report(record *pb.Shard, report *pb.ReplicaReport) {
 func (n *node) want(record *pb.Shard) replication.Want {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return replication.Want{
+	want := replication.Want{
 		Gen: record.Gen, Members: members(record.Replicas), Leaving: members(record.Leaving),
 		Leader: record.Leader, Gone: n.orders.gone,
 	}
+	if i := slices.IndexFunc(record.Replicas, (*pb.Replica).GetAbandoned); i >= 0 {
+		want.Leaving = append(want.Leaving, want.Members[i])
+		want.Members = slices.Delete(want.Members, i, i+1)
+	}
+	return want
 }
 
 func members(replicas []*pb.Replica) []replication.Member {

@@ -53,6 +53,31 @@ func TestReplicasMove(t *testing.T) {
 	c.refused(second(c.get("b", "t1", "k00")), api.Reason_REASON_WRONG_NODE, "unavailable")
 }
 
+// The joiner may be a voter or not when it is lost. Either way the leaving replica's node comes free.
+func TestAGroupGoesOnWithoutAnAbandonedJoiner(t *testing.T) {
+	for _, promoted := range []bool{false, true} {
+		c := newCluster(t, "a", "b", "c", "d")
+		c.serve(1, 1, 1)
+		want := c.fill("t1", 10, "v")
+		if !promoted {
+			c.cut("d")
+		}
+		c.order(1, func(s *pb.Shard) {
+			s.Leaving, s.Replicas[2] = []*pb.Replica{s.Replicas[2]}, c.newReplica("d")
+			s.Replicas[2].Joiner = true
+		})
+		if promoted {
+			c.awaitState(1, pb.ReplicaReport_RUNNING, "d")
+			c.cut("d")
+		}
+		c.order(1, func(s *pb.Shard) { s.Replicas[2].Abandoned = true })
+		c.settle(1)
+		c.expect("t1", want)
+		c.move(1, "d", "c")
+		c.agree(1, 10)
+	}
+}
+
 func TestARolledBackDiskIsNeverBelieved(t *testing.T) {
 	c := newCluster(t, "a", "b", "c", "d")
 	empty := c.image("d")

@@ -1236,6 +1236,7 @@ type Command struct {
 	//	*Command_CommitMerge
 	//	*Command_AbortMerge
 	//	*Command_Waive
+	//	*Command_Abandon
 	//	*Command_ChangeTable
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
@@ -1497,6 +1498,15 @@ func (x *Command) GetWaive() *ShardAt {
 	return nil
 }
 
+func (x *Command) GetAbandon() *Abandon {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Abandon); ok {
+			return x.Abandon
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChangeTable() *ChangeTable {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ChangeTable); ok {
@@ -1624,6 +1634,10 @@ type Command_Waive struct {
 	Waive *ShardAt `protobuf:"bytes,37,opt,name=waive,proto3,oneof"`
 }
 
+type Command_Abandon struct {
+	Abandon *Abandon `protobuf:"bytes,38,opt,name=abandon,proto3,oneof"`
+}
+
 type Command_ChangeTable struct {
 	ChangeTable *ChangeTable `protobuf:"bytes,40,opt,name=change_table,json=changeTable,proto3,oneof"`
 }
@@ -1683,6 +1697,8 @@ func (*Command_CommitMerge) isCommand_Kind() {}
 func (*Command_AbortMerge) isCommand_Kind() {}
 
 func (*Command_Waive) isCommand_Kind() {}
+
+func (*Command_Abandon) isCommand_Kind() {}
 
 func (*Command_ChangeTable) isCommand_Kind() {}
 
@@ -2612,6 +2628,60 @@ func (x *Move) GetTo() string {
 	return ""
 }
 
+// Abandon gives up one replica with no successor yet, so that the shard's
+// leaving replicas need not wait for it.
+type Abandon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Replica       uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abandon) Reset() {
+	*x = Abandon{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abandon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abandon) ProtoMessage() {}
+
+func (x *Abandon) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
+func (*Abandon) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Abandon) GetAt() *ShardAt {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Abandon) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
 type Lead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2622,7 +2692,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2704,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2717,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -2676,7 +2746,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2758,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2771,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -2737,7 +2807,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2819,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2832,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -2803,7 +2873,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2885,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2898,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -2856,7 +2926,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2938,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2951,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -3025,7 +3095,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"Y\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xa8\f\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xe1\f\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -3060,7 +3130,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fcommit_merge\x18# \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\vcommitMerge\x12>\n" +
 	"\vabort_merge\x18$ \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\n" +
 	"abortMerge\x123\n" +
-	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x12D\n" +
+	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x127\n" +
+	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x12D\n" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
@@ -3130,7 +3201,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04Move\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"6\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\"P\n" +
+	"\aAbandon\x12+\n" +
+	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x04R\areplica\"6\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"}\n" +
@@ -3165,7 +3239,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -3195,40 +3269,41 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Exempt)(nil),                    // 25: longshore.internal.Exempt
 	(*Prioritize)(nil),                // 26: longshore.internal.Prioritize
 	(*Move)(nil),                      // 27: longshore.internal.Move
-	(*Lead)(nil),                      // 28: longshore.internal.Lead
-	(*Settle)(nil),                    // 29: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 30: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 31: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 32: longshore.internal.ChangeTable
-	nil,                               // 33: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 34: longshore.internal.Shard
-	(*api.RestoreRequest)(nil),        // 35: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 36: longshore.internal.Totals
-	(*BackupRecord)(nil),              // 37: longshore.internal.BackupRecord
-	(*api.Traffic)(nil),               // 38: longshore.v1.Traffic
-	(*api.Balance)(nil),               // 39: longshore.v1.Balance
-	(*StepBackup)(nil),                // 40: longshore.internal.StepBackup
-	(*Content)(nil),                   // 41: longshore.internal.Content
-	(*Replica)(nil),                   // 42: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 43: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 44: longshore.v1.ChangeTableRequest
+	(*Abandon)(nil),                   // 28: longshore.internal.Abandon
+	(*Lead)(nil),                      // 29: longshore.internal.Lead
+	(*Settle)(nil),                    // 30: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 31: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 32: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 33: longshore.internal.ChangeTable
+	nil,                               // 34: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 35: longshore.internal.Shard
+	(*api.RestoreRequest)(nil),        // 36: longshore.v1.RestoreRequest
+	(*Totals)(nil),                    // 37: longshore.internal.Totals
+	(*BackupRecord)(nil),              // 38: longshore.internal.BackupRecord
+	(*api.Traffic)(nil),               // 39: longshore.v1.Traffic
+	(*api.Balance)(nil),               // 40: longshore.v1.Balance
+	(*StepBackup)(nil),                // 41: longshore.internal.StepBackup
+	(*Content)(nil),                   // 42: longshore.internal.Content
+	(*Replica)(nil),                   // 43: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 44: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 45: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	6,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	8,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	7,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	34, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	35, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	5,  // 5: longshore.internal.Header.changes:type_name -> longshore.internal.TableChange
 	0,  // 6: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
 	1,  // 7: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
 	2,  // 8: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	35, // 9: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	36, // 10: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	36, // 9: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	37, // 10: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
 	9,  // 11: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	37, // 12: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	38, // 13: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	39, // 14: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	38, // 12: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	39, // 13: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	40, // 14: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
 	11, // 15: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
 	6,  // 16: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
 	13, // 17: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
@@ -3245,39 +3320,41 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	25, // 28: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
 	26, // 29: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
 	27, // 30: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	28, // 31: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	29, // 32: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	30, // 33: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	31, // 34: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	29, // 31: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	30, // 32: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	31, // 33: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	32, // 34: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
 	12, // 35: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
 	12, // 36: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
 	12, // 37: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	32, // 38: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 39: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	40, // 40: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	0,  // 41: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	8,  // 42: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	7,  // 43: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	17, // 44: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	41, // 45: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	42, // 46: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	36, // 47: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	33, // 48: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	12, // 49: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	12, // 50: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	43, // 51: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	9,  // 52: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	12, // 53: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	12, // 54: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	12, // 55: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	12, // 56: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	12, // 57: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	44, // 58: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	28, // 38: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	33, // 39: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 40: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	41, // 41: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	0,  // 42: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	8,  // 43: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	7,  // 44: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	17, // 45: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	42, // 46: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	43, // 47: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	37, // 48: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	34, // 49: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	12, // 50: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	12, // 51: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	44, // 52: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	9,  // 53: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	12, // 54: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	12, // 55: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	12, // 56: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	12, // 57: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	12, // 58: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	12, // 59: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	45, // 60: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -3320,6 +3397,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_CommitMerge)(nil),
 		(*Command_AbortMerge)(nil),
 		(*Command_Waive)(nil),
+		(*Command_Abandon)(nil),
 		(*Command_ChangeTable)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
@@ -3330,7 +3408,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -311,7 +311,10 @@ type Replica struct {
 	// Zero in the right half of a split.
 	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Added after the seal: starts empty and is filled by a snapshot.
-	Joiner        bool `protobuf:"varint,5,opt,name=joiner,proto3" json:"joiner,omitempty"`
+	Joiner bool `protobuf:"varint,5,opt,name=joiner,proto3" json:"joiner,omitempty"`
+	// The group is to go on without it, until it is replaced. Once the shard has
+	// settled, it is no longer a member.
+	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +380,13 @@ func (x *Replica) GetIncarnation() uint64 {
 func (x *Replica) GetJoiner() bool {
 	if x != nil {
 		return x.Joiner
+	}
+	return false
+}
+
+func (x *Replica) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -791,13 +801,14 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\v\n" +
-	"\aDAMAGED\x10\x02\"{\n" +
+	"\aDAMAGED\x10\x02\"\x99\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06joiner\x18\x05 \x01(\bR\x06joiner\"\xbf\x01\n" +
+	"\x06joiner\x18\x05 \x01(\bR\x06joiner\x12\x1c\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\xbf\x01\n" +
 	"\aContent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\bR\x05piece\x12\x1d\n" +

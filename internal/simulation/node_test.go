@@ -150,6 +150,9 @@ func (w *world) load(n *node, s *pb.Shard, r *replica, budget *int64) *pb.Replic
 func (w *world) running(s *pb.Shard) (members []*pb.Replica) {
 	for _, m := range s.Members() {
 		n := w.nodes[m.Node]
+		if m.Abandoned && s.Settled {
+			continue
+		}
 		if r := n.replicas[s.Id]; n.up && r != nil && r.id == m.Id && r.state == pb.ReplicaReport_RUNNING {
 			members = append(members, m)
 		}
@@ -183,12 +186,7 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 		return said
 	}
 	said.Leading, said.Term = true, 1
-	if len(s.Leaving) > 0 {
-		for _, m := range running {
-			said.Voters = append(said.Voters, m.Id)
-		}
-	}
-	filled := !slices.ContainsFunc(s.Replicas, func(m *pb.Replica) bool { return !slices.Contains(running, m) })
+	filled := !slices.ContainsFunc(s.Replicas, func(m *pb.Replica) bool { return !m.Abandoned && !slices.Contains(running, m) })
 	if filled || len(s.Leaving) == 0 {
 		said.DoneGen, said.Sizes = s.Gen, w.sizes(s)
 	}
