@@ -55,26 +55,28 @@ func TestReplicasMove(t *testing.T) {
 
 // The joiner may be a voter or not when it is lost. Either way the leaving replica's node comes free.
 func TestAGroupGoesOnWithoutAnAbandonedJoiner(t *testing.T) {
-	for _, promoted := range []bool{false, true} {
-		c := newCluster(t, "a", "b", "c", "d")
-		c.serve(1, 1, 1)
-		want := c.fill("t1", 10, "v")
-		if !promoted {
-			c.cut("d")
-		}
-		c.order(1, func(s *pb.Shard) {
-			s.Leaving, s.Replicas[2] = []*pb.Replica{s.Replicas[2]}, c.newReplica("d")
-			s.Replicas[2].Joiner = true
+	for name, promoted := range map[string]bool{"learner": false, "voter": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c", "d")
+			c.serve(1, 1, 1)
+			want := c.fill("t1", 10, "v")
+			if !promoted {
+				c.cut("d")
+			}
+			c.order(1, func(s *pb.Shard) {
+				s.Leaving, s.Replicas[2] = []*pb.Replica{s.Replicas[2]}, c.newReplica("d")
+				s.Replicas[2].Joiner = true
+			})
+			if promoted {
+				c.awaitState(1, pb.ReplicaReport_RUNNING, "d")
+				c.cut("d")
+			}
+			c.order(1, func(s *pb.Shard) { s.Replicas[2].Abandoned = true })
+			c.settle(1)
+			c.expect("t1", want)
+			c.move(1, "d", "c")
+			c.agree(1, 10)
 		})
-		if promoted {
-			c.awaitState(1, pb.ReplicaReport_RUNNING, "d")
-			c.cut("d")
-		}
-		c.order(1, func(s *pb.Shard) { s.Replicas[2].Abandoned = true })
-		c.settle(1)
-		c.expect("t1", want)
-		c.move(1, "d", "c")
-		c.agree(1, 10)
 	}
 }
 
