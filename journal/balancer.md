@@ -30,7 +30,7 @@ as the partition lasts. After 3 s the merge is called off, and the shard rests f
 
 ## Moving work from slow nodes
 
-A node is slow if it downloads at under half the median rate, and would finish well after the median node. Its unfinished
+A node is slow if it loads at well under the median rate, and would finish well after the median node. Its unfinished
 replicas go, least begun first, to whichever node would finish them soonest, within P5's maximum. Comparing with the median
 and not with a target is what keeps a full store, behind which every node is slow, from causing moves.
 
@@ -46,10 +46,33 @@ wrong. A move had added its joiner, so the group could have four voters. Another
 the leaving replica's node, and two of four voters remained: the shard never elected a leader again, after a single lost disk.
 We found it by starting the kept disks and printing the shard's record.
 
-The simulation could not have caught it, since its nodes count any two running replicas as a majority. Leaders now report
-their voters while a replica is leaving, and one is displaced only if the other two replicas are the only other voters.
-Forbidding it outright would be simpler, but a four-node cluster whose joiner dies has nowhere else to go.
-`TestRepairKeepsALeavingVoterThatIsNeeded` has the cases. The seed is kept, though its timing does not repeat.
+The simulation could not have caught it, since its nodes count any two running replicas as a majority. Forbidding it outright
+is not enough, because a four-node cluster whose joiner dies has nowhere else to go.
 
-The voters are those last reported, so a promotion that is in the leader's log but not yet committed is not seen. That needs the
-joiner to be lost, and noticed as lost, while the other three fail to commit one entry. It is not closed.
+| Option | Verdict |
+|---|---|
+| Leaders report their voters, and a leaving replica is displaced only if the other two are the only other voters | The first fix. A promotion that is in the log but not committed is not seen, and commits afterwards |
+| Report the log's voters too | Not built. The promotion can still be proposed after the report |
+| Put the leaving replica back in its place | Not built. The group may have removed it already, and ids are never reused |
+| **Never displace it; abandon the lost replica first** | Chosen |
+
+`Abandon` orders the group down to the two replicas that run. Membership changes are serial, so once that order has settled no
+promotion can follow, the leaving replica is out, and its node is an ordinary target. No report is trusted for safety. The
+shard has two voters until its new replica is filled, as it had before. `TestRepairKeepsALeavingVoterUntilItsGroupHasLetItGo`
+fails on the first fix, and `TestAGroupGoesOnWithoutAnAbandonedJoiner` runs real groups. If one of the two dies before the
+order settles, and there is no fifth node, the shard serves on but is not repaired until a node returns.
+
+## Where a dead node's replicas go
+
+Repair chose the nodes with the fewest replicas, which during a job are those that have just lost work for being slow. On 135
+machines, a few nodes then finished alone for 30 s. In the simulation, with 18 nodes, one at a tenth of the speed and another
+dying at three quarters, the slow node went from 3 replicas to 29 and the job took 583 more steps. While a job runs, repair
+now picks the node that will have the copy soonest, by its work left and its measured speed: 26 steps.
+
+## Zones after a fault
+
+Two rules doubled shards up without need. Work left a slow node for another zone whenever no node of its own zone would finish
+it sooner. And with a dead node, the job still evened out to 1.05 before success, since only a live named node loosened P5;
+the dead node's zone could not hold its share within that. In the simulation with 24 nodes, 1 and 15 shards were doubled up
+while the zone's nodes had five or more places left. Now none is. Never doubling up for speed was rejected by arithmetic: with
+two nodes a zone, a slow node could shed only a quarter of its work. The benchmarks have one zone, and cannot show this.

@@ -61,8 +61,12 @@ bytes: the gain is those 2.5%, the files, and clusters that are not empty.
 
 ## Limits
 
-- A later job can find every node of a fitting zone at its limit: the 1% above, about as often for replicas, and once in 1,200
-  sequences with even zones. Only moving an older shard fixes that, which is the balancer's job.
+- A later job can find every node of a fitting zone at its limit: the 1% above, and about as often for replicas. Only moving an
+  older shard fixes that, which is the balancer's job.
+- We blamed the same for rare failures with even zones, wrongly. Those had two causes. With exactly two replicas a node, the last
+  free places lay one or two to a cell, which was the planner's fault; such a job now ignores cells. And with about one leader a
+  node, a node that led nothing could already be full: 20 of 72,000 random sequences. No placement helps there, so the test's
+  claim was wrong. Handing over older shards' leads, as the balancer does, was enough in all 72,000.
 - Totals beat the job's own evenness. A node that joins empty gets most of the next job, which then runs at that node's pace. And
   counts beat bytes: after a job of small shards on 9 nodes, one of larger shards on 12 left a byte skew of 1.17.
 - Shards at the 1 MiB floor leave little to choose from. With 6 GB on 1,000 nodes, bytes end at 1.03 to 1.05, and the shards of

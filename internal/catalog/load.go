@@ -64,6 +64,9 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 	c.putShard(s)
 	if job := c.jobs[s.Job]; job != nil {
 		job.BytesSealed += s.StoredBytes
+		if cmd.Traffic != nil {
+			job.Traffic = cmd.Traffic
+		}
 	}
 	return nil
 }

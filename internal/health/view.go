@@ -7,6 +7,7 @@ package health
 import (
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -29,6 +30,8 @@ type View struct {
 	nodes map[string]*Status
 	jobs  map[uint64]*Flow
 	dirty map[uint64]struct{} // shards to look at again
+
+	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
 }
 
 // Status is one node as the leader sees it.
@@ -59,6 +62,10 @@ func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
 		Catalog: c, Now: now, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
+		inherited: map[uint64]*api.Traffic{},
+	}
+	for _, job := range c.Jobs() {
+		v.inheritTraffic(job)
 	}
 	for _, n := range c.Nodes() {
 		v.NodeChanged(n.Name)
@@ -136,6 +143,7 @@ func (v *View) Take(node string, report *pb.Report) {
 		}
 	}
 	n.Free = report.FreeBytes
+	v.discountTraffic(n, report.Jobs)
 	v.takeJobs(n, report.Jobs)
 }
 

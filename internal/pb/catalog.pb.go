@@ -817,6 +817,8 @@ type JobRecord struct {
 	// The first few damaged files.
 	Damage      []string `protobuf:"bytes,24,rep,name=damage,proto3" json:"damage,omitempty"`
 	ExemptNodes []string `protobuf:"bytes,25,rep,name=exempt_nodes,json=exemptNodes,proto3" json:"exempt_nodes,omitempty"`
+	// As of the last seal, for the next leader to count on from.
+	Traffic *api.Traffic `protobuf:"bytes,32,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Unix times, for display only.
 	SubmittedMs int64    `protobuf:"varint,26,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	OpenedMs    int64    `protobuf:"varint,27,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
@@ -1033,6 +1035,13 @@ func (x *JobRecord) GetDamage() []string {
 func (x *JobRecord) GetExemptNodes() []string {
 	if x != nil {
 		return x.ExemptNodes
+	}
+	return nil
+}
+
+func (x *JobRecord) GetTraffic() *api.Traffic {
+	if x != nil {
+		return x.Traffic
 	}
 	return nil
 }
@@ -2075,8 +2084,10 @@ type Seal struct {
 	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The id of each replica, and the run of its node that reported it loaded.
-	Replicas      []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	ReadBack      *Totals    `protobuf:"bytes,4,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	Replicas []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	ReadBack *Totals    `protobuf:"bytes,4,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	// The job's traffic so far. Of several seals in a batch, one has it.
+	Traffic       *api.Traffic `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2146,13 @@ func (x *Seal) GetReplicas() []*Replica {
 func (x *Seal) GetReadBack() *Totals {
 	if x != nil {
 		return x.ReadBack
+	}
+	return nil
+}
+
+func (x *Seal) GetTraffic() *api.Traffic {
+	if x != nil {
+		return x.Traffic
 	}
 	return nil
 }
@@ -3042,7 +3060,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\x97\t\n" +
+	"\bRENAMING\x10\x05\"\xc8\t\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -3073,7 +3091,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05moved\x18\x16 \x01(\x03R\x05moved\x126\n" +
 	"\bverified\x18\x17 \x01(\v2\x1a.longshore.internal.TotalsR\bverified\x12\x16\n" +
 	"\x06damage\x18\x18 \x03(\tR\x06damage\x12!\n" +
-	"\fexempt_nodes\x18\x19 \x03(\tR\vexemptNodes\x12!\n" +
+	"\fexempt_nodes\x18\x19 \x03(\tR\vexemptNodes\x12/\n" +
+	"\atraffic\x18  \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12!\n" +
 	"\fsubmitted_ms\x18\x1a \x01(\x03R\vsubmittedMs\x12\x1b\n" +
 	"\topened_ms\x18\x1b \x01(\x03R\bopenedMs\x12\x1d\n" +
 	"\n" +
@@ -3161,12 +3180,13 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\v2\x1b.longshore.internal.ContentR\acontent\x12!\n" +
 	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x03R\flogicalBytes\x12\x14\n" +
-	"\x05nodes\x18\x06 \x03(\tR\x05nodes\"\xa4\x01\n" +
+	"\x05nodes\x18\x06 \x03(\tR\x05nodes\"\xd5\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x127\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1b.longshore.internal.ReplicaR\breplicas\x127\n" +
-	"\tread_back\x18\x04 \x01(\v2\x1a.longshore.internal.TotalsR\breadBack\"\xb5\x01\n" +
+	"\tread_back\x18\x04 \x01(\v2\x1a.longshore.internal.TotalsR\breadBack\x12/\n" +
+	"\atraffic\x18\x05 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\"\xb5\x01\n" +
 	"\aExclude\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12B\n" +
@@ -3279,8 +3299,8 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Shard)(nil),                     // 35: longshore.internal.Shard
 	(*api.RestoreRequest)(nil),        // 36: longshore.v1.RestoreRequest
 	(*Totals)(nil),                    // 37: longshore.internal.Totals
-	(*BackupRecord)(nil),              // 38: longshore.internal.BackupRecord
-	(*api.Traffic)(nil),               // 39: longshore.v1.Traffic
+	(*api.Traffic)(nil),               // 38: longshore.v1.Traffic
+	(*BackupRecord)(nil),              // 39: longshore.internal.BackupRecord
 	(*api.Balance)(nil),               // 40: longshore.v1.Balance
 	(*StepBackup)(nil),                // 41: longshore.internal.StepBackup
 	(*Content)(nil),                   // 42: longshore.internal.Content
@@ -3300,61 +3320,63 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	2,  // 8: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
 	36, // 9: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
 	37, // 10: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	9,  // 11: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	38, // 12: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	39, // 13: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	40, // 14: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	11, // 15: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	6,  // 16: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	13, // 17: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	14, // 18: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	15, // 19: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	16, // 20: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	18, // 21: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	19, // 22: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	20, // 23: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	21, // 24: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	22, // 25: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	23, // 26: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	24, // 27: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	25, // 28: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	26, // 29: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	27, // 30: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	29, // 31: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	30, // 32: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	31, // 33: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	32, // 34: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	12, // 35: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	12, // 36: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	12, // 37: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	28, // 38: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	33, // 39: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 40: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	41, // 41: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	0,  // 42: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	8,  // 43: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	7,  // 44: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	17, // 45: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	42, // 46: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	43, // 47: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	37, // 48: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	34, // 49: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	12, // 50: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	12, // 51: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	44, // 52: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	9,  // 53: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	12, // 54: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	12, // 55: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	12, // 56: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	12, // 57: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	12, // 58: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	12, // 59: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	45, // 60: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	38, // 11: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	9,  // 12: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	39, // 13: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	38, // 14: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	40, // 15: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	11, // 16: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	6,  // 17: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	13, // 18: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	14, // 19: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	15, // 20: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	16, // 21: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	18, // 22: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	19, // 23: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	20, // 24: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	21, // 25: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	22, // 26: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	23, // 27: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	24, // 28: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	25, // 29: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	26, // 30: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	27, // 31: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	29, // 32: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	30, // 33: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	31, // 34: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	32, // 35: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	12, // 36: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	12, // 37: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	12, // 38: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	28, // 39: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	33, // 40: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 41: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	41, // 42: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	0,  // 43: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	8,  // 44: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	7,  // 45: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	17, // 46: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	42, // 47: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	43, // 48: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	37, // 49: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	38, // 50: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	34, // 51: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	12, // 52: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	12, // 53: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	44, // 54: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	9,  // 55: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	12, // 56: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	12, // 57: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	12, // 58: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	12, // 59: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	12, // 60: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	12, // 61: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	45, // 62: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -11,13 +13,17 @@ import (
 
 // Step returns the commands that follow from changes to these shards or their reports.
 func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
-	tried := map[uint64]bool{} // by first table, since a table's pieces are published together
+	tried := map[uint64]bool{}   // by first table, since a table's pieces are published together
+	counted := map[uint64]bool{} // by job
 	for _, s := range shards {
 		var command *pb.Command
 		table, _ := s.Span().Tables()
 		switch {
 		case s.State == pb.Shard_LOADING:
 			command = seal(v, s)
+			if seal := command.GetSeal(); seal != nil && !counted[s.Job] {
+				seal.Traffic, counted[s.Job] = proto.CloneOf(v.Flow(s.Job).Traffic), true
+			}
 		case s.State == pb.Shard_SEALED && !s.Published && v.Healthy(s) && !tried[table]:
 			tried[table] = true
 			command = publish(v, s)
