@@ -200,6 +200,14 @@ func (v *View) Speeds() (speeds map[string]float64, median float64) {
 	for name, speed := range speeds {
 		speeds[name] = cmp.Or(speed, median)
 	}
+	// A node that has been named may have slowed down lately, and lost its work before that could show.
+	for _, job := range v.Running() {
+		for _, name := range job.ExemptNodes {
+			if speeds[name] > 0 && v.nodes[name].usual() > 0 {
+				speeds[name] = min(speeds[name], max(v.nodes[name].meter.rate, 1))
+			}
+		}
+	}
 	return speeds, median
 }
 

@@ -39,6 +39,9 @@ func share(r *balance.Round, p pace, jobs map[uint64]bool) {
 		pays := func(t *balance.Target, bytes int64) bool {
 			return done(t, bytes)+worthwhile < p.eta[from.Name] && r.StaysEven(from, t, bytes)
 		}
+		if p.eta[takers[0].Name]+worthwhile >= p.eta[from.Name] {
+			return
+		}
 		able := slices.DeleteFunc(slices.Clone(takers), func(t *balance.Target) bool { return !pays(t, int64(p.shard/2)) })
 		if lists[from] == nil && len(able) > 0 {
 			lists[from] = unfinished(v, from.Name, jobs)

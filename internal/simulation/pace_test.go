@@ -34,6 +34,7 @@ func (w *world) doubledUp() (count int) {
 }
 
 func TestBusyAndUnequalNodesAreNotSlow(t *testing.T) {
+	t.Parallel()
 	for seed := range max(*seeds/4, 1) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +60,7 @@ func TestBusyAndUnequalNodesAreNotSlow(t *testing.T) {
 }
 
 func TestSlowNodeIsFoundAmongBusyOnes(t *testing.T) {
+	t.Parallel()
 	for _, speed := range []int64{0, 150 << 10} {
 		w := newWorld(t, 1, 18, 3)
 		w.oneCore()
@@ -73,6 +75,7 @@ func TestSlowNodeIsFoundAmongBusyOnes(t *testing.T) {
 
 // Behind a full store, a node that has few requests in flight gets little, until the others have finished.
 func TestAnUnfairStoreNamesNobody(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []bool{false, true} {
 		w := newWorld(t, 2, 12, 3)
 		job := w.submit("a", slices.Repeat([]int64{200 << 20}, 6))
@@ -100,6 +103,7 @@ func TestAnUnfairStoreNamesNobody(t *testing.T) {
 }
 
 func TestWorkStaysInItsZoneWhileP5Allows(t *testing.T) {
+	t.Parallel()
 	for nodes, apart := range map[int]bool{24: true, 6: false} {
 		for _, dead := range []bool{false, true} {
 			w := newWorld(t, 3, nodes, 3)
@@ -117,6 +121,7 @@ func TestWorkStaysInItsZoneWhileP5Allows(t *testing.T) {
 }
 
 func TestADeadNodesReplicasAvoidSlowNodes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 18, 1)
 	w.slowCopies = true
 	w.nodes["node-1"].speed /= 10
@@ -129,4 +134,23 @@ func TestADeadNodesReplicasAvoidSlowNodes(t *testing.T) {
 		t.Errorf("the slow node went from %d replicas to %d, and the job took %d more steps", before, after, steps)
 	}
 	t.Log(steps, "steps after the death")
+}
+
+// Most of what is remembered of such a node is from when it was fast.
+func TestANodeThatSlowsDownLateGetsNoWorkBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 18, 1)
+	job := w.submit("a", slices.Repeat([]int64{300 << 20}, 6))
+	w.until("most of the job", func() bool { return job.BytesSealed > job.Bytes*2/3 })
+	w.nodes["node-1"].speed /= 100
+	w.until("it idle", func() bool { return w.view.Status("node-1").Backlog() == 0 })
+	w.step()
+	before := w.catalog.Holding("node-1").Replicas
+	w.nodes["node-2"].speed /= 100
+	w.until("the job end", func() bool {
+		if now := w.catalog.Holding("node-1").Replicas; now > before {
+			t.Fatalf("it went from %d replicas to %d", before, now)
+		}
+		return job.State != pb.JobRecord_RUNNING
+	})
 }
