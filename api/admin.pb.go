@@ -876,6 +876,8 @@ type Job struct {
 	KeysVerified  uint64 `protobuf:"varint,26,opt,name=keys_verified,json=keysVerified,proto3" json:"keys_verified,omitempty"`
 	Checksum      uint64 `protobuf:"fixed64,27,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	StartedUnixMs int64  `protobuf:"varint,28,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// For a backup: selected tables that it lacks, because they were not restored yet.
+	TablesLeftOut int64 `protobuf:"varint,40,opt,name=tables_left_out,json=tablesLeftOut,proto3" json:"tables_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1104,13 @@ func (x *Job) GetChecksum() uint64 {
 func (x *Job) GetStartedUnixMs() int64 {
 	if x != nil {
 		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *Job) GetTablesLeftOut() int64 {
+	if x != nil {
+		return x.TablesLeftOut
 	}
 	return 0
 }
@@ -2439,7 +2448,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06tables\x18\x03 \x03(\tR\x06tables\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x04 \x01(\x03R\trateLimit\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\x06R\x05token\"\xc5\x06\n" +
+	"\x05token\x18\x05 \x01(\x06R\x05token\"\xed\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -2475,7 +2484,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fexempt_nodes\x18\x19 \x03(\tR\vexemptNodes\x12#\n" +
 	"\rkeys_verified\x18\x1a \x01(\x04R\fkeysVerified\x12\x1a\n" +
 	"\bchecksum\x18\x1b \x01(\x06R\bchecksum\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\"5\n" +
+	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\x12&\n" +
+	"\x0ftables_left_out\x18( \x01(\x03R\rtablesLeftOut\"5\n" +
 	"\x05Phase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xb5\x01\n" +

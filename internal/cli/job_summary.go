@@ -36,6 +36,9 @@ func summarizeJob(job *api.Job) facts {
 	if job.TablesFailed > 0 {
 		tables += fmt.Sprintf("; %s failed", units.Count(job.TablesFailed))
 	}
+	if job.TablesLeftOut > 0 {
+		tables += fmt.Sprintf("; %s more left out, as not restored yet", units.Count(job.TablesLeftOut))
+	}
 	f.add("Tables", "%s", tables)
 	f.add("Data", "%s of %s, in %s and %s",
 		units.Size(job.BytesDone), units.Size(job.Bytes), counted(job.Files, "file"), counted(job.Shards, "shard"))

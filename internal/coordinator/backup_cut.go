@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -39,7 +40,9 @@ func (r *backupRun) cut(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errNoCut, err)
 	}
-	taken := &pb.StepBackup_Taken{Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes}
+	taken := &pb.StepBackup_Taken{
+		Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes, NotRestored: plan.NotRestored,
+	}
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: taken}}); err != nil {
 		return err
 	}
@@ -158,7 +161,7 @@ func (c *cutter) ask(requests ...*pb.CutRequest) error {
 // findCut gathers from the nodes a cut that an earlier leader took. It returns nil if some of it is lost.
 func (r *backupRun) findCut(ctx context.Context) ([]*cut.Held, error) {
 	b := r.job.Backup
-	for deadline := time.Now().Add(searchPatience); ; sleep(ctx, tick) {
+	for deadline := time.Now().Add(searchPatience); ; parallel.Sleep(ctx, tick) {
 		var mu sync.Mutex
 		held := make([]*cut.Held, b.Pieces)
 		all, err := r.askNodes(ctx, func(ctx context.Context, name string, node pb.BackupsClient) error {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/quorum"
@@ -153,7 +154,7 @@ func (c *coordinator) notLeader() error {
 
 // explainStalls keeps a note of why no coordinator leads, for as long as none does.
 func (c *coordinator) explainStalls(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+	for ; ctx.Err() == nil; parallel.Sleep(ctx, time.Second) {
 		var note *string
 		if c.quorum.Leader() == "" {
 			note = stallNote(c.quorum.Members(ctx))

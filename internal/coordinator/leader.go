@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -62,7 +63,7 @@ func (c *coordinator) lead(ctx context.Context) {
 		if c.quorum.Read(ctx) == nil {
 			c.leadOnce(ctx)
 		}
-		sleep(ctx, 100*time.Millisecond)
+		parallel.Sleep(ctx, 100*time.Millisecond)
 	}
 }
 
@@ -203,10 +204,3 @@ func (l *leader) await(ctx context.Context, done func() bool) error {
 
 // informed waits until a new leader has heard from the nodes that are live.
 func (l *leader) informed(ctx context.Context) error { return l.await(ctx, l.view.Informed) }
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/restore"
 )
@@ -44,7 +45,7 @@ func (l *leader) startRun(number uint64, m *manifest.Manifest) {
 				r.notes.Trouble = err.Error()
 			}
 			unlock()
-			sleep(l.ctx, beat)
+			parallel.Sleep(l.ctx, beat)
 		}
 	})
 }

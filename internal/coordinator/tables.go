@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -51,7 +52,7 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 			if !errors.Is(err, catalog.ErrBusy) && !errors.Is(err, catalog.ErrStale) {
 				return nil, refusal(err)
 			}
-			sleep(ctx, 20*time.Millisecond)
+			parallel.Sleep(ctx, 20*time.Millisecond)
 		default:
 			wait, cancel := context.WithTimeout(ctx, beat)
 			_ = l.await(wait, func() bool { return l.changeDone(r) }) // the next pass sees what happened

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -154,7 +155,7 @@ func (l *leader) sumSpan(ctx context.Context, rest keys.Span) (parts []summed, e
 			failing = time.Now()
 		}
 		if part.problem != "" && time.Since(failing) < verifyPatience {
-			sleep(ctx, tick)
+			parallel.Sleep(ctx, tick)
 			continue
 		}
 		parts, rest.Start, failing = append(parts, part), part.span.End, time.Time{}

@@ -38,6 +38,8 @@ type Plan struct {
 	Pieces []*pb.Piece
 	Shards int64
 	Bytes  int64 // an estimate, made by Place
+	// NotRestored counts the tables that match, and have no data to back up yet.
+	NotRestored int64
 
 	shares []float64 // each piece's part of its shard's size
 }
@@ -58,6 +60,8 @@ func NewPlan(layout *catalog.Catalog, patterns []string) (*Plan, error) {
 			return nil, fmt.Errorf("table %q is being renamed", t.Name)
 		case t.State == pb.TableRecord_READY && match(t.Name):
 			p.Tables, names = append(p.Tables, t), append(names, t.Name)
+		case (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && match(t.Name):
+			p.NotRestored++
 		}
 	}
 	if err := globs.CheckMatched(slices.Values(names)); err != nil {

@@ -29,7 +29,8 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		Tables: job.Tables, TablesDone: job.TablesDone, TablesFailed: job.TablesFailed,
 		Bytes: job.Bytes, BytesDone: min(job.Bytes, job.BytesSealed+flow.Fetched/catalog.Copies), Files: job.Files,
 		Shards: job.Shards, ShardsDone: max(0, job.ShardsWritten-int64(v.OpenShards(job.Number))),
-		Seconds: seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs, Phases: phases(job, end),
+		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
+		Phases:    pb.Phases([]string{"plan", "split", "load", "settle"}, []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, job.LoadedMs}, end),
 		RateLimit: job.RateLimit, Moved: job.Moved, ExemptNodes: slices.Clone(job.ExemptNodes),
 		Traffic: job.Outcome.GetTraffic(), Balance: job.Outcome.GetBalance(), SmallShards: job.Outcome.GetSmallShards(),
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
@@ -59,18 +60,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	return p
 }
 
-func seconds(fromMs, toMs int64) float64 { return float64(max(0, toMs-fromMs)) / 1000 }
-
-func phases(job *pb.JobRecord, end int64) (list []*api.Phase) {
-	marks := []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, job.LoadedMs, 0}
-	for i, name := range []string{"plan", "split", "load", "settle"} {
-		if marks[i] == 0 {
-			break
-		}
-		list = append(list, &api.Phase{Name: name, Seconds: seconds(marks[i], cmp.Or(marks[i+1], end))})
-	}
-	return list
-}
+var seconds = pb.Seconds
 
 // pauseReason says why a running job makes no headway, or is empty.
 func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {

@@ -40,7 +40,7 @@ func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 		return timeLeftAtMeanRate(v, job)
 	}
 	// The further off the end, the longer the past that predicts it, so that hours do not jump about.
-	span := min(float64(flow.Left)/(rates.Store+rates.Peers), seconds(job.PlannedMs, v.Now.UnixMilli())/2)
+	span := min(float64(flow.Left)/(rates.Store+rates.Peers), pb.Seconds(job.PlannedMs, v.Now.UnixMilli())/2)
 	rates, _ = v.Rates(job.Number, max(leastSpan, time.Duration(span*float64(time.Second))))
 
 	left, files := float64(flow.Left)/(rates.Store+rates.Peers), flow.FilesLeft
@@ -85,7 +85,7 @@ func timeLeftAtMeanRate(v *health.View, job *pb.JobRecord) float64 {
 		}
 		left = min(left, float64(theirs)*float64(len(heard)+len(v.Absent()))/float64(len(heard)))
 	}
-	done, elapsed := catalog.Copies*float64(job.Bytes)-left, seconds(job.PlannedMs, v.Now.UnixMilli())
+	done, elapsed := catalog.Copies*float64(job.Bytes)-left, pb.Seconds(job.PlannedMs, v.Now.UnixMilli())
 	if job.BytesSealed == 0 || done <= 0 || elapsed < nodeSpan.Seconds() {
 		return -1
 	}
