@@ -36,7 +36,8 @@ listing to clean up. That listing also catches a directory that is not really sh
 whose files lie on several machines.
 
 The root passes through the catalog before the store. Otherwise a cancel could delete files while a deposed leader writes
-the root, leaving a broken backup that passes for whole. The price is that a cancel is refused in the last moments.
+the root, leaving a broken backup that passes for whole. The price is that a job cancelled in the last moments must keep its objects.
+At first such a cancel was refused, which left a job whose store had gone paused for ever.
 
 ## Speed
 

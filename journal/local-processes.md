@@ -16,8 +16,8 @@ tests kill processes, wipe their data and run other clusters. A pid file may the
 | A lock that the child inherits | Built. The kernel drops it at death, before the zombie stage, and the child needs no code for it |
 
 A process that was just sent SIGKILL holds its lock a moment longer, so `up` checks every process again in each round of
-its wait, and not only at the start. One gap is known: a program that a server starts, such as an AWS credential helper,
-inherits the lock and keeps it while it lives.
+its wait, and not only at the start. At first a program that a server started, such as an AWS credential helper,
+inherited the lock and kept it while it lived. The server now marks it close-on-exec, which is the one line that the child needs.
 
 ## Ports
 

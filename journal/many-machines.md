@@ -139,7 +139,7 @@ being slow or away; that is the likely cause. Not fixed.
 two had no `lab check` beside them, so the figures do not show the change alone.
 
 **A job's traffic counts start again when every process loses power.** The two runs with faults report about 510 GB
-for 654 GB of replicas. Progress and results are not affected. Not fixed.
+for 654 GB of replicas. Progress and results are not affected. The summary now says "at least" when the counts fall short.
 
 ### A projection
 

@@ -36,15 +36,59 @@ the table in the architecture had several packages in the wrong order and lacked
 they were looked at, are import blocks, lists of constants and test set-up. By eye, totals were converted by hand in seven places
 and a folder synced in a second; each is now written once. The hand-written S3 read is justified in [the store client](store-client.md).
 
-## Left
+## What it left
 
-- Job records are never deleted, and `jobs` returns them in one message, which would hold some tens of thousands.
-- An export that fails before it prints anything gives `import` an empty input, and so a backup of no tables.
-- A cancelled backup whose store forbids deleting tries again every 4 s for ever. One whose store goes for good while it
-  writes its root stays paused, cannot be cancelled, and takes one of the four places.
-- Resuming a failed backup does not count against those four.
-- A repeated table change is recognised only among the last 4,096.
-- Any failure to open a database that is not the operating system's sets the disk aside, including a format from a later
-  release. Nothing is deleted.
-- `verify` with no pattern passes over a table that is being renamed, without saying so.
-- A three-line `sleep` and the list of a job's phases are each written more than once.
+Another model took these up later.
+
+| Left | What happened | Test |
+|---|---|---|
+| An export that fails before it prints gives `import` a backup of nothing | **The review was wrong:** `import` already refused an input with no records. But trying it showed that a *killed* export often ends between two lines. Of 12 exports into `import` that were ended by `kill -9`, 8 became valid backups of a part. Output now goes out in pieces of at most 4 KiB that end inside a record, and 0 of 12 did. `scan --json` does the same | `TestGuardedOutputIsReadableOnlyWhenFinished`, `TestImportRefusesAnExportThatNeverBeganAndAScanThatFailed` |
+| `verify` passes over a table being renamed | It verifies it, by id. It also passed over a pattern that matched nothing if another did, which is now refused | `TestVerifyPassesOverNothingInSilence` |
+| A later release's format is set aside as damage | Refused before anything is opened. A file `FORMAT-n` lets a later release say the same of Longshore's own forms | `TestALaterFormatIsRefusedAndLeftAlone` |
+| A repeated table change is recognised only among the last 4,096 | Past that, a repeated drop removed a newer table of the same name. A command now carries the revision at which it began, and one older than every remembered token is refused | `TestALateRepeatNeverDropsAnotherTable` |
+| Job records are never deleted, and come in one message | The last 1,000 to end are kept, with any that holds tables or objects. They come in pages of 256 KiB | `TestOldJobsAreForgottenAndTheRestComeInPages`, `TestTotalsGoWithTheirJob` |
+| A backup whose store goes as it commits cannot be cancelled | It can. It keeps its objects, since its root may yet land | `TestABackupWhoseRootCannotBeWrittenCanBeCancelled` |
+| Deleting a cancelled backup is tried every 4 s for ever | The rest grows to 5 minutes. After a day it gives up, and names the folders | `TestDeletingABackupsObjectsIsGivenUpInTheEnd`, of the rule and the record only |
+| A resumed backup is not counted | The catalog admits it like a new one, which also keeps two jobs off one URL | `TestAResumedBackupIsAdmittedLikeANewOne` |
+| `sleep` and the list of phases are written more than once | Six sleeps and two lists are now one each | |
+| From [the independent check](independent-check.md): `up` waits in silence, and counts removed nodes | It says every 5 s what it waits for, with the coordinators' reason or the process's last log line, and names removed processes | `TestUpSaysWhatItWaitsFor`, `TestTheCatalogIsRebuiltFromOneSurvivor` |
+
+Options that were passed over:
+
+- **A closing line in every export** would also catch a cut made further down a pipe, such as by `ssh`. But `import` reads files
+  that people write, so it could demand one only after an opening line, and every export would gain two lines that are not pairs.
+  The 4 KiB writes cost little: 3.1 to 4.0 CPU-s for 500 MB against 2.8 to 3.7 before, six runs each at a load average near 300.
+- **Keeping tokens for a time** only moves the edge, and rests on clocks.
+- **Forgetting jobs in order of number** would forget a long job at the moment that it ends, under its `job wait`.
+
+## Rereading the caveats
+
+The same model then reread the README, the operator's pages of the manual, the help of the commands that change data, and what
+searches for warnings, limits and "not fixed" found in the comments and this journal.
+
+| Found | Now | Test |
+|---|---|---|
+| A listing read the live catalog in chunks, so a rename could carry a table past it. `export` and `verify` then lacked the table and exited with 0 | It reads one moment's names. One that breaks off does not go on past a rename | `TestARenameHidesNoTableFromAListing`, `TestABrokenListingDoesNotGoOnPastARename` |
+| `backup` and `verify` left out tables that were not restored yet, without a word | Both count them | `TestTablesThatAreNotRestoredAreNotLeftOutInSilence` |
+| A credential helper inherited a local process's lock, so a dead process's pid passed for live | The lock is closed on exec | `TestACredentialHelperDoesNotKeepADeadProcessAlive` |
+| After a power loss the summary gave too little traffic as the total | It says "at least" when the bytes fall short of three copies. The counts are still lost | `TestTrafficThatFallsShortIsNotGivenAsWhole` |
+| `job cancel` did not say that objects were left | It does | `TestCancelSaysWhatIsLeft` |
+
+The tests of the later format, tokens, old jobs, resuming, renames and the lock were also run with their fixes taken out, and failed.
+
+These stay, as no wrong answer follows from them:
+
+- A killed `import`, a node that dies in mid-upload, and a store that forbids deleting can leave objects that no root names.
+- Up to half of a local file can be dead bytes, and a disk that was set aside stays until an operator deletes it.
+- `recover` asks only on a terminal. Elsewhere it says what may be lost and goes on, since naming the lost process is the consent.
+
+Also tried:
+
+- **`import` on 33 variants of a sample.** 11 read the same. 12 changed the text of a name, key or value, which is kept byte for
+  byte. 10 were refused with their cause, such as a JSON array, a comment or bare carriage returns.
+- **The systemd unit.** `systemd-analyze verify` (252) passes for both roles. Its `ExecStart` line ran as written from a release archive,
+  for three coordinators and three nodes, as the user `longshore` with `/etc` read-only; a restore succeeded and SIGTERM gave exit 0.
+  The machine does not run systemd, so the unit itself was never started, and its restart rules are untried.
+- **A stopped cluster as test data.** It stores addresses and URLs, so with real ones its test would dial ports that it does not
+  own. The processes run inside the test, under names that only their dialer knows. The first set had a pack shared by a rewritten
+  shard and an attached one; the writer now restarts between the two, and checks that each form is really there.
