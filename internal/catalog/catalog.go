@@ -122,7 +122,7 @@ func (c *Catalog) apply(command *pb.Command) error {
 		}
 		return nil
 	case *pb.Command_Leap:
-		c.leap()
+		c.leap(k.Leap)
 		return nil
 	case *pb.Command_Register:
 		return c.register(k.Register)

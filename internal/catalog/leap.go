@@ -17,8 +17,12 @@ func (c *Catalog) Rebuilt() bool { return c.header.Leap > 0 }
 // leap follows a rebuild from one survivor, which may lack changes that nodes
 // have acted on. It moves past every id and revision that those could have
 // used, and has each Raft group come back into line with its record.
-func (c *Catalog) leap() {
+func (c *Catalog) leap(rebuild uint64) {
 	h := c.header
+	if rebuild == h.LastRebuild {
+		return
+	}
+	h.LastRebuild = rebuild
 	for _, counter := range []*uint64{&h.Leap, &h.Revision, &h.LastTable, &h.LastShard, &h.LastReplica} {
 		*counter += leapSize
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator"
 	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/quorum"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
 
@@ -84,7 +85,7 @@ who owns the folder.`,
 		if err := env.agree(command.Context(), report, yes); err != nil {
 			return err
 		}
-		if err := coordinator.Rebuild(vfs.Default, survivor, slog.New(slog.DiscardHandler)); err != nil {
+		if err := quorum.Rebuild(vfs.Default, survivor, slog.New(slog.DiscardHandler)); err != nil {
 			return err
 		}
 		return env.result(result, "The catalog is rebuilt. Start every process again; the other coordinators copy it.")

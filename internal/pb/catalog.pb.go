@@ -353,7 +353,9 @@ type Header struct {
 	// The revision of the newest change that has left `changes`.
 	ForgottenRevision uint64 `protobuf:"varint,20,opt,name=forgotten_revision,json=forgottenRevision,proto3" json:"forgotten_revision,omitempty"`
 	// How many renames have finished.
-	Renames       uint64 `protobuf:"varint,21,opt,name=renames,proto3" json:"renames,omitempty"`
+	Renames uint64 `protobuf:"varint,21,opt,name=renames,proto3" json:"renames,omitempty"`
+	// The rebuild that the last leap followed.
+	LastRebuild   uint64 `protobuf:"varint,22,opt,name=last_rebuild,json=lastRebuild,proto3" json:"last_rebuild,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +477,13 @@ func (x *Header) GetForgottenRevision() uint64 {
 func (x *Header) GetRenames() uint64 {
 	if x != nil {
 		return x.Renames
+	}
+	return 0
+}
+
+func (x *Header) GetLastRebuild() uint64 {
+	if x != nil {
+		return x.LastRebuild
 	}
 	return 0
 }
@@ -1318,13 +1327,13 @@ func (x *Command) GetSetNodeState() *SetNodeState {
 	return nil
 }
 
-func (x *Command) GetLeap() bool {
+func (x *Command) GetLeap() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Leap); ok {
 			return x.Leap
 		}
 	}
-	return false
+	return 0
 }
 
 func (x *Command) GetOpenJob() *OpenJob {
@@ -1560,7 +1569,8 @@ type Command_SetNodeState struct {
 }
 
 type Command_Leap struct {
-	Leap bool `protobuf:"varint,4,opt,name=leap,proto3,oneof"`
+	// Follows the rebuild with this identity.
+	Leap uint64 `protobuf:"varint,4,opt,name=leap,proto3,oneof"`
 }
 
 type Command_OpenJob struct {
@@ -2998,7 +3008,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x05table\x121\n" +
 	"\x05shard\x18\x05 \x01(\v2\x19.longshore.internal.ShardH\x00R\x05shard\x12\x12\n" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xb9\x03\n" +
+	"\x04kind\"\xdc\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -3017,7 +3027,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	" \x03(\v2\x1f.longshore.internal.TableChangeR\achanges\x12\x12\n" +
 	"\x04leap\x18\v \x01(\x04R\x04leap\x12-\n" +
 	"\x12forgotten_revision\x18\x14 \x01(\x04R\x11forgottenRevision\x12\x18\n" +
-	"\arenames\x18\x15 \x01(\x04R\arenames\"U\n" +
+	"\arenames\x18\x15 \x01(\x04R\arenames\x12!\n" +
+	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\"U\n" +
 	"\vTableChange\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1a\n" +
@@ -3119,7 +3130,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
 	"\x0eset_node_state\x18\x03 \x01(\v2 .longshore.internal.SetNodeStateH\x00R\fsetNodeState\x12\x14\n" +
-	"\x04leap\x18\x04 \x01(\bH\x00R\x04leap\x128\n" +
+	"\x04leap\x18\x04 \x01(\x04H\x00R\x04leap\x128\n" +
 	"\bopen_job\x18\n" +
 	" \x01(\v2\x1b.longshore.internal.OpenJobH\x00R\aopenJob\x12>\n" +
 	"\n" +

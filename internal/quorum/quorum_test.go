@@ -353,6 +353,10 @@ func TestRebuild(t *testing.T) {
 	c.settle()
 	c.crash(survivor)
 	c.write(1, 10)
+	// Either may be the first to lead the rebuilt group for long enough to act on that.
+	if a, b := c.all[0].LastRebuild(), c.all[2].LastRebuild(); a == 0 || a != b {
+		t.Errorf("the other two know of the rebuilds %d and %d", a, b)
+	}
 }
 
 func TestRandomFaults(t *testing.T) {

@@ -47,7 +47,7 @@ func Rebuild(fs vfs.FS, data string, log *slog.Logger) (err error) {
 	}
 	// The time makes a later attempt win over one that was cut short or made on another survivor.
 	gen := max(old.Gen+rebuildLeap, uint64(time.Now().UnixMilli()))
-	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Founders: old.Founders, Removed: old.Removed}
+	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Rebuilt: gen, Founders: old.Founders, Removed: old.Removed}
 	member, err := replication.ForceSoleMember(disk.LogDB(), old.Group, roster.Gen)
 	if err != nil {
 		return fmt.Errorf("rebuild from %s: %w", data, err)
@@ -57,3 +57,6 @@ func Rebuild(fs vfs.FS, data string, log *slog.Logger) (err error) {
 	}}
 	return store.learn(roster, nil)
 }
+
+// LastRebuild identifies the group's last rebuild, and is zero if there was none. Every later member knows it.
+func (q *Quorum) LastRebuild() uint64 { return q.store.Roster().GetRebuilt() }

@@ -61,7 +61,7 @@ func measure(v *health.View) pace {
 	}
 	p.contended = inflow > p.median && slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool {
 		fetched := float64(catalog.Copies*job.BytesSealed + v.Flow(job.Number).Fetched)
-		return job.Request.Source == api.Source_SOURCE_STORE && inflow*seconds(job.PlannedMs, v.Now.UnixMilli()) > slack*fetched
+		return job.Request.Source == api.Source_SOURCE_STORE && inflow*pb.Seconds(job.PlannedMs, v.Now.UnixMilli()) > slack*fetched
 	})
 	left := health.Median(etas)
 	for _, n := range nodes {

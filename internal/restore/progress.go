@@ -60,8 +60,6 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	return p
 }
 
-var seconds = pb.Seconds
-
 // pauseReason says why a running job makes no headway, or is empty.
 func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	usable := v.Usable()

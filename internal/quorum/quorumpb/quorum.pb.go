@@ -121,7 +121,9 @@ type Roster struct {
 	// The first members. It never changes.
 	Founders []*Seat `protobuf:"bytes,5,rep,name=founders,proto3" json:"founders,omitempty"`
 	// Members that an operator removed. Their disks are not admitted again.
-	Removed       []*Seat `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []*Seat `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"`
+	// The gen of the last roster that was made by a rebuild, or zero.
+	Rebuilt       uint64 `protobuf:"varint,7,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Roster) GetRemoved() []*Seat {
 		return x.Removed
 	}
 	return nil
+}
+
+func (x *Roster) GetRebuilt() uint64 {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return 0
 }
 
 type Greeting struct {
@@ -435,14 +444,15 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04disk\x18\x05 \x01(\x06R\x04disk\x12 \n" +
-	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\"\x9e\x02\n" +
+	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\"\xb8\x02\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\x129\n" +
 	"\amembers\x18\x03 \x03(\v2\x1f.longshore.internal.quorum.SeatR\amembers\x129\n" +
 	"\aleaving\x18\x04 \x03(\v2\x1f.longshore.internal.quorum.SeatR\aleaving\x12;\n" +
 	"\bfounders\x18\x05 \x03(\v2\x1f.longshore.internal.quorum.SeatR\bfounders\x129\n" +
-	"\aremoved\x18\x06 \x03(\v2\x1f.longshore.internal.quorum.SeatR\aremoved\"\xe3\x01\n" +
+	"\aremoved\x18\x06 \x03(\v2\x1f.longshore.internal.quorum.SeatR\aremoved\x12\x18\n" +
+	"\arebuilt\x18\a \x01(\x04R\arebuilt\"\xe3\x01\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
