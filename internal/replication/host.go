@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
@@ -264,14 +265,7 @@ func (h *Host) Close() {
 
 // sleep waits for a number of beats, and reports whether ctx is still alive.
 func (h *Host) sleep(ctx context.Context, beats float64) bool {
-	timer := time.NewTimer(h.span(beats))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return parallel.Sleep(ctx, h.span(beats))
 }
 
 func (h *Host) span(beats float64) time.Duration {

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -165,29 +163,6 @@ func (r *replica) resumeFrom(checkpoint uint64) {
 	r.log.hard.commit = max(r.log.hard.commit, checkpoint)
 }
 
-// raftConfig describes a node that is ticked only to make a leader send heartbeats, and so
-// never times out by itself.
-func (r *replica) raftConfig() *raft.Config {
-	return &raft.Config{
-		ID: r.id, Storage: r.log, Applied: r.log.applied, Logger: raftLogger{},
-		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
-		PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
-		MaxInflightMsgs: 64, MaxInflightBytes: 8 << 20,
-		// reconfigure allows one change at a time. The library's check also counts a change that it
-		// dropped, and then silently turns the next try into an empty entry.
-		DisableConfChangeValidation: true,
-	}
-}
-
-// startNode makes a follower from what is stored.
-func (r *replica) startNode() {
-	node, err := raft.NewRawNode(r.raftConfig())
-	must(err)
-	r.node, r.term = node, r.log.hard.term
-	r.observe()
-}
-
 // round does all the work that has gathered, with one write for its entries.
 func (r *replica) round(work mail) {
 	for _, task := range work.tasks {
@@ -241,77 +216,9 @@ func (r *replica) review() {
 	}
 }
 
-// flush stores, sends and applies what the Raft node has ready, and reports whether
-// it had anything. Even a leader sends only after it has synced: the old-disk rule
-// needs whoever received a promise to hold what was promised.
-func (r *replica) flush() bool {
-	if r.node == nil || !r.node.HasReady() {
-		return false
-	}
-	ready := r.node.Ready()
-	r.trackProposals(ready.Entries)
-	hard := r.log.hard
-	if ready.HardState != nil {
-		hard = hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
-	}
-	switch {
-	case !raft.IsEmptySnap(ready.Snapshot):
-		r.install(ready.Snapshot.Metadata, hard)
-	case ready.MustSync:
-		r.write(pebble.Sync, func(b *pebble.Batch) {
-			r.log.append(b, ready.Entries)
-			r.log.hard = hard
-			r.log.putHard(b)
-		})
-	default:
-		r.log.hard = hard
-	}
-	r.publish()
-	unreachable := r.sendAll(ready.Messages)
-	for _, entry := range ready.CommittedEntries {
-		r.apply(entry)
-	}
-	r.node.Advance(ready)
-	for _, id := range unreachable {
-		r.node.ReportUnreachable(id)
-	}
-	r.finishReads(ready.ReadStates)
-	r.observe()
-	return true
-}
-
-func (r *replica) flushAll() {
-	for r.flush() {
-	}
-}
-
 // write commits a batch, under the host's watch for a stalled disk.
 func (r *replica) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) {
 	r.host.watch(&r.host.writes, func() { write(r.log.db, options, fill) })
-}
-
-// observe notices a change of role, term or leader. It follows every call that can make one.
-func (r *replica) observe() {
-	role, term, leader := raft.StateFollower, r.log.hard.term, raft.None
-	if r.node != nil {
-		status := r.node.BasicStatus()
-		role, term, leader = status.RaftState, status.GetTerm(), status.Lead
-	}
-	newTerm, newLeader := term != r.term, leader != r.leader
-	r.role, r.term, r.leader = role, term, leader
-	if r.leadership != nil && (role != raft.StateLeader || newTerm) {
-		r.endLeadership()
-	}
-	if r.leadership == nil && role == raft.StateLeader {
-		r.beginLeadership()
-	}
-	if newLeader && leader != raft.None && r.peers[r.nodes[leader]] == nil {
-		r.watchPeers()
-	}
-	if newTerm && leader == raft.None && r.node != nil {
-		// An election is under way, and needs time for its syncs.
-		r.electAlarm.due = time.Now().Add(r.backoff(max(r.electAlarm.rings, 1) + 1))
-	}
 }
 
 func (r *replica) order(want *Want) {
@@ -411,22 +318,3 @@ func (r *replica) halt() {
 	r.publish()
 	r.failRequests(errStopped)
 }
-
-// raftLogger turns the library's panics into faults. Its chatter is dropped, since
-// thousands of groups would drown the log.
-type raftLogger struct{}
-
-func (raftLogger) Debug(...any)                   {}
-func (raftLogger) Debugf(string, ...any)          {}
-func (raftLogger) Info(...any)                    {}
-func (raftLogger) Infof(string, ...any)           {}
-func (raftLogger) Warning(...any)                 {}
-func (raftLogger) Warningf(string, ...any)        {}
-func (raftLogger) Error(...any)                   {}
-func (raftLogger) Errorf(string, ...any)          {}
-func (l raftLogger) Fatal(v ...any)               { l.Panic(v...) }
-func (l raftLogger) Fatalf(text string, v ...any) { l.Panicf(text, v...) }
-func (l raftLogger) Panic(v ...any)               { l.Panicf("%s", fmt.Sprint(v...)) }
-func (raftLogger) Panicf(text string, v ...any)   { must(fmt.Errorf("raft: "+text, v...)) }
-
-func isConfig(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }

@@ -84,7 +84,11 @@ func loadLogs(db *pebble.DB, cache *budget) ([]*raftLog, error) {
 			l = newLog(db, cache, n)
 			logs = append(logs, l)
 		}
-		if err := l.load(key[kindAt], key[kindAt+1:], iter.Value()); err != nil {
+		value, err := iter.ValueAndErr()
+		if err != nil {
+			return nil, errors.Join(err, iter.Close())
+		}
+		if err := l.load(key[kindAt], key[kindAt+1:], value); err != nil {
 			l.record.Broken = "its stored log is damaged: " + err.Error()
 		}
 	}
