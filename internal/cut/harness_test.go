@@ -135,7 +135,9 @@ func (c *cluster) begin(name string, args ...string) {
 	c.t.Helper()
 	c.run(append([]string{"backup", "--to", c.UploadURL(name), "--id", name, "--detach", "--rate-limit", "2MB/s"}, args...)...)
 	c.until(name, func(job *api.Job) bool { return job.BytesDone > 0 })
-	c.run("job", "limit", name, "1kB/s")
+	// Over the open connection: on a busy machine the backup can end before a new command has dialled.
+	_, err := c.Admin.ControlJob(c.ctx, &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_LIMIT, Id: name, RateLimit: 1000})
+	c.must(err)
 }
 
 // finish lets a slow backup run to its end, and returns what it holds.

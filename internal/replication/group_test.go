@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -187,7 +188,16 @@ func (c *cluster) logOf(node string, group uint64) (base, last uint64) {
 
 func TestLogsAreTrimmedAndALateMemberGetsASnapshot(t *testing.T) {
 	c := three(t, 3, realDisk, func(c *cluster) { c.beat *= 4 })
-	c.eventually("the log empties", func() bool { base, last := c.logOf("a", 1); return base == last })
+	// Only a write leads to a checkpoint, so an election after the last one calls for another.
+	written := time.Now()
+	c.eventually("the log empties", func() bool {
+		if time.Since(written) > 3*checkpointBeats*c.beat {
+			c.put(1, "first")
+			written = time.Now()
+		}
+		base, last := c.logOf("a", 1)
+		return base == last
+	})
 	_, behind := c.logOf("c", 1)
 	disk := c.powerOff("c")
 	big := strings.Repeat("x", keptLog/8)
