@@ -27,6 +27,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [The balancer](balancer.md)
 - [Old disks](old-disks.md)
 - [Idle groups](idle-groups.md)
+- [Replication, read against the Raft library and Pebble](audit-raft.md)
 - [How coordinators found their group and rejoin it](coordinator-membership.md)
 - [Serving clients: hidden tables, fences and unknown outcomes](serving.md)
 - [When a client may repeat a write](client-retries.md)

@@ -85,3 +85,4 @@ That does not cure the other half of those logs: processes that were not schedul
 turned one write in `TestReadsAndWritesThroughAnyNode` into `outcome unknown`. That is the right answer to a silent leader,
 but those tests expect a machine that runs them. They are unchanged. CI now runs one package per eight cores, where it ran one
 per core.
+[The audit of replication](audit-raft.md) later took this up again.

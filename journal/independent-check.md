@@ -163,5 +163,5 @@ and `verify` agreed on all 2,000 tables. Three gaps in the documents were fixed:
 
 The unchanged kit ran once more on a4c7e27, after the last fix to repair: 495 operator checks passed and none failed, and all 300
 key histories were linearizable. In its run without faults, at a load average of up to 170, 31 writes had an unknown outcome and 32
-requests were unavailable; the cause was not established. `up` still waits in silence when the cluster cannot become ready.
+requests were unavailable; the cause was not established then (see [the audit of replication](audit-raft.md)). `up` still waits in silence when the cluster cannot become ready.
 That was fixed afterwards; see [the review](review.md#what-it-left).
