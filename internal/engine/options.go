@@ -63,7 +63,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.MemTableSize = dataMemTableSize
 	options.MaxOpenFiles = dataOpenFiles
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) }
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
+	options.Levels[0].FilterPolicy = ownFilter{bloom.FilterPolicy(10)} // lower levels inherit it
 	options.Levels[0].BlockSize = 16 << 10
 	options.Levels[0].IndexBlockSize = 256 << 10
 	options.EventListener.DataCorruption = e.dataDamaged
@@ -81,6 +81,12 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.EnsureDefaults()
 	return options
 }
+
+// ownFilter is a bloom filter under a name that only the engine's own files use. Pebble reads a
+// filter only if it knows its name, so one in a backup's file, which nothing has checked, can hide no key.
+type ownFilter struct{ bloom.FilterPolicy }
+
+func (ownFilter) Name() string { return "longshore.bloom" }
 
 // pebbleLogger passes Pebble's messages to slog.
 type pebbleLogger struct{ log *slog.Logger }
