@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -48,6 +49,22 @@ func CheckAbsent(ctx context.Context, src Source) error {
 	}
 	_ = body.Close() // only its presence matters
 	return ErrExists
+}
+
+// CheckConditional makes sure that sink can create a root without replacing another, by writing
+// a small object twice under a name that is free. The caller deletes the object.
+func CheckConditional(ctx context.Context, sink Sink, name string) error {
+	const needs = "a backup needs conditional writes, or in a directory hard links"
+	if err := sink.PutNew(ctx, name, strings.NewReader("probe")); err != nil {
+		return fmt.Errorf("%w (%s)", err, needs)
+	}
+	switch err := sink.PutNew(ctx, name, strings.NewReader("again")); {
+	case err == nil:
+		return fmt.Errorf("%w: the store ignores If-None-Match, so one backup could replace another (%s)", fs.ErrInvalid, needs)
+	case !errors.Is(err, fs.ErrExist):
+		return err
+	}
+	return nil
 }
 
 // A Writer writes a backup's manifest, in constant memory per page. Give it

@@ -118,21 +118,10 @@ func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupReco
 	if err := store.List(ctx, folder, func(objstore.Entry) {}); err != nil {
 		return err
 	}
-	// The root is written in this way, once everything else has been copied.
-	const needs = "a backup needs conditional writes, or in a directory hard links"
-	if err := store.PutNew(ctx, folder+"/probe", strings.NewReader("probe")); err != nil {
-		return fmt.Errorf("%w (%s)", err, needs)
-	}
-	again := store.PutNew(ctx, folder+"/probe", strings.NewReader("again"))
-	// A store that forbids deleting can still take a backup.
+	refused := backup.CheckConditional(ctx, store, folder+"/probe")
 	err := store.Sweep(context.WithoutCancel(ctx), folder, func(string) bool { return false })
-	switch {
-	case again == nil:
-		return fmt.Errorf("%w: the store ignores If-None-Match, so one backup could replace another (%s)", fs.ErrInvalid, needs)
-	case !errors.Is(again, fs.ErrExist):
-		return again
-	case errors.Is(err, objstore.ErrDenied):
-		return nil
+	if refused != nil || errors.Is(err, objstore.ErrDenied) { // a store that forbids deleting can still take a backup
+		return refused
 	}
 	return err
 }

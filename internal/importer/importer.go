@@ -64,13 +64,16 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 	if err := sorted.read(ctx, in); err != nil {
 		return nil, err
 	}
+	probe := "data/" + id + "/probe"
+	err = backup.CheckConditional(ctx, store, probe)
+	_ = store.Delete(ctx, probe) // a store that forbids deleting can still take a backup
+	if err != nil {
+		return nil, err
+	}
 	out := &output{store: store, manifest: manifest, id: id, fileSize: cmp.Or(o.FileSize, DefaultFileSize)}
 	err = out.write(ctx, sorted)
 	if err == nil && out.totals != sorted.totals {
 		err = fmt.Errorf("sorting changed the data (%v became %v); check the disk that holds temporary files", sorted.totals, out.totals)
-	}
-	if err == nil { // hours may have passed, and some stores ignore the root's condition
-		err = backup.CheckAbsent(ctx, store)
 	}
 	if err != nil {
 		return nil, errors.Join(err, out.discard(ctx))

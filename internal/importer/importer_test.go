@@ -153,17 +153,27 @@ func TestStoreFailures(t *testing.T) {
 }
 
 // carelessStore ignores a write's condition, as some S3 servers do.
-type carelessStore struct{ hookedStore }
+type carelessStore struct{ *backuptest.Memory }
 
 func (s carelessStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
-	return s.Memory.Put(ctx, name, body)
+	return s.Put(ctx, name, body)
+}
+
+// There, the later of two imports would replace the other's root, and both would succeed.
+func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
+	store := carelessStore{new(backuptest.Memory)}
+	_, text := shuffled(3, 10)
+	_, err := Import(t.Context(), strings.NewReader(text), store, Options{})
+	if err == nil || !strings.Contains(err.Error(), "ignores If-None-Match") || len(store.Objects()) > 0 {
+		t.Errorf("the import gave %v and left %d objects", err, len(store.Objects()))
+	}
 }
 
 func TestABackupMadeDuringAnImportIsKept(t *testing.T) {
 	memory, winner := new(backuptest.Memory), contents{"t": {"k": "v"}}
 	overtake := sync.OnceFunc(func() { backuptest.Write(t, memory, winner, 1) })
 	_, text := shuffled(3, 10)
-	_, err := Import(t.Context(), strings.NewReader(text), carelessStore{hookedStore{memory, func(string) error { overtake(); return nil }}}, Options{})
+	_, err := Import(t.Context(), strings.NewReader(text), hookedStore{memory, func(string) error { overtake(); return nil }}, Options{})
 	if !errors.Is(err, backup.ErrExists) || !reflect.DeepEqual(backuptest.Read(t, memory), winner) {
 		t.Errorf("the import gave %v, or replaced the other backup", err)
 	}
