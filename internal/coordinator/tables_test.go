@@ -84,14 +84,3 @@ func TestARenameHidesNoTableFromAListing(t *testing.T) {
 		t.Errorf("going on with the listing after the rename gave %v", err)
 	}
 }
-
-func TestVerifyPassesOverNothingInSilence(t *testing.T) {
-	l := newTestLeader(t)
-	l.mustChange(rename, "first", "second")
-	if v, err := newVerification(l.layout(), nil); err != nil || len(v.records) != 1 {
-		t.Errorf("while the table is renamed, verifying selects %v, with the error %v", v, err)
-	}
-	if _, err := newVerification(l.layout(), []string{"first", "typo"}); err == nil || !strings.Contains(err.Error(), "typo") {
-		t.Errorf("a pattern that matches nothing gave %v", err)
-	}
-}

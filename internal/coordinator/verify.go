@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,8 +19,12 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// verifyPatience is how long a shard may fail to give every replica's sums.
-const verifyPatience = 15 * time.Second
+const (
+	// verifyPatience is how long a shard may fail to give every replica's sums.
+	verifyPatience = 15 * time.Second
+	// mostSummed bounds the table ids in one span, whose sums from all replicas come in one message.
+	mostSummed = 50_000
+)
 
 // verification is the tables being verified, by id, with what is known of each so far.
 type verification struct {
@@ -108,25 +113,24 @@ func (v *verification) sortByID() (byName []*api.VerifiedTable) {
 		byID[t.Id] = &api.VerifiedTable{Name: t.Name}
 		byName = append(byName, byID[t.Id])
 	}
-	slices.SortFunc(v.records, func(a, b *pb.TableRecord) int { return int(a.Id - b.Id) })
+	slices.SortFunc(v.records, func(a, b *pb.TableRecord) int { return cmp.Compare(a.Id, b.Id) })
 	for _, t := range v.records {
 		v.results = append(v.results, byID[t.Id])
 	}
 	return byName
 }
 
-// spansOf returns, for each shard of the tables, the part of it that they lie
-// in, and how many to sum at once.
+// spansOf returns the parts of shards that the tables lie in, and how many to sum at once.
 func (l *leader) spansOf(tables []*pb.TableRecord) (spans []keys.Span, window int) {
-	var last uint64
+	var shard, firstTable uint64 // of the last span
 	for chunk := range slices.Chunk(tables, listChunk) {
 		unlock := l.rlock()
 		for _, t := range chunk {
 			for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
-				if span := s.Span().Intersect(keys.TableSpan(t.Id)); s.Id == last {
+				if span := s.Span().Intersect(keys.TableSpan(t.Id)); s.Id == shard && t.Id-firstTable < mostSummed {
 					spans[len(spans)-1].End = span.End
 				} else {
-					spans, last = append(spans, span), s.Id
+					spans, shard, firstTable = append(spans, span), s.Id, t.Id
 				}
 			}
 		}
@@ -195,7 +199,7 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 
 func (v *verification) add(part summed) {
 	first, last := part.span.Tables()
-	i, _ := slices.BinarySearchFunc(v.records, first, func(t *pb.TableRecord, id uint64) int { return int(t.Id - id) })
+	i, _ := slices.BinarySearchFunc(v.records, first, func(t *pb.TableRecord, id uint64) int { return cmp.Compare(t.Id, id) })
 	for ; i < len(v.records) && v.records[i].Id <= last; i++ {
 		id, result := v.records[i].Id, v.results[i]
 		if part.problem != "" {

@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
+)
+
+func TestAShardOfManyTablesIsSummedInPartsThatFitAMessage(t *testing.T) {
+	const tables = 1_000_000
+	l := newTestLeader(t)
+	first := l.view.Named("first").Id
+	for s := range l.view.ShardsIn(keys.TableSpan(first)) {
+		s.End = keys.Encode(first+tables, nil)
+	}
+	var selected []*pb.TableRecord // the tables between these are summed too
+	for id := first; id < first+tables; id += 1000 {
+		selected = append(selected, &pb.TableRecord{Id: id})
+	}
+	largest := &pb.Totals{Keys: math.MaxUint64, Bytes: math.MaxUint64, Checksum: math.MaxUint64}
+	perTable := (catalog.Copies + 1) * proto.Size(&pb.ReplicaSums{Tables: map[uint64]*pb.Totals{math.MaxUint64: largest}})
+
+	spans, _ := l.spansOf(selected)
+	for _, span := range spans {
+		from, to := span.Tables()
+		if size := int(to-from+1) * perTable; size > rpc.MaxMessage {
+			t.Errorf("the sums of tables %d to %d may take %d bytes", from, to, size)
+		}
+		for len(selected) > 0 && span.Contains(keys.Encode(selected[0].Id, nil)) {
+			selected = selected[1:]
+		}
+	}
+	if len(selected) > 0 {
+		t.Errorf("table %d is left out", selected[0].Id)
+	}
+}
+
+func TestVerifyPassesOverNothingInSilence(t *testing.T) {
+	l := newTestLeader(t)
+	l.mustChange(rename, "first", "second")
+	if v, err := newVerification(l.layout(), nil); err != nil || len(v.records) != 1 {
+		t.Errorf("while the table is renamed, verifying selects %v, with the error %v", v, err)
+	}
+	if _, err := newVerification(l.layout(), []string{"first", "typo"}); err == nil || !strings.Contains(err.Error(), "typo") {
+		t.Errorf("a pattern that matches nothing gave %v", err)
+	}
+}
