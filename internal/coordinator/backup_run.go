@@ -52,7 +52,7 @@ func (r *backupRun) run() {
 		err := r.step()
 		if f, ok := errors.AsType[fatal](err); ok {
 			r.Log.Warn("a backup has failed", "job", r.job.Id, "error", f)
-			err = r.advance(&pb.StepBackup{Step: &pb.StepBackup_Fail{Fail: f.Error()}})
+			err = r.advance(&pb.StepBackup{Step: &pb.StepBackup_Fail{Fail: sendable(f.Error())}})
 		}
 		if err == nil || r.ctx.Err() != nil || r.overruled() {
 			failures = 0
@@ -61,7 +61,7 @@ func (r *backupRun) run() {
 		}
 		failures++
 		rest, again := cut.Retry(r.job, failures, time.Now())
-		if !again && r.advance(&pb.StepBackup{Step: &pb.StepBackup_Leave{Leave: err.Error()}}) == nil {
+		if !again && r.advance(&pb.StepBackup{Step: &pb.StepBackup_Leave{Leave: sendable(err.Error())}}) == nil {
 			r.Log.Warn("a backup's objects cannot be deleted, and are left", "job", r.job.Id, "error", err)
 			continue
 		}

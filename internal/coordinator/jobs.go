@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,9 +17,19 @@ import (
 
 // describe returns a job's status. The caller holds the lock.
 func (l *leader) describe(job *pb.JobRecord) *api.Job {
+	describe := l.describeRestore
 	if job.Backup != nil {
-		return l.describeBackup(job)
+		describe = l.describeBackup
 	}
+	status := describe(job)
+	status.Reason, status.Bottleneck = sendable(status.Reason), sendable(status.Bottleneck)
+	return status
+}
+
+// sendable mends an error's words for a message. They may quote a path that is not UTF-8, which protobuf refuses.
+func sendable(text string) string { return strings.ToValidUTF8(text, "?") }
+
+func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 	var notes restore.Notes
 	if run := l.runs[job.Number]; run != nil {
 		notes = run.notes
