@@ -110,6 +110,8 @@ func (e *Engine) openData(fresh bool) error {
 		return err
 	}
 	options := e.dataOptions(packs)
+	options.Cache = newDataCache()
+	defer options.Cache.Unref() // the database holds its own reference
 	data, err := e.openDB(dataDir, options, fresh)
 	if err != nil {
 		return errors.Join(err, packs.Close())
