@@ -159,6 +159,7 @@ func TestAChangeOfMembersIsTriedAgainAfterAFullLog(t *testing.T) {
 		r.observe()
 	})
 	all.eventually("a leads again", func() bool { s := a.Status(); return s.Leading && s.Term > origin.term+1 })
+	all.eventually("all sleep again", all.asleep)
 	releaseB, releaseC := all.hold(b), all.hold(c)
 	proposeAside(a, putCommand(1, "fills the log"))
 	all.awaitLetter(b, "a sends the write", func(m *raftpb.Message) bool { return hasEntries(m) && len(m.Entries[len(m.Entries)-1].Data) > 0 })

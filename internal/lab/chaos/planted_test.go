@@ -62,7 +62,7 @@ var plants = []struct {
 		case r.logPromotesEarlierRun():`,
 	}}, []string{"ambush"}, []string{"P7", "P2", "P3"}},
 	{"skipping a sync", []edit{{
-		"replication/replica.go", "case ready.MustSync:\n\t\tr.write(pebble.Sync,", "case ready.MustSync:\n\t\tr.write(pebble.NoSync,",
+		"replication/ready.go", "case ready.MustSync:\n\t\tr.write(pebble.Sync,", "case ready.MustSync:\n\t\tr.write(pebble.NoSync,",
 	}}, []string{"power cut"}, []string{"P7", "P2", "P3"}},
 }
 
