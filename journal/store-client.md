@@ -35,3 +35,11 @@ operator can put new keys in the file without restarting a node.
 The first write to a new SeaweedFS took 19 s, and we suspected `Expect: 100-continue` on large uploads. A
 100-byte write was just as slow, and later 5 MB ones took 0.1 s: the server waits for volume servers to
 rejoin before it grows volumes. Asking it for fewer volumes did not help, so its test is slow.
+
+## One stalled page held up a whole job
+
+`flaky-store` had given 1.02 to 1.04 x the floor in three runs, and then gave 1.28 to 1.33 with seeds 2 and 4. We blamed the machine's
+load, but each time the job began exactly 10 s late. Data files are hedged, but the manifest's pages and the 30 nodes' trial reads go
+through the plain patient reader, which waited 10 s on a stalled body. At 0.2% of some 35 reads, that is about one run in 14, which
+three runs will usually miss. A body's first request is now left after 1 s of silence, at no cost to its patience; later requests
+keep the 10 s, so a slow store costs one extra request. The same seeds then took 1.06 and 1.05 x.

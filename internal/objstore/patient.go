@@ -14,6 +14,7 @@ import (
 
 const (
 	stallLimit   = 10 * time.Second // without a byte moving
+	firstStall   = time.Second      // for a body's first request, as asking again for the rest costs little
 	firstBackoff = 25 * time.Millisecond
 	maxBackoff   = 2 * time.Second
 
@@ -168,6 +169,7 @@ type resumingReader struct {
 	ctx   context.Context
 	name  string
 
+	requests     int
 	offset, size int64
 	body         io.ReadCloser // nil between requests
 	watchdog     *watchdog
@@ -178,6 +180,7 @@ type resumingReader struct {
 func (r *resumingReader) open() error {
 	for {
 		r.watchdog = watch(r.ctx)
+		r.requests++
 		object, err := r.store.Read(r.watchdog.ctx, r.name, r.offset, -1)
 		if err != nil {
 			if err := r.failures.wait(r.ctx, r.watchdog.end(err)); err != nil {
@@ -204,7 +207,11 @@ func (r *resumingReader) Read(p []byte) (int, error) {
 			r.err = r.open()
 			continue
 		}
-		r.watchdog.timer.Reset(stallLimit)
+		limit := stallLimit
+		if r.requests == 1 {
+			limit = firstStall
+		}
+		r.watchdog.timer.Reset(limit)
 		n, err := r.body.Read(p)
 		r.watchdog.timer.Stop()
 		if r.offset += int64(n); n > 0 {
@@ -214,7 +221,9 @@ func (r *resumingReader) Read(p []byte) (int, error) {
 			if errors.Is(err, io.EOF) {
 				err = io.ErrUnexpectedEOF
 			}
-			r.err = r.failures.wait(r.ctx, fmt.Errorf("read %s at byte %d: %w", r.name, r.offset, r.drop(err)))
+			if err = r.drop(err); r.requests > 1 || !errors.Is(err, errStalled) {
+				r.err = r.failures.wait(r.ctx, fmt.Errorf("read %s at byte %d: %w", r.name, r.offset, err))
+			}
 		}
 		if n > 0 || len(p) == 0 {
 			return n, nil

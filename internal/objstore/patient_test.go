@@ -73,3 +73,18 @@ func TestPatientWithStalls(t *testing.T) {
 		wantError(t, body.Close(), nil)
 	})
 }
+
+// The clock here is simulated.
+func TestAFirstStallIsLeftEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &stalling{Store: open(t, t.TempDir()), after: 2}
+		wantError(t, s.Put(t.Context(), "x", strings.NewReader("012")), nil)
+		began := time.Now()
+		body, err := objstore.Patient(s).Get(t.Context(), "x")
+		wantError(t, err, nil)
+		if got, err := io.ReadAll(body); err != nil || string(got) != "012" || time.Since(began) != time.Second {
+			t.Errorf("read %q after %v: %v", got, time.Since(began), err)
+		}
+		wantError(t, body.Close(), nil)
+	})
+}
