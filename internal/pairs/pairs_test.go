@@ -122,13 +122,13 @@ func FuzzWrittenRecordsReadBack(f *testing.F) {
 		if backup.CheckTableName(table) != nil || backup.CheckPair(key, value) != nil {
 			t.Skip()
 		}
-		var text bytes.Buffer
-		w := pairs.NewWriter(&text)
 		declaration, pair := pairs.Record{Table: table}, pairs.Record{Table: table, Key: key, Value: value}
-		if err := errors.Join(w.Write(declaration), w.Write(pair), w.Flush()); err != nil {
+		text, declarationErr := pairs.Append(nil, declaration)
+		text, pairErr := pairs.Append(text, pair)
+		if err := errors.Join(declarationErr, pairErr); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := readAll(&text); err != nil || !slices.Equal(got, []string{show(declaration), show(pair)}) {
+		if got, err := readAll(bytes.NewReader(text)); err != nil || !slices.Equal(got, []string{show(declaration), show(pair)}) {
 			t.Errorf("%s became %v, %v", show(pair), got, err)
 		}
 	})

@@ -1,34 +1,12 @@
 package pairs
 
 import (
-	"bufio"
 	"encoding/base64"
 	"fmt"
-	"io"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
-
-// A Writer prints records. It buffers them: call [Writer.Flush] at the end.
-type Writer struct {
-	out  *bufio.Writer
-	line []byte
-}
-
-// NewWriter returns a Writer to out.
-func NewWriter(out io.Writer) *Writer { return &Writer{out: bufio.NewWriterSize(out, 256<<10)} }
-
-// Write prints one record, and keeps none of it.
-func (w *Writer) Write(record Record) (err error) {
-	if w.line, err = Append(w.line[:0], record); err == nil {
-		_, err = w.out.Write(w.line)
-	}
-	return err
-}
-
-// Flush writes what is buffered.
-func (w *Writer) Flush() error { return w.out.Flush() }
 
 // Append appends a record's line, newline included. It fails only for a table
 // name that is not UTF-8.
