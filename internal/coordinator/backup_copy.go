@@ -16,7 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/cut"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/restore"
+	"github.com/longshore-db/longshore/internal/units"
 )
 
 // stalled is how long a job may store nothing, while nodes report trouble, before it shows as paused.
@@ -229,7 +229,7 @@ func (r *backupRun) publish(now time.Time) {
 	// A node's trouble matters only while others have not taken its work.
 	maps.DeleteFunc(w.troubles, func(node, _ string) bool { return !w.board.Needs(node) })
 	if nodes := slices.Sorted(maps.Keys(w.troubles)); len(nodes) > 0 {
-		notes.Bottleneck = fmt.Sprintf("%s (on %s)", w.troubles[nodes[0]], restore.Some(nodes))
+		notes.Bottleneck = fmt.Sprintf("%s (on %s)", w.troubles[nodes[0]], units.Some(nodes))
 		if now.Sub(w.moved) > stalled && 2*len(nodes) > w.board.Needed() {
 			notes.Trouble, notes.Bottleneck = notes.Bottleneck, ""
 		}

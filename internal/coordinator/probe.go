@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/restore"
+	"github.com/longshore-db/longshore/internal/units"
 )
 
 // probeTimeout is how long a node may take to read a backup's root.
@@ -85,5 +85,5 @@ func (l *leader) checkProbe(p *survey, late bool) (over bool, err error) {
 	}
 	nodes := slices.Sorted(maps.Keys(p.errors))
 	return true, fmt.Errorf("%s cannot read the backup: %s; every node needs its own access to the store",
-		restore.Some(nodes), p.errors[nodes[0]])
+		units.Some(nodes), p.errors[nodes[0]])
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/restore"
+	"github.com/longshore-db/longshore/internal/units"
 )
 
 const maxJobID = 128
@@ -134,7 +135,7 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifes
 	unlock()
 	if nodes < catalog.Copies {
 		return nil, 0, fmt.Errorf("too few nodes: %d are live and a restore needs %d (away: %s); start or add nodes",
-			nodes, catalog.Copies, restore.Some(absent))
+			nodes, catalog.Copies, units.Some(absent))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	probe := func(digest []byte) {
@@ -244,7 +245,7 @@ func (l *leader) checkNames(prefix string, tables []backup.Table) (revision uint
 	}
 	if len(taken) > 0 {
 		slices.Sort(taken)
-		return 0, fmt.Errorf("these table names are already taken: %s; use --prefix or --exclude, or drop the tables", restore.Some(taken))
+		return 0, fmt.Errorf("these table names are already taken: %s; use --prefix or --exclude, or drop the tables", units.Some(taken))
 	}
 	return revision, nil
 }

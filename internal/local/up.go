@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/units"
 )
 
 const (
@@ -109,9 +109,9 @@ func (c *Cluster) look(ctx context.Context, members []*member, admin api.AdminCl
 		return "", err
 	case leaderless != nil:
 		waiting = append([]string{"a leading coordinator"}, waiting...)
-		return fmt.Sprintf("%s (%s)", abridge(waiting), status.Convert(leaderless).Message()), nil
+		return fmt.Sprintf("%s (%s)", units.Some(waiting), status.Convert(leaderless).Message()), nil
 	case len(waiting) > 0:
-		return fmt.Sprintf("%s (the log of %s ends with: %s)", abridge(waiting), waiting[0], lastLine(c.LogFile(waiting[0]))), nil
+		return fmt.Sprintf("%s (the log of %s ends with: %s)", units.Some(waiting), waiting[0], lastLine(c.LogFile(waiting[0]))), nil
 	}
 	return "", nil
 }
@@ -189,14 +189,6 @@ func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiti
 		}
 	}
 	return waiting, nil
-}
-
-func abridge(names []string) string {
-	const most = 5
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
-	}
-	return strings.Join(names, ", ")
 }
 
 func lastLine(path string) string {

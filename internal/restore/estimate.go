@@ -8,6 +8,7 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/units"
 )
 
 // recent is how long trouble is named for after it was last seen, and how long a lag must last to be named.
@@ -49,7 +50,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
 	switch {
 	case len(absent) > 0:
-		return Some(absent) + " away; moving the work"
+		return units.Some(absent) + " away; moving the work"
 	case len(pace.slow) > 0:
 		return lag(pace.slow[0]) + "; moving its work"
 	case v.Now.Sub(flow.Throttled) < recent:
@@ -65,7 +66,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 	case len(working) == 0 || pace.median == 0:
 		return ""
 	case 2*len(working) < len(nodes):
-		return "the last shards are loading on " + Some(working)
+		return "the last shards are loading on " + units.Some(working)
 	case 2*starved > len(working):
 		return "the nodes are waiting for the store"
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/units"
 )
 
 // Notes is what the leader knows of a job beyond the view.
@@ -71,7 +72,7 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	case notes.Trouble != "":
 		return notes.Trouble
 	case len(usable) < catalog.Copies && v.Informed():
-		return fmt.Sprintf("too few nodes: %d are live and %d are needed; away: %s", len(usable), catalog.Copies, Some(v.Absent()))
+		return fmt.Sprintf("too few nodes: %d are live and %d are needed; away: %s", len(usable), catalog.Copies, units.Some(v.Absent()))
 	}
 	var troubled []string
 	var trouble string
@@ -88,16 +89,7 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	}
 	// A few nodes' trouble is no pause, as long as others could take their work.
 	if 2*len(troubled) > working || len(troubled) > 0 && len(usable)-len(troubled) < catalog.Copies {
-		return fmt.Sprintf("%s (on %s)", trouble, Some(troubled))
+		return fmt.Sprintf("%s (on %s)", trouble, units.Some(troubled))
 	}
 	return ""
-}
-
-// Some lists the first few names, and counts the rest.
-func Some(names []string) string {
-	const few = 5
-	if len(names) > few {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
-	}
-	return cmp.Or(strings.Join(names, ", "), "none")
 }

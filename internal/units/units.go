@@ -1,7 +1,8 @@
-// Package units reads and writes sizes and rates as people do: 64MiB, 4GB, 10MB/s.
+// Package units reads and writes sizes, rates and lists as people do: 64MiB, 10MB/s, "a, b and 7 more".
 package units
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -56,6 +57,15 @@ func Rate[N int | int64 | float64](bytesPerSecond N) string {
 
 // Count writes a number with separators, such as "64,000".
 func Count[N int | int32 | int64 | uint32 | uint64](n N) string { return humanize.Comma(int64(n)) }
+
+// Some lists the first few names, and counts the rest.
+func Some(names []string) string {
+	const few = 5
+	if len(names) > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
+}
 
 // SizeFlag is a size as a command-line flag: flags.Var((*units.SizeFlag)(&size), ...).
 type SizeFlag int64
