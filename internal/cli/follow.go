@@ -50,7 +50,7 @@ func (f *followFlags) check() error {
 // follow shows a job's progress until it ends, and then its summary. It outlasts any outage. The
 // error is nil only if the job succeeded, or flags ask not to wait for one that may still.
 func (env *environment) follow(ctx context.Context, a *admin, job *api.Job, flags followFlags) error {
-	if flags.detach && !jobEnded(job) {
+	if flags.detach && !job.Ended() {
 		env.logf("Follow it with `%s`.", env.jobCommand("wait", job))
 		return env.result(objectOf(job), "%s", printable(job.Id))
 	}
@@ -64,7 +64,7 @@ func (env *environment) follow(ctx context.Context, a *admin, job *api.Job, flag
 func (env *environment) awaitEnd(ctx context.Context, a *admin, job *api.Job) (*api.Job, error) {
 	display := newProgress(env.stderr)
 	defer display.close()
-	for outage := false; !jobEnded(job); {
+	for outage := false; !job.Ended(); {
 		display.show(job, outage, time.Now())
 		latest, err := ask(ctx, pollTimeout, a.GetJob, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(followInterval.Milliseconds())})
 		switch outage = unavailable(err); {
@@ -82,9 +82,9 @@ func (env *environment) awaitEnd(ctx context.Context, a *admin, job *api.Job) (*
 
 func (env *environment) outcome(job *api.Job) error {
 	switch job.State {
-	case jobSucceeded:
+	case api.JobSucceeded:
 		return nil
-	case jobFailed:
+	case api.JobFailed:
 		return fmt.Errorf("job %s failed: %s; once that is put right, run `%s`", job.Id, printable(job.Reason), env.jobCommand("resume", job))
 	}
 	return fmt.Errorf("job %s was %s", job.Id, job.State)

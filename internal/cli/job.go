@@ -112,10 +112,10 @@ func (env *environment) controlsJob(request *api.ControlJobRequest, command *cob
 			return err
 		}
 		limit := ""
-		if job.RateLimit > 0 && !jobEnded(job) {
+		if job.RateLimit > 0 && !job.Ended() {
 			limit = ", with a limit of " + units.Rate(job.RateLimit)
 		}
-		if jobEnded(job) && job.Reason != "" {
+		if job.Ended() && job.Reason != "" {
 			env.logf("Note: %s.", printable(job.Reason))
 		}
 		return env.result(objectOf(job), "Job %s: %s%s.", printable(job.Id), job.State, limit)

@@ -9,17 +9,6 @@ import (
 	"github.com/longshore-db/longshore/internal/units"
 )
 
-const (
-	jobPaused    = "paused"
-	jobSucceeded = "succeeded"
-	jobFailed    = "failed"
-	jobCancelled = "cancelled"
-)
-
-func jobEnded(job *api.Job) bool {
-	return job.State == jobSucceeded || job.State == jobFailed || job.State == jobCancelled
-}
-
 func (env *environment) printJob(job *api.Job) error {
 	return env.result(objectOf(job), "%s", summarizeJob(job))
 }
@@ -45,7 +34,7 @@ func summarizeJob(job *api.Job) facts {
 	summarizePace(&f, job)
 	if t := job.Traffic; t.GetRequests() > 0 {
 		lost := ""
-		if job.Kind == "restore" && job.State == jobSucceeded && t.StoreBytes+t.PeerBytes < plan.Copies*job.Bytes {
+		if job.Kind == "restore" && job.State == api.JobSucceeded && t.StoreBytes+t.PeerBytes < plan.Copies*job.Bytes {
 			lost = "; at least, as some nodes' counts were lost"
 		}
 		f.add("Traffic", "%s with the store, %s between nodes%s", units.Size(t.StoreBytes), units.Size(t.PeerBytes), lost)
@@ -77,7 +66,7 @@ func summarizePace(f *facts, job *api.Job) {
 		f.add("Phases", "%s", strings.Join(phases, ", "))
 	}
 	switch {
-	case !jobEnded(job):
+	case !job.Ended():
 		f.add("Rate", "%s", describePace(job))
 		if job.Bottleneck != "" {
 			f.add("Bottleneck", "%s", job.Bottleneck)
@@ -91,7 +80,7 @@ func summarizePace(f *facts, job *api.Job) {
 }
 
 func describePace(job *api.Job) string {
-	if job.SecondsLeft < 0 || job.State == jobPaused {
+	if job.SecondsLeft < 0 || job.State == api.JobPaused {
 		return units.Rate(job.Rate)
 	}
 	return fmt.Sprintf("%s, %s left", units.Rate(job.Rate), span(job.SecondsLeft))

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/local"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/units"
 )
@@ -40,7 +39,7 @@ func newNodesCommand(env *environment) *cobra.Command {
 		list := env.list("NAME", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "STORED", "FREE", "NOTE")
 		for _, node := range nodes {
 			cells := []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, describeNode(node)}
-			if node.Role == local.Node {
+			if node.Role == api.RoleNode {
 				cells = append(cells, node.Replicas, node.Leaders, units.Size(node.StoredBytes), units.Size(node.FreeBytes))
 			} else {
 				cells = append(cells, "-", "-", "-", "-")
@@ -63,7 +62,7 @@ func (env *environment) awaitNodes(ctx context.Context, a *admin, want uint) ([]
 		}
 		var live uint
 		for _, node := range reply.Nodes {
-			if node.Live && node.Role == local.Node {
+			if node.Live && node.Role == api.RoleNode {
 				live++
 			}
 		}
@@ -88,7 +87,7 @@ func describeNode(node *api.Node) string {
 	case node.Live:
 		state = "live"
 	}
-	if node.State != "" && node.State != "active" {
+	if node.State != "" && node.State != api.NodeActive {
 		state += ", " + node.State
 	}
 	return state

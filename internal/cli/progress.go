@@ -49,7 +49,7 @@ func stoppage(job *api.Job, outage bool) string {
 	switch {
 	case outage:
 		return "the cluster is unavailable; waiting for it, and the job goes on when it returns"
-	case job.State == jobPaused:
+	case job.State == api.JobPaused:
 		return "paused: " + printable(job.Reason)
 	}
 	return ""

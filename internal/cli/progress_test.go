@@ -20,7 +20,7 @@ func TestProgressLinesAreFewButShowEveryStop(t *testing.T) {
 	lines.show(job, false, start.Add(time.Second))
 	lines.show(job, true, start.Add(time.Second))
 	lines.show(job, true, start.Add(30*time.Second))
-	job.State, job.Reason = jobPaused, "node-2's disk is full"
+	job.State, job.Reason = api.JobPaused, "node-2's disk is full"
 	lines.show(job, false, start.Add(31*time.Second))
 	const progress = "   20s  50%  1.00 GB of 2.00 GB, 1,500 of 2,000 tables; "
 	want := progress + "load: 50.0 MB/s, 3m05s left; the store is throttling\n" +

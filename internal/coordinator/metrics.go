@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/longshore-db/longshore/api"
 )
 
 func metric(name, help string, labels ...string) *prometheus.Desc {
@@ -50,7 +52,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobTablesMetric, job.Tables, job.Id)
 			gauge(jobTablesDoneMetric, job.TablesDone, job.Id)
 			gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)
-			gauge(jobPausedMetric, flag[job.State == "paused"], job.Id)
+			gauge(jobPausedMetric, flag[job.State == api.JobPaused], job.Id)
 		}
 		unlock()
 	}

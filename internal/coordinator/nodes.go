@@ -21,7 +21,7 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 	response := &api.ListNodesResponse{CatalogBytes: c.quorum.BytesWritten()}
 	for _, m := range c.quorum.Members(ctx) {
 		response.Nodes = append(response.Nodes, &api.Node{
-			Name: m.Name, Role: "coordinator", Zone: m.Zone, Address: m.Address, State: "active",
+			Name: m.Name, Role: api.RoleCoordinator, Zone: m.Zone, Address: m.Address, State: api.NodeActive,
 			Live: m.Live && m.Running, Leader: m.Leader, Note: waitNote(m),
 		})
 	}
@@ -30,7 +30,7 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 	for _, n := range l.view.Nodes() {
 		h, status := l.view.Holding(n.Name), l.view.Status(n.Name)
 		node := &api.Node{
-			Name: n.Name, Role: "node", Zone: n.Zone, Address: n.Address, State: strings.ToLower(n.State.String()),
+			Name: n.Name, Role: api.RoleNode, Zone: n.Zone, Address: n.Address, State: strings.ToLower(n.State.String()),
 			Live: status.Live, Replicas: int64(h.Replicas), Leaders: int64(h.Leaders), StoredBytes: h.Bytes, FreeBytes: status.Free,
 		}
 		if rate, current := status.Rate(); current {

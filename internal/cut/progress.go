@@ -53,9 +53,9 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 	}
 	switch {
 	case job.Held && b.Phase != pb.BackupRecord_COMMITTING:
-		p.State, p.Reason = "paused", fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
+		p.State, p.Reason = api.JobPaused, fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
 	case notes.Trouble != "":
-		p.State, p.Reason = "paused", notes.Trouble
+		p.State, p.Reason = api.JobPaused, notes.Trouble
 	case p.Bottleneck == "" && job.RateLimit > 0 && b.Phase == pb.BackupRecord_COPYING:
 		p.Bottleneck = "held to the job's rate limit"
 	case p.Bottleneck == "" && b.Restarts > 0:

@@ -179,7 +179,7 @@ func healthy(ctx context.Context, client *http.Client, address string) bool {
 func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiting []string, err error) {
 	for _, m := range members {
 		node := listed[m.Advertise]
-		retired := node.GetState() == "gone" || listed != nil && node == nil && m.Role == Coordinator
+		retired := node.GetState() == api.NodeGone || listed != nil && node == nil && m.Role == Coordinator
 		switch m.removed = retired && (!m.empty || m.failed); {
 		case m.removed:
 		case m.failed && (listed != nil || m.Role == Coordinator):

@@ -53,7 +53,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		p.Phase = "load"
 	}
 	if p.Reason = pauseReason(v, job, notes); p.Reason != "" {
-		p.State = "paused"
+		p.State = api.JobPaused
 	} else if p.Phase == "load" {
 		p.Rate, p.SecondsLeft = currentRate(v, job), timeLeft(v, job)
 		p.Bottleneck = bottleneck(v, job)

@@ -74,7 +74,7 @@ func (h *history) record(jobs []*api.Job) {
 	kept := map[string]*series{}
 	for _, job := range jobs {
 		s := cmp.Or(h.jobs[job.Id], &series{stride: 1})
-		if job.State == "running" || job.State == "paused" {
+		if !job.Ended() {
 			s.add(point{job.Seconds, job.Rate, 1})
 		}
 		kept[job.Id] = s

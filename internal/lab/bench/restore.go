@@ -134,7 +134,7 @@ func (r *run) follow(ctx context.Context, submit submit, each func(*api.Job)) (*
 	if err != nil {
 		return nil, fmt.Errorf("submit the job: %w", err)
 	}
-	for each(job); job.State == "running" || job.State == "paused"; each(job) {
+	for each(job); !job.Ended(); each(job) {
 		latest, err := r.Admin.GetJob(ctx, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(pollInterval.Milliseconds())})
 		if err == nil {
 			job = latest
@@ -142,7 +142,7 @@ func (r *run) follow(ctx context.Context, submit submit, each func(*api.Job)) (*
 			return job, fmt.Errorf("follow the job: %w", err)
 		}
 	}
-	if job.State != "succeeded" {
+	if job.State != api.JobSucceeded {
 		return job, errors.New("the job did not succeed: " + describe(job))
 	}
 	return job, nil

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/local"
 )
 
 // These figures are those of promises P4 and P5. The checks share no code with the planner.
@@ -50,7 +49,7 @@ func (r *Rig) Shape(ctx context.Context) (Shape, error) {
 	}
 	for _, node := range nodes.Nodes {
 		// What the cluster believes is not enough: a node is live if its process is.
-		if pid, _ := r.Cluster.Pid(node.Name); node.Role == local.Node && node.State != "gone" && pid != 0 {
+		if pid, _ := r.Cluster.Pid(node.Name); node.Role == api.RoleNode && node.State != api.NodeGone && pid != 0 {
 			shape.Live = append(shape.Live, node.Name)
 		}
 	}

@@ -224,7 +224,7 @@ func (w *Workload) FindNodes(ctx context.Context, expected ...string) error {
 	}
 	var nodes []nodeKV
 	for _, n := range reply.Nodes {
-		if n.Role == "node" && n.State != "gone" {
+		if n.Role == api.RoleNode && n.State != api.NodeGone {
 			nodes = append(nodes, nodeKV{name: n.Name, kv: api.NewKVClient(w.pool.Conn(n.Address))})
 		}
 	}

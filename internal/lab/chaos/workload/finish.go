@@ -156,7 +156,7 @@ func (w *Workload) Layout(ctx context.Context) (history.Event, error) {
 		return e, err
 	}
 	for _, n := range nodes.Nodes {
-		if n.Role == "node" && n.State != "gone" {
+		if n.Role == api.RoleNode && n.State != api.NodeGone {
 			e.Shape.Live = append(e.Shape.Live, n.Name)
 		}
 	}

@@ -1,0 +1,25 @@
+package api
+
+// The states of a [Job].
+const (
+	JobRunning   = "running"
+	JobPaused    = "paused"
+	JobSucceeded = "succeeded"
+	JobFailed    = "failed"
+	JobCancelled = "cancelled"
+)
+
+// Ended reports whether the job has succeeded, failed or been cancelled.
+func (j *Job) Ended() bool {
+	state := j.GetState()
+	return state == JobSucceeded || state == JobFailed || state == JobCancelled
+}
+
+// The roles of a [Node], and the states that callers act on.
+const (
+	RoleNode        = "node"
+	RoleCoordinator = "coordinator"
+
+	NodeActive = "active"
+	NodeGone   = "gone"
+)
