@@ -2,9 +2,7 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"time"
 
@@ -107,11 +105,7 @@ func collect[Request, Page any](ctx context.Context, a *admin, call method[Reque
 			return nil, err
 		}
 		var pages []*Page
-		page, err := stream.Recv()
-		for ; err == nil; page, err = stream.Recv() {
-			pages = append(pages, page)
-		}
-		if errors.Is(err, io.EOF) {
+		if err = rpc.Receive(stream, func(page *Page) { pages = append(pages, page) }); err == nil {
 			return pages, nil
 		}
 		if !unavailable(err) || attempt == attempts || !parallel.Sleep(ctx, time.Duration(attempt)*retryPause) {

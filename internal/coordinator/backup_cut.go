@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/cut"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 const (
@@ -166,18 +166,14 @@ func (r *backupRun) findCut(ctx context.Context) ([]*cut.Held, error) {
 		held := make([]*cut.Held, b.Pieces)
 		all, err := r.askNodes(ctx, func(ctx context.Context, name string, node pb.BackupsClient) error {
 			stream, err := node.Pieces(ctx, &pb.CutName{Cut: b.Cut})
-			for err == nil {
-				var h *pb.HeldPiece
-				if h, err = stream.Recv(); err == nil {
-					mu.Lock()
-					held[h.Piece.Number] = held[h.Piece.Number].With(name, h)
-					mu.Unlock()
-				}
+			if err != nil {
+				return err
 			}
-			if errors.Is(err, io.EOF) {
-				return nil
-			}
-			return err
+			return rpc.Receive(stream, func(h *pb.HeldPiece) {
+				mu.Lock()
+				defer mu.Unlock()
+				held[h.Piece.Number] = held[h.Piece.Number].With(name, h)
+			})
 		})
 		switch {
 		case err != nil:

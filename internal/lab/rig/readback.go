@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 const (
@@ -96,21 +97,20 @@ func checkListed(ctx context.Context, c *client.Client, d *gen.Dataset, prefix s
 // VerifyReplicas has the cluster recompute the checksums of a restored backup on every replica, which
 // ReadBack, reading from leaders, does not reach.
 func (r *Rig) VerifyReplicas(ctx context.Context, b Backup, prefix string) error {
-	var sum backup.Totals
+	var tables []*api.VerifiedTable
 	stream, err := r.Admin.Verify(ctx, &api.VerifyRequest{Tables: []string{prefix + tableGlob}})
 	if err == nil {
-		err = receive(stream, func(page *api.VerifyResponse) error {
-			for _, table := range page.Tables {
-				if table.Problem != "" || !table.MatchesBackup {
-					return fmt.Errorf("table %s: %s", table.Name, cmp.Or(table.Problem, "it differs from the backup"))
-				}
-				sum.Add(backup.Totals{Keys: table.Keys, Bytes: table.Bytes, Checksum: table.Checksum})
-			}
-			return nil
-		})
+		err = rpc.Receive(stream, func(page *api.VerifyResponse) { tables = append(tables, page.Tables...) })
 	}
 	if err != nil {
 		return fmt.Errorf("verify the replicas: %w", err)
+	}
+	var sum backup.Totals
+	for _, table := range tables {
+		if table.Problem != "" || !table.MatchesBackup {
+			return fmt.Errorf("verify the replicas: table %s: %s", table.Name, cmp.Or(table.Problem, "it differs from the backup"))
+		}
+		sum.Add(backup.Totals{Keys: table.Keys, Bytes: table.Bytes, Checksum: table.Checksum})
 	}
 	if sum != b.Totals {
 		return fmt.Errorf("the replicas hold %+v, and the backup %+v", sum, b.Totals)

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"slices"
 
-	"google.golang.org/grpc"
-
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 // These figures are those of promises P4 and P5. The checks share no code with the planner.
@@ -35,10 +33,7 @@ func (r *Rig) Shape(ctx context.Context) (Shape, error) {
 	var shape Shape
 	stream, err := r.Admin.ListShards(ctx, &api.ListShardsRequest{})
 	if err == nil {
-		err = receive(stream, func(page *api.ListShardsResponse) error {
-			shape.Shards = append(shape.Shards, page.Shards...)
-			return nil
-		})
+		err = rpc.Receive(stream, func(page *api.ListShardsResponse) { shape.Shards = append(shape.Shards, page.Shards...) })
 	}
 	if err != nil {
 		return shape, fmt.Errorf("list the shards: %w", err)
@@ -54,21 +49,6 @@ func (r *Rig) Shape(ctx context.Context) (Shape, error) {
 		}
 	}
 	return shape, nil
-}
-
-func receive[Page any](stream grpc.ServerStreamingClient[Page], each func(*Page) error) error {
-	for {
-		page, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil {
-			err = each(page)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 // Small counts the shards with under 1 MiB of stored bytes or of key and value bytes.

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 const (
@@ -139,7 +140,10 @@ func (w *Workload) inspect(ctx context.Context, t *table) {
 		return
 	}
 	stream, err := w.Admin.ListShards(ctx, &api.ListShardsRequest{})
-	_ = receive(stream, err, func(page *api.ListShardsResponse) {
+	if err != nil {
+		return
+	}
+	_ = rpc.Receive(stream, func(page *api.ListShardsResponse) {
 		for _, s := range page.Shards {
 			if slices.ContainsFunc(located.Routes, func(r *api.Route) bool { return r.Shard == s.Id }) {
 				e.Diff[fmt.Sprint(s.Id)] = s.State

@@ -5,18 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/rig"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 const (
@@ -161,7 +160,10 @@ func (w *Workload) Layout(ctx context.Context) (history.Event, error) {
 		}
 	}
 	stream, err := w.Admin.ListShards(ctx, &api.ListShardsRequest{})
-	return e, receive(stream, err, func(page *api.ListShardsResponse) { e.Shape.Shards = append(e.Shape.Shards, page.Shards...) })
+	if err != nil {
+		return e, err
+	}
+	return e, rpc.Receive(stream, func(page *api.ListShardsResponse) { e.Shape.Shards = append(e.Shape.Shards, page.Shards...) })
 }
 
 // verify has every replica sum its data. It is asked again only if the call breaks.
@@ -169,7 +171,10 @@ func (w *Workload) verify(ctx context.Context) error {
 	return Retry(ctx, func() error {
 		call := w.record.Now()
 		stream, err := w.Admin.Verify(ctx, &api.VerifyRequest{Tables: []string{w.prefix + "*"}})
-		return receive(stream, err, func(page *api.VerifyResponse) {
+		if err != nil {
+			return err
+		}
+		return rpc.Receive(stream, func(page *api.VerifyResponse) {
 			for _, t := range page.Tables {
 				e := history.Event{Op: history.Verify, Call: call, Table: t.Name, Detail: t.Problem}
 				if t.MatchesBackup {
@@ -179,17 +184,4 @@ func (w *Workload) verify(ctx context.Context) error {
 			}
 		})
 	})
-}
-
-func receive[Page any](stream grpc.ServerStreamingClient[Page], err error, each func(*Page)) error {
-	for err == nil {
-		var page *Page
-		if page, err = stream.Recv(); err == nil {
-			each(page)
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
 }
