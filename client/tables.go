@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // The states of a table.
@@ -87,9 +88,7 @@ func (l *listing) next(ctx context.Context, _ struct{}) ([]*api.Table, error) {
 			return nil, err
 		}
 		l.drop()
-		select {
-		case <-time.After(relistPause):
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, relistPause) {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 )
@@ -174,9 +175,7 @@ func (r *replica) claimGap(gap keys.Span, next *shard.State) (*engine.Lease, err
 		if !errors.Is(err, engine.ErrOverlap) || time.Now().After(deadline) {
 			return lease, err
 		}
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-r.n.ctx.Done():
+		if !parallel.Sleep(r.n.ctx, 10*time.Millisecond) {
 			return nil, err
 		}
 	}

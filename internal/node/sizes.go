@@ -6,6 +6,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -132,10 +133,7 @@ func (n *node) measure(r *replica, record *pb.Shard, scale chan struct{}) {
 		delete(s.running, scale)
 		s.mu.Unlock()
 		n.work.kick(r.shard)
-		select {
-		case <-time.After(rest):
-		case <-n.ctx.Done():
-		}
+		parallel.Sleep(n.ctx, rest)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const reopenPause = time.Second
@@ -31,10 +32,8 @@ func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) er
 			return err
 		}
 		cfg.Log.Error("the storage failed; opening it again", "error", err)
-		select {
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, reopenPause) {
 			return nil
-		case <-time.After(reopenPause):
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
 
@@ -69,13 +70,11 @@ func (c *call) retry(ctx context.Context, round func(context.Context) error) err
 			return err
 		}
 		c.stale = c.stale || rounds%refreshEvery == 0
-		select {
-		case <-time.After(pause/2 + rand.N(pause)):
-			pause = min(2*pause, lastPause)
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, pause/2+rand.N(pause)) {
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE,
 				"unavailable: table %q cannot be reached, and nothing was changed (%s); try again, or see `longshore nodes`", c.table, c.cause)
 		}
+		pause = min(2*pause, lastPause)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -117,10 +118,7 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 		}
 		// Finding a healthy leader takes up to three tries, so only then is there reason to wait.
 		if tries%3 == 0 {
-			select {
-			case <-time.After(pause/2 + rand.N(pause)):
-			case <-ctx.Done():
-			}
+			parallel.Sleep(ctx, pause/2+rand.N(pause))
 			pause = min(2*pause, lastPause)
 		}
 		if ctx.Err() != nil && !expired(ctx) {

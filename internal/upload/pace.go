@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // slack is how far a copy may make up for time lost, and the longest it goes without a look at its pace.
@@ -34,9 +36,7 @@ func (p *pacer) wait(ctx context.Context, n int) error {
 		if delay <= 0 {
 			return ctx.Err()
 		}
-		select {
-		case <-time.After(min(delay, slack)):
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, min(delay, slack)) {
 			return ctx.Err()
 		}
 	}
