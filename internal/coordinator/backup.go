@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -44,10 +43,7 @@ func (c *coordinator) Backup(ctx context.Context, r *api.BackupRequest) (*api.Jo
 }
 
 func checkBackup(r *api.BackupRequest) (err error) {
-	if !strings.Contains(r.Url, "://") {
-		return errors.New("the backup's URL must begin with s3:// or file://")
-	}
-	if r.Url, err = objstore.Normalize(r.Url); err != nil {
+	if r.Url, err = normalizeURL(r.Url); err != nil {
 		return err
 	}
 	if _, err := backup.CompileGlobs(r.Tables); err != nil {
@@ -79,7 +75,7 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	} else if err == nil {
 		job.Tables, job.Shards = int64(len(plan.Tables)), plan.Shards
 	}
-	if err := l.withStore(ctx, job.Backup, func(store objstore.PatientStore) error { return tryStore(ctx, store, job.Backup) }); err != nil {
+	if err := l.withStore(ctx, r.Url, func(store objstore.PatientStore) error { return tryStore(ctx, store, job.Backup) }); err != nil {
 		return nil, err
 	}
 
@@ -157,15 +153,6 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 func (l *leader) layout() *catalog.Catalog {
 	defer l.lock()()
 	return l.view.Layout()
-}
-
-func (l *leader) withStore(ctx context.Context, b *pb.BackupRecord, use func(objstore.PatientStore) error) error {
-	store, err := objstore.Open(ctx, b.Request.Url, objstore.Options{Dial: l.Dial})
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	return use(objstore.Patient(store))
 }
 
 // describeBackup returns a backup's status. The caller holds the lock.

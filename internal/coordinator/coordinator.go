@@ -1,9 +1,3 @@
-// Package coordinator is the process that holds a copy of the catalog and,
-// while it leads, runs jobs and balancing. It is the I/O shell around the pure
-// packages catalog, health, restore and balance.
-//
-// One lock guards the catalog and everything that the leader knows. It is never
-// held across I/O, and work under it is cut into bounded pieces.
 package coordinator
 
 import (

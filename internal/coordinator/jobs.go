@@ -6,14 +6,34 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/restore"
 )
+
+const maxJobID = 128
+
+func checkJobID(id string) error {
+	if len(id) > maxJobID || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
+		return fmt.Errorf("a job's id is text of up to %d bytes, with no control characters", maxJobID)
+	}
+	return nil
+}
+
+// normalizeURL refuses a plain path, which would be relative to the coordinator's folder and not the caller's.
+func normalizeURL(url string) (string, error) {
+	if !strings.Contains(url, "://") {
+		return "", errors.New("the backup's URL must begin with s3:// or file://")
+	}
+	return objstore.Normalize(url)
+}
 
 // describe returns a job's status. The caller holds the lock.
 func (l *leader) describe(job *pb.JobRecord) *api.Job {

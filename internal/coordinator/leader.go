@@ -35,7 +35,7 @@ type leader struct {
 	view     *health.View
 	balancer *balance.Balancer
 	sessions map[string]*session
-	runs     map[uint64]*run // by job
+	runs     map[uint64]*restoreRun // by job
 	backups  map[uint64]*backupRun
 	orders   []*pb.JobOrder
 	probes   map[uint64]*survey
@@ -70,7 +70,7 @@ func (c *coordinator) lead(ctx context.Context) {
 func (c *coordinator) leadOnce(ctx context.Context) {
 	l := &leader{
 		coordinator: c, wake: newSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
-		sessions: map[string]*session{}, runs: map[uint64]*run{}, probes: map[uint64]*survey{},
+		sessions: map[string]*session{}, runs: map[uint64]*restoreRun{}, probes: map[uint64]*survey{},
 		backups: map[uint64]*backupRun{},
 	}
 	l.balancer.Yield = l.yield

@@ -101,7 +101,7 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 	// A large job may always have a next step, which must not keep a small one from ending.
 	if time.Since(s.calm) > censusPatience && restore.NeedsCensus(v, false) {
 		l.wake.send()
-		return l.survey(s)
+		return l.takeCensus(s)
 	}
 
 	shards, more := v.Touched(stepShards)
@@ -126,11 +126,11 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 	if len(commands) > 0 || more {
 		return commands, tick
 	}
-	return l.survey(s)
+	return l.takeCensus(s)
 }
 
-// survey is decide for what only a look at the whole cluster shows.
-func (l *leader) survey(s *schedule) (commands []*pb.Command, wait time.Duration) {
+// takeCensus is decide for what only a look at the whole cluster shows.
+func (l *leader) takeCensus(s *schedule) (commands []*pb.Command, wait time.Duration) {
 	defer func() { s.calm = time.Now() }()
 	v := l.view
 	if !restore.NeedsCensus(v, s.stale || time.Since(s.census.next) > idleCensus) {

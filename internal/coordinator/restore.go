@@ -7,10 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,14 +15,11 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/manifest"
-	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/restore"
 	"github.com/longshore-db/longshore/internal/units"
 )
-
-const maxJobID = 128
 
 // Restore implements api.AdminServer. It changes nothing until the whole
 // manifest has been checked, every node can read the backup, the names are
@@ -50,10 +44,7 @@ func (c *coordinator) Restore(ctx context.Context, r *api.RestoreRequest) (*api.
 }
 
 func checkRestore(r *api.RestoreRequest) (err error) {
-	if !strings.Contains(r.Url, "://") {
-		return errors.New("the backup's URL must begin with s3:// or file://")
-	}
-	if r.Url, err = objstore.Normalize(r.Url); err != nil {
+	if r.Url, err = normalizeURL(r.Url); err != nil {
 		return err
 	}
 	if r.ShardSize < 0 || r.RateLimit < 0 {
@@ -63,13 +54,6 @@ func checkRestore(r *api.RestoreRequest) (err error) {
 		r.Token = rand.Uint64() | 1
 	}
 	return checkJobID(r.Id)
-}
-
-func checkJobID(id string) error {
-	if len(id) > maxJobID || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
-		return fmt.Errorf("a job's id is text of up to %d bytes, with no control characters", maxJobID)
-	}
-	return nil
 }
 
 func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted time.Time) (*api.RestoreResponse, error) {
@@ -152,19 +136,6 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifes
 		l.closeManifest(m)
 	}
 	return m, nodes, err
-}
-
-func (l *leader) rootDigest(ctx context.Context, url string) ([]byte, error) {
-	store, err := objstore.Open(ctx, url, objstore.Options{Dial: l.Dial})
-	if err != nil {
-		return nil, err
-	}
-	defer store.Close()
-	b, err := backup.Open(ctx, objstore.Patient(store))
-	if err != nil {
-		return nil, err
-	}
-	return b.Digest[:], nil
 }
 
 // attach returns the job that the request repeats, or nil if it is a new one.

@@ -17,9 +17,9 @@ import (
 	"github.com/longshore-db/longshore/internal/restore"
 )
 
-// run is the leader's part in a running job: it holds the manifest for the
+// restoreRun is the leader's part in a restore: it holds the manifest for the
 // nodes, and finishes the plan if that was interrupted. Guarded by mu.
-type run struct {
+type restoreRun struct {
 	job      *pb.JobRecord      // which the catalog may forget, once it has ended
 	manifest *manifest.Manifest // nil while it is being read
 	notes    restore.Notes
@@ -34,7 +34,7 @@ func (l *leader) startRun(number uint64, m *manifest.Manifest) {
 		}
 		return
 	}
-	r := &run{job: l.view.Job(number), manifest: m}
+	r := &restoreRun{job: l.view.Job(number), manifest: m}
 	l.runs[number] = r
 	l.tasks.Go(func() {
 		for l.keepRun(number, r) {
@@ -51,7 +51,7 @@ func (l *leader) startRun(number uint64, m *manifest.Manifest) {
 }
 
 // keepRun reports whether the run is still needed, and ends it if not.
-func (l *leader) keepRun(number uint64, r *run) bool {
+func (l *leader) keepRun(number uint64, r *restoreRun) bool {
 	unlock := l.lock()
 	job, m := r.job, r.manifest
 	if job.State == pb.JobRecord_RUNNING && l.ctx.Err() == nil {
@@ -70,7 +70,7 @@ func (l *leader) keepRun(number uint64, r *run) bool {
 }
 
 // prepare makes sure that the manifest is at hand and the plan is complete.
-func (l *leader) prepare(number uint64, r *run) (err error) {
+func (l *leader) prepare(number uint64, r *restoreRun) (err error) {
 	unlock := l.rlock()
 	job, m := r.job, r.manifest
 	planned := catalog.Planned(job)
