@@ -1,0 +1,64 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/longshore-db/longshore/"
+
+var quoted = regexp.MustCompile("`([^`]+)`")
+
+// documented returns the packages of the architecture's table in order, and those that it calls pure.
+func documented(t *testing.T) (order, pure []string) {
+	text, err := os.ReadFile("../../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(text), "## Packages")
+	for line := range strings.Lines(table) {
+		if cells := strings.Split(line, "|"); len(cells) > 2 {
+			for _, name := range quoted.FindAllStringSubmatch(cells[1], -1) {
+				if order = append(order, strings.TrimSuffix(name[1], "/...")); strings.HasPrefix(cells[2], " Pure:") {
+					pure = append(pure, name[1])
+				}
+			}
+		}
+	}
+	return order, pure
+}
+
+func TestImportsAreAsTheArchitectureSays(t *testing.T) {
+	order, pure := documented(t)
+	place := func(name string) int { // a package in another's folder has that one's place
+		return slices.IndexFunc(order, func(entry string) bool { return strings.HasPrefix(name+"/", entry+"/") })
+	}
+	listing, err := exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(listing)) {
+		fields := strings.Fields(line)
+		name, ours := strings.CutPrefix(fields[0], module)
+		if !ours {
+			continue
+		}
+		if place(name) < 0 {
+			t.Errorf("%s is not in the table", name)
+		}
+		for _, imported := range fields[1:] {
+			switch imported, ours := strings.CutPrefix(imported, module); {
+			case ours && place(imported) < place(name):
+				t.Errorf("%s imports %s, which comes before it in the table", name, imported)
+			case ours && order[place(imported)] == "internal/lab" && place(name) != place(imported) && name != "internal/cli":
+				t.Errorf("%s imports %s, which only the commands may", name, imported)
+			case slices.Contains(pure, name) && slices.Contains([]string{"os", "net", "net/http", "log/slog"}, imported):
+				t.Errorf("%s is pure, and imports %s", name, imported)
+			}
+		}
+	}
+}
