@@ -4,6 +4,8 @@
 // commands. It keeps no plans, so a new leader carries on where another stopped.
 //
 // Only repair touches the shards of a job that is still loading.
+//
+// Its tests are in package simulation.
 package balance
 
 import (

@@ -11,6 +11,9 @@
 //     one. Node and job records are, and must be read under the owner's lock.
 //
 // A Catalog is not safe for concurrent use.
+//
+// Its tests are in package simulation, which runs it together with the packages
+// that write its commands, and in package coordinator.
 package catalog
 
 import (

@@ -2,6 +2,8 @@
 // which nodes are live, and what each replica last reported. None of it is
 // durable; a new leader starts empty and hears it all again. It does no I/O,
 // and time is passed in.
+//
+// Most of its tests are in package simulation.
 package health
 
 import (

@@ -11,7 +11,11 @@
 //	step.go       seal each shard when it is loaded and verified; publish its tables
 //	finish.go     succeed once the cluster is whole, compact and even; resume after damage
 //	timeleft.go   say when it will end
+//	estimate.go   say how fast it goes, and what holds it up
 //	progress.go   describe all this to the operator
+//
+// Package coordinator calls these steps, and package load is the nodes' part.
+// The tests are in package simulation.
 package restore
 
 import (
