@@ -38,7 +38,7 @@ type Options struct {
 	Keep bool
 	// Faults, if not empty, are the only kinds of fault, from FaultKinds.
 	Faults []string
-	// Plain leaves out the extras that a seed may choose: tiny files, stalling bodies and a slow link.
+	// Plain leaves out the extras that a seed may choose, such as tiny files and a slow link.
 	Plain bool
 	// Binary is the longshore program to test. The default is this executable.
 	Binary string
@@ -114,7 +114,8 @@ func (o Options) extras(nodes int) extras {
 
 func runExternal(ctx context.Context, o Options, config workload.Config) error {
 	config.Cluster, config.Store, config.LocalStore = o.Cluster, o.Store, o.Store
-	config.Tiny = o.extras(0).Tiny
+	e := o.extras(0)
+	config.Tiny, config.First = e.Tiny, e.First
 	w, err := workload.Prepare(ctx, config)
 	if err != nil {
 		return err
@@ -143,7 +144,8 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	defer func() { err = errors.Join(err, c.close()) }()
 	config.Cluster, config.Store, config.LocalStore, config.Duration = c.Dir(), c.storeURL, "file://"+c.storeDir, s.length
 	e := o.extras(s.nodes)
-	config.Tiny, config.Unlimited = e.Tiny, e.SlowLink // under a rate limit, no node counts as slow
+	config.Tiny, config.First = e.Tiny, e.First
+	config.Unlimited = e.SlowLink // under a rate limit, no node counts as slow
 	w, err := workload.Prepare(ctx, config)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ type extras struct {
 	Stalls   bool // some of the store's bodies stall at all times, and are hedged
 	SlowLink bool // one node is slow, and its work is scattered again
 	slow     uint64
+	First    bool // the main restore wants its largest table first
 }
 
 func newExtras(seed uint64, nodes int) extras {
@@ -26,7 +27,7 @@ func newExtras(seed uint64, nodes int) extras {
 	return extras{
 		Tiny: random.IntN(2) == 0, Stalls: random.IntN(4) == 0,
 		SlowLink: random.IntN(3) == 0 && nodes > zones, // with fewer, work has nowhere to go
-		slow:     random.Uint64(),
+		slow:     random.Uint64(), First: random.IntN(2) == 0,
 	}
 }
 

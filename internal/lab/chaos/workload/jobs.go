@@ -60,6 +60,9 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	if w.config.Unlimited {
 		w.main.request.RateLimit = 0
 	}
+	if largest := w.main.tables[0]; w.config.First {
+		w.main.request.First = []string{largest.data.TableName(largest.index)}
+	}
 	if w.plan.Churn {
 		// A large table and a small one, which share their shards' fate with others.
 		chosen := []*table{w.live.tables[1], w.live.tables[6]}

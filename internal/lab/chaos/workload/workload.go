@@ -37,6 +37,8 @@ type Config struct {
 	Scale int64
 	// Tiny adds a restore of files so small that nodes rewrite them.
 	Tiny bool
+	// First has the main restore ask for its largest table first.
+	First bool
 	// Unlimited leaves the main restore without a rate limit. The caller paces it, with StoreRate.
 	Unlimited bool
 	Record    *Recorder
