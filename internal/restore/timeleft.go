@@ -18,11 +18,11 @@ const (
 	// Followers are trusted to gain on their leaders, but only at catchUp times their present rate.
 	catchUp = 1.25
 	// copyTail is the seconds from the leaders' last byte until their followers have it too.
-	copyTail = 0.2
+	copyTail = 0.5
 	// staleness is the mean age, in seconds, of what a node last said that it had fetched.
 	staleness = 0.25
 	// leastTail is the seconds by which the last node may always end after the others.
-	leastTail = 1
+	leastTail = 0.6
 
 	// The store's request rate is the limit once it refuses throttledShare as many as it answers.
 	throttledShare = 0.02
