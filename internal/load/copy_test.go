@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/objstore"
@@ -92,7 +93,7 @@ func TestABadPeerOnlyCostsTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
-			w.grace = reportEvery
+			w.grace = 500 * time.Millisecond
 			s := w.shard(1, 2, 2, 2)
 			leader, follower := w.node(1), w.node(2)
 			leader.share(s)
@@ -147,7 +148,7 @@ func TestFollowersOutliveTheirLeader(t *testing.T) {
 func TestALeaderThatSendsSlowlyIsLeft(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.grace = reportEvery
+	w.grace = 500 * time.Millisecond
 	followed := w.shard(1, 1, 2, 200)
 	w.shard(2, 1, 30, 20)
 	led := w.change(2, func(s *pb.Shard) { s.Leader = 2 })
@@ -253,7 +254,7 @@ func TestMalformedCopyRequestsAreRefused(t *testing.T) {
 func TestAPeerThatFallsSilentAfterItsLastFileIsLeft(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.grace = reportEvery
+	w.grace = 500 * time.Millisecond
 	s := w.shard(1, 2, 2, 2)
 	leader, follower := w.node(1), w.node(2)
 	leader.share(s)

@@ -330,7 +330,7 @@ func TestASlowDiskHoldsTheStoreBack(t *testing.T) {
 	})))
 	n.load(shards...)
 	eventually(t, "downloading has begun", func() bool { return n.traffic().StoreBytes > 0 })
-	time.Sleep(2 * reportEvery)
+	time.Sleep(time.Second)
 	if got := n.traffic(); got.StoreBytes > got.Requests*bufferSize || got.Requests > 20 {
 		t.Errorf("traffic is %v with the disk stuck, want a few requests of one buffer each", got)
 	}

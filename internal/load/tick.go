@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	tickEvery   = 50 * time.Millisecond
-	reportEvery = 500 * time.Millisecond
+	tickEvery = pace.ShortestTick
+	// Progress is noted every reportEvery, and leaves with the node's next message.
+	reportEvery = 200 * time.Millisecond
 	// After forgetAfter with nothing to fetch, the next download starts gently again.
 	forgetAfter = 5 * time.Second
 	speedMemory = time.Second
@@ -63,11 +64,11 @@ func (l *Loader) keepTime(now time.Time) {
 			l.window = pace.Window{}
 		}
 		l.ticked = now
-	case now.Sub(l.ticked) >= tickEvery:
+	case now.Sub(l.ticked) >= l.window.NextTick():
 		l.tick(now, now.Sub(l.ticked))
 		l.ticked = now
 	}
-	l.pokeAt(now, l.ticked.Add(tickEvery))
+	l.pokeAt(now, l.ticked.Add(l.window.NextTick()))
 }
 
 // tick feeds the controllers with what happened in the last dt.

@@ -29,14 +29,28 @@ func NewOutbox() *Outbox {
 	return &Outbox{latest: map[uint64]*pb.ReplicaReport{}, unsent: map[uint64]bool{}, wake: make(chan struct{}, 1)}
 }
 
-// Put replaces the report on a shard, and sends it if it differs. It keeps report.
+// Put replaces the report on a shard, and sends it if it differs: at once, unless it only says that
+// a download has advanced. That waits for the next message, as a leader hears from every node.
+// It keeps report.
 func (o *Outbox) Put(report *pb.ReplicaReport) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !proto.Equal(o.latest[report.Shard], report) {
-		o.latest[report.Shard] = report
-		o.enqueue(report.Shard)
+	was := o.latest[report.Shard]
+	if proto.Equal(was, report) {
+		return
 	}
+	o.latest[report.Shard] = report
+	if !o.unsent[report.Shard] {
+		o.unsent[report.Shard] = true
+		o.queue = append(o.queue, report.Shard)
+	}
+	if !downloading(was) || !downloading(report) || was.Replica != report.Replica || was.Epoch != report.Epoch {
+		o.signal()
+	}
+}
+
+func downloading(r *pb.ReplicaReport) bool {
+	return r != nil && r.State == pb.ReplicaReport_LOADING && len(r.Damage) == 0
 }
 
 // Forget drops the report on a shard, so that the next one is sent whatever it says.
@@ -45,14 +59,6 @@ func (o *Outbox) Forget(shard uint64) {
 	defer o.mu.Unlock()
 	delete(o.latest, shard)
 	delete(o.unsent, shard)
-}
-
-func (o *Outbox) enqueue(shard uint64) {
-	if !o.unsent[shard] {
-		o.unsent[shard] = true
-		o.queue = append(o.queue, shard)
-	}
-	o.signal()
 }
 
 func (o *Outbox) signal() {

@@ -45,6 +45,31 @@ func TestOnlyTheLatestChangesAreSent(t *testing.T) {
 	}
 }
 
+func TestOnlyProgressWaitsForTheNextMessage(t *testing.T) {
+	o := NewOutbox()
+	for _, step := range []struct {
+		report *pb.ReplicaReport
+		atOnce bool
+	}{
+		{&pb.ReplicaReport{}, true},
+		{&pb.ReplicaReport{Fetched: 1}, false},
+		{&pb.ReplicaReport{Fetched: 2, Damage: []*pb.Damage{{}}}, true},
+		{&pb.ReplicaReport{Fetched: 2}, true},
+		{&pb.ReplicaReport{Fetched: 2, Epoch: 1}, true},
+		{&pb.ReplicaReport{Fetched: 3, Epoch: 1}, false},
+		{&pb.ReplicaReport{Fetched: 3, Epoch: 1, State: pb.ReplicaReport_LOADED}, true},
+	} {
+		o.Put(step.report)
+		atOnce := len(o.wake) > 0
+		if atOnce {
+			<-o.wake
+		}
+		if reports, _ := o.take(); atOnce != step.atOnce || len(reports) != 1 || reports[0] != step.report {
+			t.Errorf("after {%v}, woke: %t, and sent %v", step.report, atOnce, reports)
+		}
+	}
+}
+
 // A message that gRPC refuses would end every session, since each one repeats the reports.
 func TestLargeReportsFitInMessages(t *testing.T) {
 	o := NewOutbox()
