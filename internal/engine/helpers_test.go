@@ -128,6 +128,9 @@ func load(t testing.TB, e *Engine, span keys.Span, data contents) *Lease {
 	return lease
 }
 
+// Clear removes all of the lease's data and keeps the lease.
+func (l *Lease) Clear() error { return l.exclusively(l.clear) }
+
 // scanAll reads a lease in small pages.
 func scanAll(lease *Lease) (contents, error) {
 	data := contents{}

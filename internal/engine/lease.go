@@ -69,9 +69,7 @@ func (l *Lease) shared(use func() error) error {
 	return use()
 }
 
-// Clear removes all of the lease's data and keeps the lease.
-func (l *Lease) Clear() error { return l.exclusively(l.clear) }
-
+// clear removes all of the lease's data. It needs l.mu exclusively.
 func (l *Lease) clear() error {
 	if l.untouched.Load() {
 		return nil
