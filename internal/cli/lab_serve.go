@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/internal/coordinator"
+	"github.com/longshore-db/longshore/internal/lab/powercut"
+	"github.com/longshore-db/longshore/internal/lab/slowdisk"
+	"github.com/longshore-db/longshore/internal/node"
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// newLabServeCommand is `serve` on a disk that can lose power, for lab chaos, or on a slow one, for lab bench.
+func newLabServeCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "serve",
+		Short:   "Run a process whose unsynced writes can be lost; the lab starts these itself",
+		Example: "  longshore lab serve node --cluster credentials --data node-1 --advertise 127.0.0.1:7400",
+		Hidden:  true,
+	}
+	var diskRate int64
+	command.PersistentFlags().Var((*units.RateFlag)(&diskRate), "disk-rate", "cap writes at this `rate` instead")
+	for role, run := range map[string]runner{"node": node.Run, "coordinator": coordinator.Run} {
+		command.AddCommand(newServeRoleCommand(env, role, "Run a "+role, func(ctx context.Context, config process.Config) (err error) {
+			if diskRate > 0 {
+				config.FS = slowdisk.New(config.FS, diskRate)
+				return run(ctx, config)
+			}
+			if config.Data, err = filepath.Abs(config.Data); err != nil {
+				return err
+			}
+			if config.FS, err = powercut.Open(config.Data); err != nil {
+				return err
+			}
+			return run(ctx, config)
+		}))
+	}
+	return command
+}
