@@ -28,7 +28,7 @@ Each test was run without its fix, and failed.
 | The SDK's request for credentials has no timeout, ignores cancellation, and is shared by all callers | One unanswered request blocked a store for good | 10 s, and then the SDK asks again | `TestASilentSourceOfCredentialsIsAskedAgain` |
 | The endpoint rules also choose the name and region to sign for | Reads were always signed for `s3`, which is wrong for a directory bucket | Reads follow the rules, and writes use the same plain signature | `TestReadsAreSignedAsWritesAre` |
 | A repeated conditional write gets 412 from its own first attempt | If the read that tells whose root it is failed too, the answer was "exists", and `import` deleted the files of its own backup | The outcome is reported as unknown, and nothing is deleted | `TestAWriteOfUnknownOutcomeIsNotCalledTaken` |
-| A store may ignore `If-None-Match` | It passed the trial write, and the later of two backups replaced the other's root | `backup` writes its probe twice and refuses such a store. `import` looks again just before its root | `TestAStoreWithoutConditionalWritesIsRefused`, `TestABackupMadeDuringAnImportIsKept` |
+| A store may ignore `If-None-Match` | It passed the trial write, and the later of two backups replaced the other's root | `backup` writes its probe twice and refuses such a store. So does `import` | `TestAStoreWithoutConditionalWritesIsRefused`, `TestABackupMadeDuringAnImportIsKept` |
 | Without `s3:ListBucket`, S3 answers 403 for a missing object. A name over 1,024 bytes gets a 400 | The first gave no hint, and the second was retried | Both say what to do | `TestRefusalsThatNoRetryCures` |
 | klauspost's gzip takes a cut inside a later part's file name for the end | `import` of such a file succeeded with the earlier parts | The standard library's reader. Its speed was not compared | `TestACutInsideACompressedFileIsAnError` |
 
@@ -65,9 +65,6 @@ copy. Shards of tiny files skip both steps, because rewriting keeps only pairs a
 ## Left
 
 - A cut exactly between two parts of a joined `.gz` or `.zst` file cannot be seen.
-- On a store that ignores the condition, two imports that end within one round trip can still both succeed.
-- A bloom filter that is wrong, in a file with the right hash, is not detected.
 - Without `s3:ListBucket`, a missing file pauses a restore as denied access, where it should fail it.
-- `verify` gets a shard's sums in one message. By arithmetic, that passes 20 MiB at about 250,000 tables in one shard, which
-  needs tables of a few bytes each.
-- A coordinator whose own data folder has a path that is not UTF-8 could put that path in a job's reason, and so break `jobs`.
+
+Four more were left here, and fixed in [the review of the design](review.md#the-design-read-again).

@@ -93,3 +93,58 @@ Also tried:
 - **A stopped cluster as test data.** It stores addresses and URLs, so with real ones its test would dial ports that it does not
   own. The processes run inside the test, under names that only their dialer knows. The first set had a pack shared by a rewritten
   shard and an attached one; the writer now restarts between the two, and checks that each form is really there.
+
+## The design, read again
+
+Another model that had written none of the code read it as someone who must carry it on.
+
+**Read**, without their tests: `trust`, `ui` and most of its page, `local`, `rpc`, `plan`, `importer`, `pairs`, `probe`, `process`, and nearly all of
+`cli`, `coordinator` and `restore`. Of the lab, `rig`, the checker and most of `chaos`, `bench`, `emulator`, `links` and `gen`. Most of `load`, and about half of `engine`
+and `balance`. Of `replication`, only the package comment, the host, the replica and its use of the Raft library.
+**Not read:** `quorum`, `cut`, the lab's power-cut file system, and all but a few functions of `catalog`, `health`, `node` and `upload`.
+The reading found no wrong answer or loss beyond the four below, which [the audit of the libraries](audit-libraries.md) had left.
+
+### Fixed
+
+Each test was written first, and failed.
+
+| What could go wrong | Now | Test |
+|---|---|---|
+| A wrong bloom filter in another program's file made `get` miss restored keys | No filter in a backup's file is read | `TestAWrongFilterInABackupFileHidesNoKey` |
+| A shard's sums came in one message, too large at some 250,000 tables | `verify` asks for 50,000 table ids at a time | `TestAShardOfManyTablesIsSummedInPartsThatFitAMessage`, which checks the spans and the largest size of their sums; no such shard was built |
+| On a store that ignores `If-None-Match`, two imports could both succeed | `import` uses `backup`'s probe, once its input has parsed | `TestAStoreThatIgnoresConditionsIsRefused` |
+| An error that quoted a path that is not UTF-8 made `jobs` fail | A job's reason and bottleneck are mended before they are sent or stored | `TestTroubleThatIsNotUTF8LeavesJobsListed` |
+
+Pebble reads no filter on the bottom level, which is where an attached file goes unless something lies under it. So the wrong
+filter was seldom read, and so were right ones. The test puts a tombstone under the file. None of these options was timed:
+
+| Option | Verdict |
+|---|---|
+| Look every key up through the filter before attaching | A scan of every file on every replica, as a file in Pebble's own format can have a wrong filter too |
+| Confirm each miss with an iterator | Every miss pays twice |
+| No filters in the data database | Reads of written tables would open a block on each level |
+| Give the engine's own filters another name | Chosen. Pebble uses a filter only if it knows the name, and keeps the name when it copies a file. The restore does nothing more |
+
+A node's older files only lose the use of their filters until they are compacted, so no stored format changed.
+
+### The design
+
+| Question | Found | Changed |
+|---|---|---|
+| Can a restore be read top to bottom? | In `restore` and `load`, yes. The coordinator's part was in `submit.go`, `run.go`, `manifest.go` and `probe.go`, with nothing to say so, and `survey` named two things | Those are `restore*.go`, beside `backup*.go`, and the package comment gives their order |
+| One job to a file? | No product file passes 400 lines, and one test harness does (433). `lab serve` was inside `lab_chaos.go` | It has its own file |
+| Do imports point one way? | Yes | `TestImportsAreAsTheArchitectureSays` reads the architecture's table, so it stays true |
+| Anything written twice? | The duplicate finder's first 40 pairs, without tests and generated code, are imports, declarations and a few lines of call set-up. By eye: a sleep in 7 more places, reading a stream to its end in 4, abridging names in 2, opening a store and checking a URL in 2 each, and job states as bare strings throughout | `parallel.Sleep`, `rpc.Receive`, `units.Some`, and constants and `Job.Ended` in `api` |
+| Anything dead? | `deadcode -test` finds nothing. Without tests it finds `pairs.Writer`, and a search by name `Lease.Clear`; only their own tests used them. Every field of the protocols is named somewhere in the code | Removed, and moved to the tests |
+| Anything that a library does? | Nothing that was worth replacing. The external sort, the S3 emulator and the link caps are the large hand-written parts | |
+| Where are the pure packages' tests? | In `simulation`, which none of the four said | Each says so |
+
+### Left
+
+- Backup files still carry a filter that nodes do not read, at 10 bits a key. Dropping it would change every generated backup's bytes.
+- The four-line wake-up of a channel is written in four packages, and `load` abridges its reasons with its own limit and separator.
+- The fault tests' checker and workload keep their own strings for states, and `rig` its own figures for P4 and P5, so that they share no mistake with the product.
+- `internal/load/pace` is also used by `upload`, so it is not quite `load`'s own.
+- `pairs.Read`, `links.Host.Dial` and `Rig.UploadDir` serve only tests, two of them in other packages.
+- The error for a failed restore names `job resume` twice.
+- A backup benchmark's `cpu_seconds_per_gb` divides by three copies, as a restore's does. The manual quotes none.

@@ -2,7 +2,7 @@
 //
 // The node tells a Loader which replicas it should have ([Loader.Want]) and which jobs run
 // ([Loader.SetJob]). Both are level-triggered: repeating an order changes nothing. Each replica
-// goes through the same steps, in its job's order:
+// (replica.go) goes through the same steps (steps.go), in its job's order:
 //
 //  1. list: get the shard's file entries from the coordinator (content.go)
 //  2. fetch: stream the files into one pack, checking size and SHA-256 (download.go, fetch.go)
