@@ -143,7 +143,7 @@ A node's older files only lose the use of their filters until they are compacted
 
 - Backup files still carry a filter that nodes do not read, at 10 bits a key. Dropping it would change every generated backup's bytes.
 - The four-line wake-up of a channel is written in four packages, and `load` abridges its reasons with its own limit and separator.
-- The fault tests' checker and workload keep their own strings for states, and `rig` its own figures for P4 and P5, so that they share no mistake with the product.
+- The fault tests still spell out job states. `rig` keeps its own figures for P4 and P5 on purpose, to share no mistake with the planner.
 - `internal/load/pace` is also used by `upload`, so it is not quite `load`'s own.
 - `pairs.Read`, `links.Host.Dial` and `Rig.UploadDir` serve only tests, two of them in other packages.
 - The error for a failed restore names `job resume` twice.
