@@ -113,3 +113,6 @@ Seeds 30000 to 30019, with a build that logs each path, at a load average of abo
 | Moving work from a slow node | 3, two of them among the 7 with a slow link |
 
 The last is still rare. Presumably most faults restart the measuring of rates, or have the slow node's shards repaired first.
+
+With a first table as a fourth extra, seeds 31000 to 31029 passed. A planted bug that leaves a file out of each rewrite, and lies in
+the read-back, was caught by seed 0.

@@ -35,8 +35,10 @@ it leaves out disks and processors. Timing the disks too is the next step.
 
 ## Time left
 
-It is the bytes that all replicas still need, over the sum of the nodes' rates. Taking the latest node instead would count
-work that is about to move. The rates are over a tenth of the time left, up to 30 s.
+### The first estimate
+
+It was the bytes that all replicas still need, over the sum of the nodes' rates. Taking the latest node instead would count
+work that is about to move. The rates were over a tenth of the time left, up to 30 s.
 
 `time_left_error` is the worst of some hundreds of polls, so it is a harsh figure. The goal is 15%.
 
@@ -47,6 +49,47 @@ work that is about to move. The rates are over a tenth of the time left, up to 3
 | `flaky-store` | 9% | |
 | `store-bound` | 26%, 34% | The rate wanders while replicas share downloads |
 | `request-bound` | 103%, 224% | Small tables load first, so bytes a second rise all the way. It needs files left over files a second, which nodes do not report |
+
+### The present one
+
+It divides what is left of whatever limits the job by the rate at which the job gets it (`restore/timeleft.go`).
+
+| The job | Time left |
+|---|---|
+| Is refused 2% of its requests | Files that have yet to come from the store, over requests answered a second |
+| Shares downloads | The leaders' bytes over the store's rate, and half a second for their followers |
+| Otherwise | All bytes over all nodes' rate, or the last node's time if that is up to half a shard later |
+| Has a new leader, or is at a standstill | Bytes left over the mean rate so far. Nodes that have reported stand in for the others |
+
+We recorded the leader's view at every poll of one full-size run of each scenario, at a load average of about 200, and replayed
+the series through a model of each option. Worst errors, in percent:
+
+| Option | `even` | `slow-node` | `store-bound` | `request-bound` | `dead-node` |
+|---|---|---|---|---|---|
+| The first estimate | 20 | 30 | 25 | 198 | 503 |
+| Rates of the whole job, over half the time left; files when throttled | 18 | 29 | 18 | 21 | 51 |
+| and the leaders' bytes when sharing | 18 | 29 | 11 | 21 | 51 |
+| and 4 s or more of rates, measured once all nodes have reported; the mean until then | 16 | 29 | 14 | 18 | 24 |
+| and a fixed 0.5 s for the tail | 10 | 18 | 14 | 18 | 13 |
+| The last node's time instead, up to 1 s later | 14 | 9 | 14 | 18 | 12 |
+| The same, up to 1.5 s later | 17 | 12 | 14 | 18 | 15 |
+| Up to 1 s; rates over all the time left and 8 s or more; 0.2 s for followers | 14 | 9 | 11 | 11 | 12 |
+
+The last was built. On new seeds it gave 10 in `even`, 18 in `slow-node`, 16 and 29 in `store-bound`, and 27 in `request-bound`.
+Five series had been too few to fit the tails: idle nodes had meanwhile learned to take work, which shortened one, and both
+sharing rows were short all the way. The tails became 0.6 and 0.5 s. Every full-size run since, on new seeds at a load of 60 to 150:
+
+| Scenario | Worst error, percent | Why |
+|---|---|---|
+| `even`, and with `--first` | 10, 10, 10, 11 | |
+| `slow-node` | 6, 6, 8, **95** | In the last, one node sat alone on its last shard. The estimate gave that node's time, and then the shard moved |
+| `request-bound` | 11 | |
+| `store-bound` | 25 | A second short in the last 3 s, presumably since the last leaders cannot fill the store |
+| `dead-node`, before the tails changed | 49 | One sample, 8 s too long, as the new leader took over. The next was 0.5 s off |
+
+Counting files assumes that larger files will go on raising the bytes a second, and no node knows how far its link allows that. They
+are trusted up to fourfold, so a backup whose later files are far larger is given too long while its tiny ones load. Trusting
+them fully would promise minutes for a restore of hours. A backup job still has the plain estimate, which was off by 55 and 94%.
 
 ## The bottleneck
 

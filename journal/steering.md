@@ -27,7 +27,9 @@ three seeds:
 The byte skew stayed within 1.002. The first version applied each swap and undid it, and tripled the scatter's time for 36 TB.
 Computing the cost without changing anything adds about 0.4 CPU-s.
 
-### What still misses
+### What still missed
+
+Both were taken apart later, in [first-tables.md](first-tables.md).
 
 **A table with a floor of a few seconds.** In `even`, 2 to 3.6 s come on top of the floor, whether that is 3 s or 10. Half a second passes before the
 first byte. Whole shards round a mean of 2.4 a node up to 3, which is 0.7 s. We did not take the rest apart. Cutting first tables
@@ -53,3 +55,7 @@ Eight equal jobs, submitted at once:
 | 0.2 | 1.05 | 1.38 | 1.05 |
 | 0.4 | 1.06 | 1.18 | 1.03 |
 | 0.4 | 1.04 | 1.23 | 1.01 |
+| 0.4, a later build | 1.05 | 1.17 | 1.02 |
+
+A job of one small table, submitted 30% of the way through another at scale 0.3, succeeded in 0.5 s beside `even` and in 1.3 s
+beside `store-bound`.
