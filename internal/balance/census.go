@@ -190,6 +190,9 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 	before := len(r.Commands)
 	c.spreadReplicas()
 	c.spreadLeaders()
+	if len(r.Commands) == before && !c.moving {
+		c.openLeads()
+	}
 	for _, spread := range []func(){c.spreadZones, c.spreadBytes} {
 		if len(r.Commands) == before && !c.settling && !c.moving {
 			spread()

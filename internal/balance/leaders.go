@@ -3,6 +3,7 @@ package balance
 import (
 	"slices"
 
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -70,4 +71,47 @@ func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed
 		dead[m] = true
 	}
 	return false
+}
+
+// openLeads is for when no chain is left and a node still leads too many: those that could lead
+// more hold too few replicas, as a slow node may. One of them gets a replica of a shard that the first leads.
+func (c *census) openLeads() {
+	leaders, counts := c.required(leads), c.required(replicas)
+	order := slices.SortedStableFunc(slices.Values(c.members), func(a, b *member) int { return a.leads - b.leads })
+	for _, over := range slices.Backward(order) {
+		if over.leads <= leaders.most {
+			return
+		}
+		for _, to := range order {
+			if to.leads >= leaders.most || to.count >= counts.most || to.Filling >= maxFilling {
+				continue
+			}
+			if e, from := c.chooseLed(over, to, counts); e != nil {
+				c.transfer(e, from, to)
+				to.leads++
+				break
+			}
+		}
+	}
+}
+
+// chooseLed returns a shard that leader leads, and the member whose replica of it can go to `to` with the least harm to zones.
+func (c *census) chooseLed(leader, to *member, counts bounds) (best *entry, from *member) {
+	var bestHarm int
+	for _, e := range leader.shards {
+		if e.lead != leader || !e.healthy || c.Busy(e.Shard) {
+			continue
+		}
+		for _, r := range e.Replicas {
+			m, clashes := c.byName[r.Node], c.Clashes(e.Shard, r, to.Zone)
+			if m == nil || m == to || counts.under(m, m.count-1) || !c.Fits(e.Shard, r, to.Target) {
+				continue
+			}
+			harm := clashes - c.Clashes(e.Shard, r, m.Zone)
+			if (harm <= 0 || clashes < catalog.Copies-1) && (best == nil || harm < bestHarm) {
+				best, from, bestHarm = e, m, harm
+			}
+		}
+	}
+	return best, from
 }

@@ -14,6 +14,8 @@ const (
 	// slowShare is the share of the median speed under which a node is slow. Healthy machines
 	// differ by up to a factor of two.
 	slowShare = 0.4
+	// piledShare takes its place for a node that is partway through a read-back, which shows only once it ends.
+	piledShare = 0.3
 	// evidence is the share of the time left for which a node must have been slow. Early in a
 	// job much is at stake and nothing is lost by waiting, as the others have work of their own.
 	evidence = 0.25
@@ -100,12 +102,16 @@ func (p pace) span(status *health.Status, least time.Duration) time.Duration {
 
 // crawls reports whether a node is slow now, and has been for long enough to tell and for at least least.
 func (p pace) crawls(status *health.Status, least time.Duration) bool {
-	return p.lags(status, 0) && p.lags(status, p.span(status, least))
+	rate, current := status.Rate()
+	return current && rate < slowShare*p.median && p.lags(status, p.span(status, least))
 }
 
 // lags reports whether a node has been slow over the last span.
 func (p pace) lags(status *health.Status, span time.Duration) bool {
 	speed, known := status.Speed(span)
+	if status.Piled > 0 {
+		return known && speed < piledShare*p.median
+	}
 	return known && speed < slowShare*p.median
 }
 
