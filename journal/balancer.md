@@ -69,6 +69,10 @@ machines, a few nodes then finished alone for 30 s. In the simulation, with 18 n
 dying at three quarters, the slow node went from 3 replicas to 29 and the job took 583 more steps. While a job runs, repair
 now picks the node that will have the copy soonest, by its work left and its measured speed: 26 steps.
 
+With that, 2 of 1,000 seeds of the fault simulation ended past P5's maximum of leaders. Four nodes may lead 15 of 63 shards each,
+and the fifth, exempt from the minimum, held one replica. No handover could help, so the job ended. Such a node now gets a
+replica to lead. 1,500 seeds then passed.
+
 ## Zones after a fault
 
 Two rules doubled shards up without need. Work left a slow node for another zone whenever no node of its own zone would finish

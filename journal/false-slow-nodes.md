@@ -34,7 +34,49 @@ That was not enough for short jobs: `many-tables/64000` still moved 72 replicas 
 first verdict now also needs 3 s of evidence and 3 s of lateness. A node that is already named keeps the quick rule. Two runs on the
 idle machine then moved none, and full `tallowmere` moved 1 and 5 of about 6,500.
 
+## Busy nodes and unfair stores
+
+That still broke P5 with no fault. On [135 one-core machines](many-machines.md), a node downloads until four shards have piled
+up, and then only reads back, "at 0% of its peers". And with `--source store`, a full store gives each node a share that follows
+its requests in flight. One mechanism had been doing two jobs: finding faults, and evening out machines that merely differ. Making
+it stricter had already been tried there, and was slower.
+
+| Change | Why |
+|---|---|
+| A loaded replica counts as progress, and a fetched one as half left | The coordinator sees both in the reports that it already gets. Weighing read-backs alone was not built: it adds noise where links are the limit |
+| Slow is under 0.4 of the median, not 0.5, and 0.3 while a read-back is under way | Healthy machines differ by two. With 0.4 throughout, 2 of 30 simulated runs still named a node |
+| The evidence must also outlast two shards, and four times the node's pile | Work comes in lumps. A slow link has no pile, so it is found as fast as before |
+| A node that is about to run dry takes an unstarted replica from the one that will finish last | This is the stealing rejected above, now beside the verdict. It names nobody, and keeps counts, bytes and zones within the bounds for no faults |
+| With `--source store`, work moves only within those bounds, until the store sends under 0.6 of its mean | The first three left `store-bound --policy direct` at 116 moves and 1.16. Speed per request was considered and not built: a slow link with few streams looks the same |
+
+The simulation has 18 nodes that differ by up to two and read back in piles of four, with three seeds. The rest are `lab bench`
+on a machine at a load of 60 to 230.
+
+| Run | Before | After |
+|---|---|---|
+| Simulation: nodes named; moves | All 18; 683 to 1,546 | None, in 102 seeds; 12 to 15 |
+| Simulation: replica skew; steps | 1.24; 497 to 553 | 1.03; 495 to 541 |
+| `store-bound --policy direct`, scale 0.4 or 0.5: replica skew; moves | 1.25; 106 (one run) | 1.02 to 1.05; 18 to 47 (four runs). The time is the same |
+| `even`, over the floor | | 1.03 to 1.05, with no move (four runs) |
+| `slow-node` | 1.03 (one run) | 1.03 to 1.05 (six runs); 1.08 with `--policy direct` |
+| `dead-node` | 1.05 to 1.07 (three runs) | 1.04 to 1.05 (three runs), and 1.10 once with the machine 95% busy |
+
+Twelve nodes pinned to eight cores, so that some had half a core, restored 8.6 GB in 32 MB files while other programs used the same
+cores. The old rule broke P5 in its one run, for leaders. The new one broke it in one run before the share of 0.3 (72 moves, a replica
+skew of 1.22), and kept it in the one run after (3 moves). We did not establish whether the node named there was really under 0.4 of
+the others. With one core for each node, the old rule moved nothing in a 7 s run, so this machine reproduces the problem poorly.
+
+Wrong guesses on the way:
+
+- That a node's speed over 30 s would do for choosing helpers. One that slowed down late, and lost its work, looked fast and idle
+  and got work back. A named node now counts at its latest rate.
+- That the store has slack as soon as the working nodes' rates add up to less. At the moment when the greedy nodes finish, the starved
+  ones have not yet sped up. Finished nodes now count for 3 s more.
+
 ## What remains
+
+A node under 0.4 of the median counts as a fault whatever the cause, a neighbour that takes its core included. One between 0.4 and 1
+sheds only what 1.05 allows, which is one replica for each other node at a mean of 32.
 
 Near the end of a job, a node that stalls for two seconds cannot be told from one that has become slow, and loses work. Our first
 test expected otherwise and was wrong; it now covers stalls early in the job.
