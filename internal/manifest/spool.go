@@ -117,14 +117,22 @@ func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 		if i < 0 || position < s.blocks[i].position || position >= s.blocks[i].position+int64(s.blocks[i].files) {
 			return nil, nil, fmt.Errorf("file %d of the backup belongs to no selected table", position)
 		}
-		entries, err := s.readBlock(i)
+		d, err := s.readBlock(i)
 		if err != nil {
 			return nil, nil, err
 		}
-		entries = entries[position-s.blocks[i].position:]
-		take := min(n, int64(len(entries)))
-		for _, e := range entries[:take] {
-			files = append(files, e.file)
+		skip := position - s.blocks[i].position
+		take := min(n, int64(s.blocks[i].files)-skip)
+		// A shard may want a few entries of a block, so the others cost no allocation.
+		var e spooled
+		for range skip {
+			d.next(&e)
+		}
+		for range take {
+			d.next(&e)
+			files = append(files, &pb.File{
+				Name: string(e.name), Size: e.size, Sha256: slices.Clone(e.sha256), FirstKey: slices.Clone(e.firstKey), LastKey: slices.Clone(e.lastKey),
+			})
 			sum.Add(pb.TotalsOf(e.Totals))
 		}
 		position, n = position+take, n-take
@@ -132,12 +140,14 @@ func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 	return files, sum, nil
 }
 
+// spooled is an entry, whose buffers the next one reuses.
 type spooled struct {
-	file *pb.File
+	size int64
 	backup.Totals
+	sha256, name, firstKey, lastKey []byte
 }
 
-func (s *spool) readBlock(i int) ([]spooled, error) {
+func (s *spool) readBlock(i int) (decoder, error) {
 	b := s.blocks[i]
 	d := make(decoder, s.blocks[i+1].offset-b.offset)
 	if n, err := s.file.ReadAt(d, b.offset); n < len(d) {
@@ -146,19 +156,7 @@ func (s *spool) readBlock(i int) ([]spooled, error) {
 	if crc32.ChecksumIEEE(d) != b.checksum {
 		return nil, fmt.Errorf("%w: %s is damaged at byte %d", ErrSpool, s.path, b.offset)
 	}
-	files := make([]spooled, b.files)
-	var name, lastKey []byte
-	for i := range files {
-		f := &pb.File{Size: int64(d.number())}
-		totals := backup.Totals{Keys: d.number(), Bytes: d.number(), Checksum: d.number()}
-		f.Sha256 = d.take(32)
-		name = d.after(name)
-		f.Name = string(name)
-		f.FirstKey = d.after(lastKey)
-		f.LastKey = d.after(f.FirstKey)
-		files[i], lastKey = spooled{f, totals}, f.LastKey
-	}
-	return files, nil
+	return d, nil
 }
 
 // decoder consumes a block whose checksum was right.
@@ -176,9 +174,20 @@ func (d *decoder) number() uint64 {
 	return value
 }
 
-func (d *decoder) after(previous []byte) []byte {
+// after decodes a text into buffer, which may be previous.
+func (d *decoder) after(buffer, previous []byte) []byte {
 	shared := d.number()
-	return slices.Concat(previous[:shared], d.take(d.number()))
+	return append(append(buffer[:0], previous[:shared]...), d.take(d.number())...)
+}
+
+// next turns e into the entry that follows it. A zero one comes before a block's first.
+func (d *decoder) next(e *spooled) {
+	e.size = int64(d.number())
+	e.Totals = backup.Totals{Keys: d.number(), Bytes: d.number(), Checksum: d.number()}
+	e.sha256 = d.take(32)
+	e.name = d.after(e.name, e.name)
+	e.firstKey = d.after(e.firstKey, e.lastKey)
+	e.lastKey = d.after(e.lastKey, e.firstKey)
 }
 
 func (s *spool) remove() error { return errors.Join(s.file.Close(), s.fs.Remove(s.path)) }
