@@ -38,7 +38,7 @@ type job struct {
 	// queue has the replicas with work left. Unless unsorted, it is in loading order.
 	queue    []*replica
 	unsorted bool
-	listing  int         // replicas that wait for their file entries
+	lists    pace.Lists  // of the replicas that wait for their file entries
 	fetching []*download // in the order of queue
 
 	precedence precedence

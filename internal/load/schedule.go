@@ -14,7 +14,6 @@ const (
 	aheadShards    = 64
 	minAheadShards = 16
 	aheadFiles     = 20_000
-	listsAtOnce    = 8
 
 	// No download starts while the disk or the CPU is behind: by maxBehind bytes, or by
 	// behindShards shards that took behindTime to fetch.
@@ -91,7 +90,7 @@ func (l *Loader) run() {
 func (l *Loader) admit(j *job) {
 	var files int64
 	for i, r := range j.queue {
-		if i == aheadShards || i >= minAheadShards && files >= aheadFiles || j.listing >= listsAtOnce {
+		if i == aheadShards || i >= minAheadShards && files >= aheadFiles || !j.lists.Open() {
 			return
 		}
 		files += r.shard.GetContent().GetFiles()

@@ -45,10 +45,11 @@ func (o order) rewrites(c *content) bool {
 // start begins to load a pending replica.
 func (l *Loader) start(r *replica) {
 	o := order{r.shard, r.job, r.job.order.GetPolicy()}
-	o.job.listing++
+	o.job.lists.Take()
 	l.work(r, func(ctx context.Context) {
+		began := time.Now()
 		c, err := l.list(ctx, r, o)
-		l.locked(func() { o.job.listing--; l.poke() })
+		l.locked(func() { o.job.lists.Give(time.Since(began)); l.poke() })
 		if err != nil {
 			return // interrupted
 		}

@@ -5,6 +5,7 @@
 //   - [Throttle]: how many requests a second a store that answers 503 will bear
 //   - [Yield]: how much bandwidth to give up for clients
 //   - [Chooser]: whether replicas should share one download
+//   - [Lists]: how many shards' file entries to ask the coordinator for at once
 //
 // All are plain state machines with usable zero values. They have no clock, lock or goroutine: the
 // caller feeds them events, and a tick every 50 to 200 ms while there is work.
