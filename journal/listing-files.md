@@ -17,7 +17,8 @@ saved came back, multiplied by 1,200 streams.
 - Four streams read at once, and none holds its turn while it sends. Otherwise a status call or a Raft heartbeat waits in Go's run
   queue behind every stream that is ready.
 
-Together they gave 486 MB and 0.77 s, and the restore went from 1.11 to 1.10 x its floor. One run each.
+Together they gave 486 MB and 0.77 s, and the restore went from 1.11 to 1.10 x its floor. One run each. A node has since come to
+begin with two lists, not eight: see [thousand-nodes.md](thousand-nodes.md).
 
 Letting nodes read the manifest's pages from the store would remove the step. It was not tried: it spends store requests in just
 the scenario where those are the limit, and shards do not begin at page edges.

@@ -25,7 +25,7 @@ are pessimistic, and they were used mainly for profiles.
 | Its slowest status call | 1.40 s | 0.77 s | 0.1 s: **missed** |
 | A node restarted after it, until it serves what it led | 0.5 s | 0.4 s | 10 s: met |
 | `many-shards` | 74 s; an idle node 0.8% of a core; failover 3.7 s; coordinator 978 MB | | 90 s, 1% and 5 s: met |
-| `thousand` | Unfinished at 170 s | Unfinished at 150 s | 122 s: **missed** |
+| `thousand` | Unfinished at 170 s | Unfinished at 150 s | 122 s: missed then, and [met since](thousand-nodes.md) in 104 s |
 
 `tallowmere` was not run against the `classic` policy at full size. In `many-shards` the machine's CPU was the limit: the
 cluster used 24 cores, or 4.2 ms for each replica.
