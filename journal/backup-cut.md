@@ -61,6 +61,12 @@ one at a fiftieth of its speed. The same code took 1.48 and 1.19 on 30 nodes as 
 to be starved processes; it has not run on a quiet machine. `busy` misses its goal: client p99 went from 16 to 65 ms and from 12 to 43 ms, with no errors or stalls, although
 the nodes did yield.
 
+Later, `backup/busy` met its goal on 9 nodes with the machine 38% busy: 3.1 ms idle and 7.3 ms beside the backup. On 30 nodes, at 50 to
+66%, it still missed: 6 to 30, 4 to 30 and 14 to 50 ms. In the last two, 73 and 91% of the operations over 14 ms fell in the first 2 s,
+when all nodes start at once. Four fifths were reads, as in the workload, so the cut's hold on writes is not the main cause. Starting
+at 1 MiB/s and doubling every 250 ms did not settle it: p99 went from 29 to 65 and from 10 to 25 ms on a busier machine, the slow
+operations came later, and the backup took 1.41 times its floor instead of 1.2. That was dropped.
+
 ## Wrong guesses
 
 - **My first test of the cut proved nothing.** It passed three times with the hold and the check both removed: on loopback
