@@ -116,7 +116,7 @@ The moves appear from the second run on, when idle nodes had begun to take work 
 ## Also changed, and left
 
 - **Wrongly sharing downloads.** At 0.2 MB/s a sample of 300 ms holds 60 kB, so a few packets decided: 24 verdicts to share among 100
-  nodes whose links were the limit. A sample now lasts until it holds 192 KiB, up to 1 s. That left 15 to 33 among 1,000 nodes, and
+  nodes whose links were the limit. A sample now lasts until it holds 192 KiB, up to 1 s. That left 15 to 36 among 1,000 nodes, and
   about 100 in the two runs whose vCPUs waited longest. Most are reversed within 15 s, and the links stay full meanwhile.
 - **Planning** took 7 to 8 s, because the store gives a connection 50 kB/s. The leader read the root twice; once makes it 6.0 to 6.3 s.
   The tables and the files are still read one after the other, and a page is one request. A real store is a thousand times as fast.

@@ -159,7 +159,7 @@ func (c *Cluster) command(p Process) (*exec.Cmd, error) {
 }
 
 // nodeCores returns how many cores each node may use at once. In a crowd, a second one is never
-// free, and waking a thread to look for work on it is a fifth of a node's CPU.
+// free, and waking a thread to look for work on it only costs CPU.
 func nodeCores(cores, nodes int) int {
 	if nodes > 8*cores {
 		return 1
