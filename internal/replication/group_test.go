@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -189,11 +188,11 @@ func (c *cluster) logOf(node string, group uint64) (base, last uint64) {
 func TestLogsAreTrimmedAndALateMemberGetsASnapshot(t *testing.T) {
 	c := three(t, 3, realDisk, func(c *cluster) { c.beat *= 4 })
 	// Only a write leads to a checkpoint, so an election after the last one calls for another.
-	written := time.Now()
+	written := uint64(2) // the founding leader's term
 	c.eventually("the log empties", func() bool {
-		if time.Since(written) > 3*checkpointBeats*c.beat {
+		if term := c.replica("a", 1).handle.Status().Term; term > written {
 			c.put(1, "first")
-			written = time.Now()
+			written = term
 		}
 		base, last := c.logOf("a", 1)
 		return base == last

@@ -112,3 +112,27 @@ func TestSlowTakeoverMovesNothing(t *testing.T) {
 		t.Errorf("%d replicas moved, away from %v", job.Moved, job.ExemptNodes)
 	}
 }
+
+// TestNodesThatStoodStillInATakeoverAreNotBlamed is the same with nodes that load nothing until they arrive.
+// The late ones are then really behind, and may share out their last work.
+func TestNodesThatStoodStillInATakeoverAreNotBlamed(t *testing.T) {
+	w := newWorld(t, 14, 24, 3)
+	job := w.submit("a", slices.Repeat([]int64{200 << 20}, 10))
+	w.step()
+	for _, n := range w.nodes {
+		n.up = false
+	}
+	w.elect()
+	for _, name := range w.names {
+		w.nodes[name].up = true
+		w.connect(w.nodes[name])
+		w.step()
+	}
+	if job.Moved > 0 {
+		t.Errorf("%d replicas moved during the takeover", job.Moved)
+	}
+	if w.finish(job); len(job.ExemptNodes) > 0 {
+		t.Errorf("the job names %v", job.ExemptNodes)
+	}
+	w.checkEven()
+}
