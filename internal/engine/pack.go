@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"sort"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -85,6 +86,22 @@ func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
 	}
 	err = p.whileOpen(func() error {
 		n, err = file.writer.WriteAt(b, at)
+		return err
+	})
+	return n, err
+}
+
+// WriteCold is WriteAt for bytes that will not be read soon. If they are aligned it bypasses the page
+// cache, which saves a copy and evicts nothing. The kernel keeps that coherent with its cache only
+// while nothing else reads or writes the same part.
+func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
+	const block, sector = 64 << 10, 4 << 10 // no file system's or disk's is larger
+	file, at, err := p.locate(offset, int64(len(b)))
+	if err != nil || len(b) == 0 || (at|int64(len(b)))%block != 0 || uintptr(unsafe.Pointer(&b[0]))%sector != 0 {
+		return p.WriteAt(b, offset)
+	}
+	err = p.whileOpen(func() error {
+		n, err = file.writer.writeDirect(b, at)
 		return err
 	})
 	return n, err

@@ -18,8 +18,10 @@ type packWriter struct {
 	store *packStore
 	path  string
 
-	mu   sync.RWMutex // shared by writes; held exclusively to set or take file
+	mu   sync.RWMutex // shared by writes; held exclusively to set or take the descriptors
 	file vfs.File
+	// direct bypasses the page cache. It is set only while file is, whose sync covers its writes too.
+	direct vfs.File
 
 	unflushed atomic.Int64 // bytes written since writeBack last ran
 	flushing  sync.Mutex
@@ -46,7 +48,22 @@ func (w *packWriter) WriteAt(b []byte, offset int64) (int, error) {
 			return n, err
 		}
 		w.mu.RUnlock()
-		if err := w.open(); err != nil {
+		if err := w.open(false); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// writeDirect is WriteAt past the page cache, for aligned bytes.
+func (w *packWriter) writeDirect(b []byte, offset int64) (int, error) {
+	for {
+		w.mu.RLock()
+		if w.direct != nil {
+			defer w.mu.RUnlock()
+			return w.direct.WriteAt(b, offset)
+		}
+		w.mu.RUnlock()
+		if err := w.open(true); err != nil {
 			return 0, err
 		}
 	}
@@ -71,25 +88,38 @@ func (w *packWriter) fail(err error) {
 	w.failure.CompareAndSwap(nil, new(fmt.Errorf("sync %s: %w", w.path, err)))
 }
 
-func (w *packWriter) open() error {
+func (w *packWriter) open(direct bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.file != nil {
-		return nil
-	}
-	file, err := w.store.openForWriting(w.path)
-	if err == nil {
+	if w.file == nil {
+		file, err := w.store.openForWriting(w.path)
+		if err != nil {
+			return err
+		}
 		w.file = file
 	}
-	return err
+	if direct && w.direct == nil {
+		file, err := w.store.openForWriting(w.path)
+		if err != nil {
+			return err
+		}
+		bypassCache(file.Fd())
+		w.direct = file
+	}
+	return nil
 }
 
 // take returns the descriptor, or nil, once the writes in progress have ended.
 func (w *packWriter) take() vfs.File {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.direct != nil {
+		if err := w.direct.Close(); err != nil {
+			w.fail(err)
+		}
+	}
 	file := w.file
-	w.file = nil
+	w.file, w.direct = nil, nil
 	return file
 }
 

@@ -20,6 +20,7 @@ type download struct {
 	ctx     context.Context
 	pack    *pack
 	files   []file // one for each entry
+	cold    bool   // this node is not expected to read the pack back, or to send it to peers
 
 	cursor   int     // no file before it has unrequested bytes
 	again    []piece // failed, and ready to be requested again
@@ -78,7 +79,7 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 		l.discard(r)
 	}
 	l.locked(func() {
-		r.download = d
+		r.download, d.cold = d, r.active() && !r.readsBack() && !r.leads()
 		if d.left == 0 {
 			close(d.ended)
 			return

@@ -21,6 +21,8 @@ import (
 
 const (
 	bufferSize = 128 << 10
+	// A cold write waits for the disk, so it has to be worth the trip.
+	coldBufferSize = 1 << 20
 
 	// A file is damaged once the store has given the same wrong answer convincing times in a row,
 	// over convincingTime. Bits flipped on the way do not repeat themselves.
@@ -29,8 +31,9 @@ const (
 )
 
 var (
-	buffers    = sync.Pool{New: func() any { return new([bufferSize]byte) }}
-	errStalled = errors.New("the store has stopped sending data; check the store and the network")
+	buffers     = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	coldBuffers = sync.Pool{New: func() any { return new([coldBufferSize]byte) }}
+	errStalled  = errors.New("the store has stopped sending data; check the store and the network")
 )
 
 // flaw is an answer from the store that does not fit a file's entry.
@@ -197,12 +200,22 @@ func explain(ctx context.Context, store objstore.Store, f *file, err error) erro
 // write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
 // it wrote. It holds one buffer, so a slow disk slows the sender.
 func (d *download) write(p piece, h hash.Hash, body io.Reader) (int64, error) {
+	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
+	if d.cold && p.to-p.from == p.file.Size && p.file.Size >= partSize {
+		buffer := coldBuffers.Get().(*[coldBufferSize]byte)
+		defer coldBuffers.Put(buffer)
+		return d.stream(p, h, body, buffer[:], d.pack.file.WriteCold)
+	}
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
+	return d.stream(p, h, body, buffer[:], d.pack.file.WriteAt)
+}
+
+func (d *download) stream(p piece, h hash.Hash, body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {
 	at := p.from
 	for at < p.to {
-		n, readErr := io.ReadFull(body, buffer[:min(bufferSize, p.to-at)])
-		if _, err := d.pack.file.WriteAt(buffer[:n], p.file.offset+at); err != nil {
+		n, readErr := io.ReadFull(body, buffer[:min(int64(len(buffer)), p.to-at)])
+		if _, err := write(buffer[:n], p.file.offset+at); err != nil {
 			return at - p.from, d.pack.failed(err)
 		}
 		if h != nil {

@@ -8,8 +8,8 @@ import (
 	"github.com/longshore-db/longshore/internal/engine"
 )
 
-// partSize is the size at which a part of a pack takes no further file. Large files can thus be
-// written side by side, and small ones share their syncs.
+// partSize is the size at which a part of a pack takes no further file, and at which a file gets a
+// part to itself. Large files can thus be written side by side, and small ones share their syncs.
 const partSize = 16 << 20
 
 // pack is a download's place on the disk, which is made when the first bytes are about to be fetched.
@@ -23,7 +23,7 @@ type pack struct {
 
 // add makes room for the next file, and reports whether that begins a part.
 func (p *pack) add(size int64) (begins bool) {
-	if begins = len(p.parts) == 0 || p.parts[len(p.parts)-1] >= partSize; begins {
+	if begins = len(p.parts) == 0 || max(size, p.parts[len(p.parts)-1]) >= partSize; begins {
 		p.parts = append(p.parts, 0)
 	}
 	p.parts[len(p.parts)-1] += size

@@ -1,6 +1,9 @@
 package load
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 	t.Parallel()
@@ -20,4 +23,25 @@ func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 	if reads := follower.traffic().StoreBytes; reads != 0 {
 		t.Errorf("the follower read %d bytes from the store", reads)
 	}
+}
+
+func TestALargeFileHasAPartToItself(t *testing.T) {
+	var p pack
+	for _, size := range []int64{1, partSize, 1, 2, partSize + 1} {
+		p.add(size)
+	}
+	if want := []int64{1, partSize, 3, partSize + 1}; !slices.Equal(p.parts, want) {
+		t.Errorf("the parts are %v, want %v", p.parts, want)
+	}
+}
+
+func TestAFollowerLoadsALargeFileCold(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 1, 1, partSize*11/10/1000)
+	leader, follower := w.node(1), w.node(2)
+	leader.share(s)
+	leader.outcome(s)
+	follower.share(s)
+	follower.seal(s)
 }

@@ -34,6 +34,11 @@ const (
 	settleTime   = 2 * time.Second
 	tickBytes    = 32 << 10
 
+	// At speeds that give pieces of fastPiece, the CPU counts, and a file that comes in pieces has to be
+	// read again to be hashed. So they may be fastStretch times as long.
+	fastPiece   = 8 << 20
+	fastStretch = 4
+
 	firstPatience = 2 * time.Second
 	minPatience   = 400 * time.Millisecond
 	maxPatience   = 10 * time.Second
@@ -165,7 +170,11 @@ func (w *Window) NextTick() time.Duration {
 func (w *Window) Piece(left int64) int64 {
 	streams := int64(w.climb.streams())
 	usual := max(int64(w.rate*pieceTime.Seconds())/streams, ordinaryPiece)
-	return clamp(left/streams, min(max(w.share(), smallestPiece), usual), usual)
+	least := min(max(w.share(), smallestPiece), usual)
+	if usual >= fastPiece {
+		usual *= fastStretch
+	}
+	return clamp(left/streams, least, usual)
 }
 
 // Patience returns how long a request may go without a byte before it counts as stalled.

@@ -145,10 +145,13 @@ func TestWindowFollowsChange(t *testing.T) {
 
 func TestPiecesShrinkTowardsTheEnd(t *testing.T) {
 	w := Window{rate: 60e6, latency: 40 * time.Millisecond}
-	for left, want := range map[int64]int64{1e12: 20e6, 30e6: 5e6, 1000: 1.2e6} {
+	for left, want := range map[int64]int64{1e12: 80e6, 30e6: 5e6, 1000: 1.2e6} {
 		if got := w.Piece(left); got != want {
 			t.Errorf("with %d bytes left a piece is %d, want %d", left, got, want)
 		}
+	}
+	if w.rate = 6e6; w.Piece(1e12) != 2e6 {
+		t.Errorf("on a slow link a piece is %d, want two seconds of a stream", w.Piece(1e12))
 	}
 }
 

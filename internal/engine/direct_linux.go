@@ -1,0 +1,6 @@
+package engine
+
+import "golang.org/x/sys/unix"
+
+// bypassCache has a descriptor's writes go straight to the disk, where the file system can do that.
+func bypassCache(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT) }
