@@ -99,8 +99,8 @@ Also tried:
 Another model that had written none of the code read it as someone who must carry it on.
 
 **Read**, without their tests: `trust`, `ui` and most of its page, `local`, `rpc`, `plan`, `importer`, `pairs`, `probe`, `process`, and nearly all of
-`cli`, `coordinator` and `restore`. Of the lab, `rig`, the checker and most of `chaos`, `bench`, `emulator`, `links` and `gen`. Most of `load`, and about half of `engine`
-and `balance`. Of `replication`, only the package comment, the host, the replica and its use of the Raft library.
+`cli`, `coordinator` and `restore`. Of the lab, `rig`, the checker and most of `chaos`, `bench`, `emulator`, `links` and `gen`. Then `balance`, `load` but for most of `pace`, most of
+`engine`, and about half of `replication`: its hosts, replicas, leaders and requests, but not recovery, elections, snapshots or links.
 **Not read:** `quorum`, `cut`, the lab's power-cut file system, and all but a few functions of `catalog`, `health`, `node` and `upload`.
 The reading found no wrong answer or loss beyond the four below, which [the audit of the libraries](audit-libraries.md) had left.
 
