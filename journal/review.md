@@ -135,7 +135,7 @@ A node's older files only lose the use of their filters until they are compacted
 | One job to a file? | No product file passes 400 lines, and one test harness does (433). `lab serve` was inside `lab_chaos.go` | It has its own file |
 | Do imports point one way? | Yes | `TestImportsAreAsTheArchitectureSays` reads the architecture's table, so it stays true |
 | Anything written twice? | The duplicate finder's first 40 pairs, without tests and generated code, are imports, declarations and a few lines of call set-up. By eye: a sleep in 7 more places, reading a stream to its end in 4, abridging names in 2, opening a store and checking a URL in 2 each, and job states as bare strings throughout | `parallel.Sleep`, `rpc.Receive`, `units.Some`, and constants and `Job.Ended` in `api` |
-| Anything dead? | `deadcode -test` finds nothing. Without tests it finds `pairs.Writer`, and a search by name `Lease.Clear`; only their own tests used them. Every field of the protocols is named somewhere in the code | Removed, and moved to the tests |
+| Anything dead? | `deadcode -test` finds only two documentation examples. Without tests it also finds `pairs.Writer`, and a search by name `Lease.Clear`; only their own tests used them. Every field of the protocols is named somewhere in the code | Removed, and moved to the tests |
 | Anything that a library does? | Nothing that was worth replacing. The external sort, the S3 emulator and the link caps are the large hand-written parts | |
 | Where are the pure packages' tests? | In `simulation`, which none of the four said | Each says so |
 
