@@ -94,8 +94,9 @@ made. All read every key back. "Waited" is how long the vCPUs waited for the hos
 | The same, unpinned, and the leader killed at 40 s | 104.5 | 1.15 | 0.65, 376 | 13.6, 6.8 | 258 | 1.8 s | 13 s |
 | All three changes; coordinators on one core each | 109.1 | 1.20 | 0.58, 358 | 15.3, 5.7 | 168 | 1.7 s | 732 s |
 | **All three changes, as the scenario is** | **104.4** | **1.15** | 1.04, 414 | 13.8, 6.7 | 290 | 0.4 s | 177 s |
+| **The same, on a later commit** | **104.3** | **1.15** | 1.02, 409 | 15.1, 6.6 | 186 | 0.03 s | 22 s |
 
-A node now costs 1.1 to 1.4 CPU-s in the scenario as it is. The 14 s over the floor are 6.5 s of planning, about 5 s for the node with
+A node now costs 1.1 to 1.5 CPU-s in the scenario as it is. The 14 s over the floor are 6.5 s of planning, about 5 s for the node with
 the most bytes, as shards at the 1 MiB floor leave a skew of 1.05 to 1.06, and 2 s for the 3% of the links that headers and lists
 take.
 
@@ -104,6 +105,9 @@ exempted that node, which P5 allows and the benchmark, having made no fault, doe
 
 The moves appear from the second run on, when idle nodes had begun to take work from the last ones. They did not shorten the load:
 98.0 s without them, and 97.9 to 98.2 s with.
+
+Fewer lists at once could have slowed jobs of many small shards. `many-shards` took 72.6 s afterwards, against 74 s before, in one
+run each. `many-tables/64000` took 3.5 to 4.8 s against 3.5 to 4.4 s, in four runs each on a shared machine.
 
 ## Wrong guesses
 
