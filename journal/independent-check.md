@@ -165,3 +165,55 @@ The unchanged kit ran once more on a4c7e27, after the last fix to repair: 495 op
 key histories were linearizable. In its run without faults, at a load average of up to 170, 31 writes had an unknown outcome and 32
 requests were unavailable; the cause was not established then (see [the audit of replication](audit-raft.md)). `up` still waits in silence when the cluster cannot become ready.
 That was fixed afterwards; see [the review](review.md#what-it-left).
+
+## Fifth pass
+
+Another model, which had written none of Longshore, listed the promises from the requirements and the manual, and added what the
+harness lacked. It read Go source to judge changed tests, and to learn which silences lengthen failover. The runs were on seven commits
+from 1fafc5a to 1af7025, with new seeds, at load averages of up to 170. Every part but the last two rows below ran at least twice.
+
+| Added check | Result |
+|---|---|
+| P5's 1.05 for replicas, leaders and bytes, with nodes pinned to a core each, two to a core or all to one; behind a full store or a rate limit; with `--first`; with 30,000 tiny files | Held in 30 restores of 0.4 to 1.5 GB. None named a node as slow |
+| With a node dead, a shard doubles up only once its zone is at P5's maximum. Zones are apart after it returns, and after removals | Held |
+| Under faults, a job never vanishes, leaves a final state or loses a reported table | Held in 4,697 polls. `bytes_done` fell 79 times, which no promise forbids |
+| Clients and restores under faults, with files of 10 kB | Held |
+| `import` refuses the output of an `export` or `scan` that was killed or failed | Held |
+| P8, roughly | Nodes peaked at 157 to 174 MiB for 1 GB each. The catalog wrote 43 bytes a table for 2,000 tables, and 44 for 10,000 |
+| Every shard serves again in 2 to 4 s, or 12 s after repeated silences | 2.6 to 3.9 s; 9.4 to 10.6 s. The earlier check had read a key of another shard |
+| Listings beside renames; the last 1,000 jobs; `tables_left_out`; a later format's folder; a store that ignores conditions; `up --timeout`; renewal | Held |
+| P5 just after a job with a file larger than a shard | **Broken**, below |
+| The clients and checker against twelve processes that they did not start, on loopback, with faults from a script | Held, once |
+
+On 14c78dd, before the fixes that they test, the checks of exports, listings and doubled zones failed, as they should.
+
+| What | Count |
+|---|---|
+| Runs with clients; faults in them | 19, three without faults; 220, besides the script's 4 |
+| Reads, writes and deletes; key histories | 745,859; 1,140, all linearizable |
+| Polled restores that succeeded; were cancelled | 178; 70 |
+| Backups whose cut was checked | 246 |
+| Operator's checks that passed; failed, before the reproduction below | 2,089; 1 |
+
+No run lost an acknowledged write, gave a wrong answer or showed part of a table. Not checked: loss of unsynced writes, clock
+jumps, `ui`, the speeds, and anything above nine nodes.
+
+**A job can succeed before its oversized shard is split.** One 20 MB file, restored onto five nodes with `--shard-size 2MiB`,
+succeeded in 0.2 s as one shard. That became eight on the same three nodes, and one node led 14 shards where the mean was 7.8.
+In a direct reproduction, 2 of 4 such jobs on 1af7025, and 3 of 4 on 14c78dd, left the cluster past P5's maximum for the rest of the 4 s watched.
+Jobs whose splits came before success were balanced. The next job's summary put its moves down to "slow or dead nodes", though there were none.
+
+One check was too strict, and was changed: a shard may be `electing` for a moment, as the manual says, so it now gets 10 s to find a leader.
+
+### Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| The chaos workload's extras (d4ba8b7, a14336a) | As strict. Kept seeds run without extras, and draw the same numbers as before |
+| Planted bugs; a backup's limit set over the open connection (d41ba55) | As strict |
+| Long entries are not sent again after 10 s (1c33537) | As strict: the limit is still 60 s. They no longer put a second long entry behind the first |
+| A leaving voter is kept (24875aa) | As strict: it allows no deletion now, and follows the repair to its end |
+| The log's trimming wrote again after any 30 beats (d41ba55) | Weakened, as that hid a checkpoint lost now and then. Since d0d8cf2 it writes only after an election |
+| Nodes load on during a slow takeover (3f8ec2f) | Weakened: the old workload moved 12 replicas and failed. The new one still catches its bug, with 427 moves. d0d8cf2 brought the old one back, and allows moves only after the takeover |
+| The planner's series test levels leaders itself (f3cf862) | Weakened. d0d8cf2 runs its hard series against the real balancer |
+| Busy nodes are not slow (e7532c6) | Slightly weakened: two seeds that once failed replaced two others, and `-seeds` gives a third as many as before |
