@@ -104,3 +104,17 @@ bystander's `fdatasync` beside writers of packs, on ext4, two runs each (3 to 4 
 
 With 32 MB files a node's profile is the kernel's copy into the pack (33%), SHA-256 (28%), the leader's read-back (29%) and
 the socket (6%). With tiny files at a capped rate it is flat: system calls 22%, the Go scheduler 16%, attaching 6%.
+
+## Yielding half of nothing
+
+Three of 200 fault runs (seeds 50012, 50030 and 50147) never finished their restore, with one node "at 0% of its peers". All three
+shared downloads and had just restarted that node. We suspected the newest changes: the precedence of first tables, the budget for
+file lists, and reports that wait for a beat. None was to blame. Running the seeds seven times each hung nine of the 21, and a
+goroutine dump showed a copy asleep in `yieldFor`.
+
+Yielding takes the download rate of the moment as the whole, and keeps at least half. Faults make clients late just when a node
+is waiting for its peers, and the smoothed rate has then decayed towards zero. At half of that, a read of 4 kB was owed for longer
+than the run. A milder form had no need of faults: a rate taken in any lull stayed the ceiling for as long as clients were late.
+
+Now yielding does not begin under 64 KiB/s; the limit is lifted for one second in 30, to measure the whole again; a debt is paid at
+the present rate; and a copy sleeps a second at most. None of 21 runs of those seeds then hung.

@@ -250,6 +250,6 @@ func (l *Loader) yieldFor(ctx context.Context, n int) {
 	wait := l.yieldMeter.Due().Sub(now)
 	l.mu.Unlock()
 	if wait > 0 {
-		parallel.Sleep(ctx, wait)
+		parallel.Sleep(ctx, min(wait, time.Second)) // the rate may rise, and the debt stays in the meter
 	}
 }

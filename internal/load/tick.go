@@ -49,6 +49,12 @@ func (c *clients) tick(dt time.Duration, inflow float64, downloading bool) float
 	return c.yield.Rate()
 }
 
+// yieldTo sets the rate that clients leave. What is owed is paid at the new rate.
+func (l *Loader) yieldTo(now time.Time, rate float64) {
+	l.yieldMeter.Rescale(now, l.yieldRate, rate)
+	l.yieldRate = rate
+}
+
 // keepTime ticks when a tick is due, for as long as there is something to fetch.
 func (l *Loader) keepTime(now time.Time) {
 	fetching := false
@@ -57,7 +63,8 @@ func (l *Loader) keepTime(now time.Time) {
 	}
 	switch {
 	case !fetching:
-		l.ticked, l.yieldRate = time.Time{}, l.clients.tick(0, 0, false)
+		l.ticked = time.Time{}
+		l.yieldTo(now, l.clients.tick(0, 0, false))
 		return
 	case l.ticked.IsZero():
 		if now.Sub(l.reported) > forgetAfter && l.window.InFlight() == 0 {
@@ -95,7 +102,7 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 	l.window.Tick(dt, store, !l.slack)
 	l.slack = false
 	l.inflow = pace.Smooth(l.inflow, float64(store+peers)/dt.Seconds(), dt, speedMemory)
-	l.yieldRate = l.clients.tick(dt, max(l.inflow, l.window.Rate()), adaptive)
+	l.yieldTo(now, l.clients.tick(dt, max(l.inflow, l.window.Rate()), adaptive))
 	l.hedge(now)
 }
 

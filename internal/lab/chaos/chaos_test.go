@@ -74,6 +74,21 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// In these seeds a restarted node yielded to late clients while it downloaded next to nothing, and never went on.
+func TestSeedsThatHungWhileYielding(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{50147}
+	if *allSeeds {
+		seeds = append(seeds, 50012, 50030)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			mustPass(t, chaos.Options{Seed: seed})
+		})
+	}
+}
+
 // TestExtras runs a seed with tiny files, stalling bodies and a slow link.
 func TestExtras(t *testing.T) {
 	t.Parallel()

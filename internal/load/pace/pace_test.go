@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -134,6 +135,28 @@ func TestYieldTradesBandwidthForLatency(t *testing.T) {
 		run(&y, c.slowAbove, 20*time.Second)
 		if got := run(&y, c.slowAbove, 20*time.Second); got < c.low || got > c.high {
 			t.Errorf("with clients slow above %.1f of the link, used %.2f of it", c.slowAbove, got)
+		}
+	}
+}
+
+// Clients are late for some other reason, from a moment when the node downloads next to nothing.
+func TestYieldingThatBeginsInALullEnds(t *testing.T) {
+	const link = 5e6
+	for _, lull := range []float64{0.01, 100e3} {
+		var y Yield
+		y.Observe(2*time.Millisecond, false)
+		rate := lull
+		for at := tick; at < 40*time.Second; at += tick {
+			y.Observe(time.Second, true)
+			y.Tick(tick, rate)
+			if limit := y.Rate(); limit > 0 && limit < minShare*harmless {
+				t.Fatalf("after a lull at %v B/s, the limit is %v B/s", lull, limit)
+			} else if at > 2*time.Second {
+				rate = cmp.Or(limit, link)
+			}
+		}
+		if rate < minShare*link {
+			t.Errorf("40 s after a lull at %v B/s, the rate is %v B/s", lull, rate)
 		}
 	}
 }

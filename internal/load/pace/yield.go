@@ -20,6 +20,10 @@ const (
 	minShare = 0.5
 	// Past freeShare of the rate that there was, the limit is lifted.
 	freeShare = 1.2
+	// Downloads slower than harmless, in bytes a second, are not what makes clients wait.
+	harmless = 64 << 10
+	// The rate that there was may date from a lull, so the limit is lifted for retryFor in every retryEvery.
+	retryEvery, retryFor = 30 * time.Second, time.Second
 )
 
 // Yield slows downloads while they make clients wait.
@@ -32,10 +36,18 @@ type Yield struct {
 
 	full  float64 // bytes a second when yielding began; zero while it has not
 	share float64
+	held  time.Duration // since yielding began
 }
 
 // Rate returns the bytes a second to download at, or zero for no limit.
-func (y *Yield) Rate() float64 { return y.full * y.share }
+func (y *Yield) Rate() float64 {
+	if y.retrying() {
+		return 0
+	}
+	return y.full * y.share
+}
+
+func (y *Yield) retrying() bool { return y.held%retryEvery >= retryEvery-retryFor }
 
 // Observe notes the latency of a client's request, and whether the node was downloading.
 func (y *Yield) Observe(latency time.Duration, downloading bool) {
@@ -63,8 +75,10 @@ func (y *Yield) Tick(dt time.Duration, rate float64) {
 	y.recentAll = Smooth(y.recentAll, float64(y.all)/y.elapsed.Seconds(), y.elapsed, yieldMemory)
 	y.recently = Smooth(y.recently, float64(y.late)/y.elapsed.Seconds(), y.elapsed, yieldMemory)
 	switch {
+	case y.retrying():
+		y.full = max(y.full, rate)
 	case y.late > 0 && y.recently > max(lateShare*y.recentAll, 1):
-		if y.full == 0 || rate > y.full {
+		if rate > max(y.full, harmless) {
 			y.full, y.share = rate, 1
 		}
 		y.share = max(y.share-yieldDown, 1-price*y.recently/y.recentAll, minShare)
@@ -72,6 +86,9 @@ func (y *Yield) Tick(dt time.Duration, rate float64) {
 		y.share += yieldUp
 	default:
 		y.full = 0
+	}
+	if y.held += y.elapsed; y.full == 0 {
+		y.held = 0
 	}
 	y.elapsed, y.all, y.late = 0, 0, 0
 }
