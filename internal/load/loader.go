@@ -66,6 +66,7 @@ type Loader struct {
 	// behind counts the downloads that are complete and wait for the disk or the CPU, and those of them
 	// that are in a long read-back.
 	behind struct{ shards, bytes, long int64 }
+	unread int64 // bytes that are being read back, or wait to be
 
 	window     pace.Window
 	slack      bool    // the window has had room since the last tick
@@ -87,7 +88,7 @@ func New(config Config) (*Loader, error) {
 	l := &Loader{
 		Config:   config,
 		wake:     make(chan struct{}, 1),
-		reading:  make(slots, runtime.GOMAXPROCS(0)),
+		reading:  make(slots, readers(runtime.GOMAXPROCS(0))),
 		alarm:    time.NewTimer(0),
 		tidying:  make(slots, 16),
 		replicas: map[uint64]*replica{},

@@ -158,8 +158,16 @@ func (l *Loader) mayRequest(j *job, now time.Time) bool {
 	return true
 }
 
-// readingBack reports whether long read-backs leave no room for another request.
+// readers returns how many of a node's cores may read back at once. They share the engine's cache, so
+// each further one makes the others slower.
+func readers(cores int) int { return max(cores/2, min(cores, 2)) }
+
+// readingBack reports whether read-backs leave no room for another request.
 func (l *Loader) readingBack() bool {
+	// Several short ones pile up too, if streams take the readers' cores.
+	if backlog := l.unread / l.longReadBack; backlog > 0 && l.window.InFlight() >= max(cap(l.reading)/int(backlog), besideReadBack) {
+		return true
+	}
 	return l.behind.long > 1 || l.behind.long == 1 && l.window.InFlight() >= besideReadBack
 }
 

@@ -30,3 +30,17 @@ func TestDownloadsWaitForLongReadBacks(t *testing.T) {
 	n.seal(second)
 	n.seal(third)
 }
+
+func TestStreamsGiveWayAsShortReadBacksPileUp(t *testing.T) {
+	t.Parallel()
+	const cores, many = 8, 64
+	for shards, want := range []int{many, many, 4, 2, 2} {
+		l := &Loader{reading: make(slots, readers(cores)), longReadBack: cores * longReadBack, unread: int64(shards) * 256 << 20}
+		for l.window.InFlight() < many && !l.readingBack() {
+			l.window.Take(1)
+		}
+		if got := l.window.InFlight(); got != want {
+			t.Errorf("%d requests started beside %d unread shards, want %d", got, shards, want)
+		}
+	}
+}

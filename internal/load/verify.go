@@ -33,6 +33,8 @@ func (m mismatch) Error() string { return m[0].Reason }
 
 // readBack sums the whole span through the engine, and compares each table with the backup's totals.
 func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) (sum backup.Totals, err error) {
+	l.locked(func() { l.unread += c.size })
+	defer l.locked(func() { l.unread -= c.size; l.poke() })
 	if c.size >= l.longReadBack {
 		l.locked(func() { l.behind.long++ })
 		defer l.locked(func() { l.behind.long--; l.poke() })
