@@ -13,6 +13,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Getting backup files into the storage engine](ingest.md)
 - [Attaching tiny files in packs, or rewriting them into one](packs-or-rewrite.md)
 - [Reading back on one replica or on all](read-back.md)
+- [CPU per byte with no caps](cpu-per-byte.md)
 - [How much a node has in flight](download-pacing.md)
 - [Direct, shared or adaptive downloads](shared-downloads.md)
 - [Nodes that only looked slow](false-slow-nodes.md)

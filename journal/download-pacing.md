@@ -90,7 +90,8 @@ Eight writers that hash and write 128 KiB at a time, on tmpfs, two runs on a bus
 | 8 | 3.0 to 3.4 | 1.5 |
 
 Writes to one file take turns in the kernel. So past 700 MB/s into one pack, requests go to the next shard. A lock of our
-own in front of the file saved a little CPU and was slower; preallocating was slower too.
+own in front of the file saved a little CPU and was slower; preallocating was slower too. Large files have since got a file each
+(cpu-per-byte.md).
 
 Client latency during `busy` was 439 ms at p99 on a disk and 14 ms in memory, so the cause was syncs, not links. A
 bystander's `fdatasync` beside writers of packs, on ext4, two runs each (3 to 4 ms with no writers):

@@ -1,0 +1,130 @@
+# CPU per byte with no caps
+
+## The problem
+
+`uncapped` gives three nodes eight cores each and 12 GB in 32 MB files. Its goals are 3.3 CPU-s per GB of each replica, 2.4 GB/s
+a node in RAM, and the time of three rclone copies. It had only run at half scale, and missed all three. Eight cores at 3.3
+CPU-s/GB make 2.42 GB/s, so the second goal needs either far less CPU than the first or no idle moment at all.
+
+Two virtual machines of 32 threads were used: a shared one (EPYC, family 26), and one that ran nothing else (EPYC, family 25).
+Rows marked "timed only" come from a build that reused one backup and skipped the benchmark's checks after the restore.
+
+## Why a full run once printed nothing
+
+We could not repeat that run, but found three things that fit. `--json` prints only at the end, and `--timeout` covers only the
+restore, so a limit set from outside can end a healthy run in silence.
+
+- **Memory that a virtual machine has never touched is slow**, about 4 CPU-s/GB on the shared one, and is charged to whoever
+  writes it first. The first run on the quiet machine took 128 s: 42 to generate, 23 to restore at 13.3 CPU-s/GB, 46 to check,
+  and 13 for rclone and cleaning up. The next five took 77 to 82 s. Discard the first run.
+- The shared machine hands free memory back to its host after two seconds, so there every full run is a first run: 35 s, with
+  half of the profile in the kernel's clearing of new pages. For its figures below, another process held touched memory and let
+  it go just ahead of the restore.
+- rclone's copies lay beside the cluster's: 84 GB, on a disk with 79 GB free. rclone now runs last, after the cluster is deleted,
+  so a run needs 48 GB. On a first run that gives rclone the warm memory.
+
+## What was changed
+
+Full scale in RAM on the quiet machine, not counting first runs.
+
+| Build | Runs | GB/s a node | CPU-s/GB | Time over rclone's |
+|---|---|---|---|---|
+| Before | 2 | 1.25, 1.31 | 4.05, 3.78 | 1.75, 1.60 |
+| Packs in parts, read-back in sections | 3 | 1.31 to 1.54 | 3.63 to 4.00 | 1.49 to 1.61 |
+| And more locks in the block cache (timed only) | 3 | 1.84 to 1.97 | 3.40 to 3.60 | |
+| And read-back on half the cores | 2 | 1.88, 2.01 | 3.38, 3.21 | 1.25, 1.16 |
+
+**The CPU goal is met in some runs only; the other two are missed.** The last build's first run, in partly cold memory, gave 1.34
+GB/s, 5.08 CPU-s/GB and 1.71. On disk, at half scale on the shared machine, one run gave 3.15 CPU-s/GB and 0.72 of rclone's time.
+The disk's row has not been run at full scale.
+
+**A pack starts a new file after each 16 MiB.** Writers to one file take turns in the kernel, and spin while they wait. With
+cold memory that was about 30% of a node's profile. The scheduler had avoided it by spreading requests over shards, which finishes
+them all late, and now does so only for small files. The price is a sync for each part.
+
+**A shard is read back in sections of 8 MiB or more**, on several cores, from one view. On one core the last shard took over half a
+second. The sections cover the whole span, so a pair that belongs to no file is still found.
+
+**The block cache has four locks for each core.** The first two changes left a third of the cores idle. Downloads began at 2.5 GB/s a
+node and slowed after two seconds, when a gigabyte was waiting to be read back. Pebble gives a cache of 32 MB four locks, and evicts
+and frees a block under one for every block that it reads. Reading back 256 MB on the shared machine at rest, three builds at once:
+
+| Cache | 1 core: CPU-s/GB | 8 cores: CPU-s/GB | GB/s | GB/s with 64 malloc arenas | GB/s without cgo |
+|---|---|---|---|---|---|
+| 32 MB, 4 locks | 2.1 | 4.2 to 4.6 | 0.9 to 1.1 | 1.2 | 0.9 to 1.0 |
+| 160 MB, 32 locks | 2.0 | 3.1 to 4.1 | 1.4 to 2.0 | 2.1 | 2.0 to 2.3 |
+| None | 2.3 | 3.6 to 3.9 | 1.6 to 1.7 | 2.0 | 1.1 |
+
+There is no setting for the locks, so the engine asks for a large cache and reserves the surplus. It keeps 1 MiB behind each lock, so
+that index blocks fit, which makes the cache grow by 4 MiB a core beyond eight.
+
+**Half the cores read back, and streams give way when they are behind.** Once 48 MiB a core is unread, no more requests start than there
+are readers, and fewer as it grows. This gained no time, but saved 3% to 9% of the CPU in three pairs of runs (rows j and k), and 15 MB.
+
+## What else was tried
+
+Full scale, quiet machine, timed only, three runs each in turn. Each row adds to the one it names.
+
+| | Option | GB/s a node | CPU-s/GB |
+|---|---|---|---|
+| a | The first three changes | 1.84 to 1.97 | 3.40 to 3.60 |
+| b | a, and the store sends files with `sendfile` | 1.74 to 2.02 | 3.42 to 3.89 |
+| c | b, and the store has cores of its own | 1.79 to 1.92 | 3.58 to 3.84 |
+| d | b, and fewer streams while read-back is behind | 1.81 to 1.94 | 3.51 to 3.76 |
+| e | d, reading back on four cores | 1.81 to 1.89 | 3.57 to 3.61 |
+| f | d, on three cores | 1.69 to 1.79 | 3.38 to 3.60 |
+| g | e, with eight malloc arenas | 1.91 to 2.02 | 3.34 to 3.56 |
+| h | g, with no block cache | 2.06 to 2.26 | 3.13 to 3.39 |
+| i | e, without cgo, as released | 1.60 to 1.72 | 3.88 to 4.06 |
+| j | a, in a later session | 1.84 to 1.94 | 3.45 to 3.61 |
+| k | j, on four cores with fewer streams while behind: **the default** | 1.82 to 2.01 | 3.15 to 3.45 |
+| l | k, with no block cache | 1.94 to 2.14 | 3.13 to 3.36 |
+
+`sendfile` cut the store from 3.5 cores to 1.2 and gained the nodes nothing, so it was dropped. Rows h and l would need a cache that
+shrinks while no client reads, and h also the arenas that node-memory.md had to limit. That helps only builds with cgo: without, a cache of
+nothing means constant garbage collection.
+
+Smaller trials on the shared machine, all within its noise: download buffers of 64 and 512 KiB, at most six requests, and hashing small
+pairs in a buffer on the stack (2.14 to 2.23 CPU-s/GB of read-back, against 2.10 to 2.35).
+
+Wrong guesses: that planning and settling matter in a five-second run (they take 0.03 s together); that the pacer starts slowly (the
+first half second is among the fastest); that read-back falls unevenly (the nodes' last ones ended within 0.2 s); and that it makes a
+system call for each block (Pebble reads ahead by up to 1 MB).
+
+## What limits it
+
+CPU: the nodes keep 19 or 20 of their 24 cores busy. A profile of all three with the first three changes, at half scale on the shared machine, which cost 3.9 CPU-s/GB
+under the profiler and 3.1 without:
+
+| Work | Share |
+|---|---|
+| Reading back a third of the bytes | 43% |
+| of which: Pebble's iterators and copies | 13% |
+| the block cache, malloc and waking from their locks | 14% |
+| Snappy | 7% |
+| reading the pack | 5% |
+| hashing pairs | 4% |
+| Writing packs: the kernel's pages of 4 KiB | 26% |
+| SHA-256, with the processor's instructions | 19% |
+| Reading sockets | 8% |
+
+rclone needs only the second and the last, and took 4.8 to 5.8 s. So matching it, like 2.4 GB/s, means doing all of this in 5 s.
+
+One design would remove much of the read-back. Iterating over the files themselves (`NewExternalIter`, which uses no cache) took 1.9 to
+2.3 CPU-s/GB on eight cores, with or without cgo, where the engine's iterator took 4.0 to 4.4. That projects to about 2.8 CPU-s/GB in
+all. It was not built, because P1's checksum would then no longer cover the path that a client reads: the table's prefix, each file's
+bounds, and whatever else lies in the span. A Pebble iterator that could bypass the cache would keep both.
+
+## Using the tables at once
+
+`after`, at full scale with data in `/dev/shm`, on the shared machine while others used it. All runs were verified, and had no client
+error or stall.
+
+| Run | Client p99, ms | After compaction | Ratio (goal 2) | Nodes' CPU per operation, ms | Peak disk (goal 1.3) |
+|---|---|---|---|---|---|
+| `tiny-files` | 20.8 | 38.9 | 0.54 | 2.45, then 2.45 | 0.84 |
+| `large-files` | 16.9 | 7.0 | **2.41** | 1.82, then 2.04 | 1.03 |
+| `large-files`, again | 21.5 | 55.4 | 0.39 | 1.93, then 1.42 | 1.03 |
+
+The first `large-files` run missed, and nothing was changed for it. The p99 after compaction comes from ten seconds, and differed
+eightfold between the two runs, so here the ratio measures the neighbours. It needs a machine at rest.
