@@ -56,7 +56,8 @@ and frees a block under one for every block that it reads. Reading back 256 MB o
 | None | 2.3 | 3.6 to 3.9 | 1.6 to 1.7 | 2.0 | 1.1 |
 
 There is no setting for the locks, so the engine asks for a large cache and reserves the surplus. It keeps 1 MiB behind each lock, so
-that index blocks fit, which makes the cache grow by 4 MiB a core beyond eight.
+that index blocks fit, which makes the cache grow by 4 MiB a core beyond eight. The nodes of `memory` see 32 cores, and now peak at 225
+MB with 0.6 GB and 271 MB with 3 GB, one run each, where they had 145 MB with 0.6 GB and 172 MB with 6 GB.
 
 **Half the cores read back, and streams give way when they are behind.** Once 48 MiB a core is unread, no more requests start than there
 are readers, and fewer as it grows. This gained no time, but saved 3% to 9% of the CPU in three pairs of runs (rows j and k), and 15 MB.
