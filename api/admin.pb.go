@@ -865,7 +865,7 @@ type Job struct {
 	RateLimit  int64    `protobuf:"varint,19,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	Phases     []*Phase `protobuf:"bytes,20,rep,name=phases,proto3" json:"phases,omitempty"`
 	Traffic    *Traffic `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	// Replicas moved away from slow or dead nodes.
+	// Unfinished replicas moved to nodes that could load them sooner, with or without a fault.
 	Moved int64 `protobuf:"varint,22,opt,name=moved,proto3" json:"moved,omitempty"`
 	// The whole cluster's, when the job ended.
 	Balance     *Balance `protobuf:"bytes,23,opt,name=balance,proto3" json:"balance,omitempty"`

@@ -115,14 +115,10 @@ func TestAnOversizedFileIsSplitAfterItsRestore(t *testing.T) {
 	o.must(unless(len(s.files["t"]) == 1, "the files are %v", s.files))
 	o.up(4)
 	o.restore(s.url, "--shard-size", "2MiB")
-	o.eventually(func() error {
-		for _, s := range o.shards() {
-			if s.StoredBytes > 3*mib {
-				return fmt.Errorf("%+v is too large", s)
-			}
-		}
-		return o.inShape(faults)
-	})
+	for _, s := range o.shards() {
+		o.must(unless(s.StoredBytes <= 3*mib, "%+v is too large", s))
+	}
+	o.checkShapeAfter(faults)
 	o.checkData(want)
 }
 

@@ -56,6 +56,19 @@ until it has. After writes it waits 2 s if they amount to a quarter of the shard
 with the node reading at most a fifth of the time. Counting bytes alone would not do: a delete does not know how much it
 removed. After a restart it skips a large shard whose disk usage is within an eighth of its record.
 
+## A job ended before its splits
+
+An independent check restored one 20 MB file with 2 MiB shards. The job succeeded in 0.1 s, and the shard then became eight
+with one leader: 14 against 7 on the other nodes. Success waited for a split that had been ordered, but not for the
+measurement that leads to one. The end-to-end test hid this by polling after the job, and the simulation's nodes never split.
+
+A job now waits while one of its shards is over its split size and is unmeasured or has a fair middle, and evens out only
+afterwards. A right half's record is a guess, since the middle halves logical bytes and stored bytes are sampled, so its
+leader also says that it is measuring. One huge pair is measured once and has no middle. A shard of ordinary size waits for nothing.
+
+Clients could cause splits for ever. A time limit would break P5 for a file that is merely large, so the wait ends instead
+once the job's shards hold twice its bytes, plus an allowance for merged neighbours.
+
 ## A run under faults
 
 One run, on five nodes and three coordinators as local processes, with a split size of 3 MiB. For 150 s, eight clients

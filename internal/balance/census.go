@@ -31,10 +31,11 @@ type member struct {
 // entry is one shard in a census.
 type entry struct {
 	*pb.Shard
-	stored  int64
-	small   bool
-	healthy bool
-	lead    *member // the planned leader if it runs, or else the real one; may be nil
+	stored   int64
+	small    bool
+	healthy  bool
+	splitDue bool
+	lead     *member // the planned leader if it runs, or else the real one; may be nil
 }
 
 // census is the published shards that no loading job owns, which are the ones
@@ -51,6 +52,8 @@ type census struct {
 	faults bool
 	// moving means that an earlier order that changes the counts is still being carried out.
 	moving bool
+	// splitsDue means that some entry has splitDue set.
+	splitsDue bool
 }
 
 func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
@@ -74,6 +77,9 @@ func (c *census) add(s *pb.Shard) {
 	v := c.View
 	stored, logical := v.Sizes(s)
 	e := &entry{Shard: s, stored: stored, small: plan.Small(stored, logical), healthy: v.Healthy(s)}
+	if c.settling && splitDue(v, s) && v.Serves(s) {
+		e.splitDue, c.splitsDue = true, true
+	}
 	c.entries = append(c.entries, e)
 	leader, _ := v.Leader(s)
 	if e.lead = c.byName[leader.GetNode()]; e.lead != nil {
@@ -168,9 +174,13 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		}
 	}
 	even := c.within(replicas) && c.within(leading) && c.within(leads)
-	// Merges change the counts, so they come first.
+	// Merges and splits change the counts, so they come first.
 	if c.merge(b.resting) {
 		verdict.Pending = "merging small shards"
+		return verdict
+	}
+	if c.splitsDue && slices.ContainsFunc(settling, c.splitting) {
+		verdict.Pending = "splitting large shards"
 		return verdict
 	}
 	now := r.View.Now

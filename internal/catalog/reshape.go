@@ -47,8 +47,10 @@ func (c *Catalog) finishSplit(left *pb.Shard, cmd *pb.Settle) {
 	for _, r := range right.Replicas {
 		r.Incarnation, r.Joiner = 0, false
 	}
-	// The halves are equal by design; the right one's leader corrects this if need be.
-	right.StoredBytes, right.LogicalBytes = left.StoredBytes/2, left.LogicalBytes/2
+	// The right one's leader corrects this guess. It errs on the large side, so that a half that
+	// must split again is waited for even if its leader restarts before measuring it.
+	right.StoredBytes = max(left.StoredBytes/2, left.StoredBytes-cmd.StoredBytes)
+	right.LogicalBytes = left.LogicalBytes / 2
 	left.StoredBytes, left.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
 	c.putShard(left)
 	c.putShard(right)

@@ -42,7 +42,7 @@ func summarizeJob(job *api.Job) facts {
 			units.Count(t.Requests), units.Count(t.Retries), units.Count(t.Throttled), units.Count(t.Hedged))
 	}
 	if job.Moved > 0 {
-		f.add("Moved", "%s away from slow or dead nodes", counted(job.Moved, "replica"))
+		f.add("Moved", "%s to nodes that could load them sooner", counted(job.Moved, "replica"))
 	}
 	if job.Balance != nil {
 		f.add("Balance", "%s; %s", describeBalance(job.Balance), counted(job.SmallShards, "small shard"))

@@ -17,7 +17,7 @@ const orderPatience = 2 * time.Second
 func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, report *pb.ReplicaReport) (retry time.Duration) {
 	// The state is read first: sizes that are known afterwards are those of its span.
 	order := r.durable.Load().Due(record)
-	report.Sizes, retry = n.weigh(r, record)
+	report.Sizes, report.Measuring, retry = n.weigh(r, record)
 	settled := status.Settled >= record.Gen
 	if settled && order == nil && (report.Sizes != nil || record.Split == nil && record.Absorb == nil) {
 		report.DoneGen = record.Gen

@@ -84,7 +84,7 @@ func TestALeaderFindsTheMiddleAndReportsFreshSizes(t *testing.T) {
 		return sizes.GetLogical() > 4<<20 && middle != nil
 	})
 	const half = 2 * (3 + 1<<20)
-	if done := c.split(1, middle, 2); done.Sizes.GetLogical() != half || done.Sizes.Middle != nil {
+	if done := c.split(1, middle, 2); done.Sizes.GetLogical() != half || done.Sizes.Middle != nil || done.Measuring {
 		t.Fatalf("after the split: %v", done)
 	}
 	c.freeze(1, 2)

@@ -72,9 +72,9 @@ func (s *sizes) refill() {
 }
 
 // weigh returns the sizes that a leader should report, or nil if none were
-// measured since the last drop, split or merge. It starts a measurement if one
-// is due, or else says when one will be.
-func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, retry time.Duration) {
+// measured since the last drop, split or merge, and whether one of those has voided them.
+// It starts a measurement if one is due, or else says when one will be.
+func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, void bool, retry time.Duration) {
 	s := &r.sizes
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -100,7 +100,7 @@ func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, retry time.Dura
 			n.measure(r, record, n.scales.routine)
 		}
 	}
-	return s.known, retry
+	return s.known, s.reshaped, retry
 }
 
 // measure starts a measurement on the given scale, unless one is under way there.

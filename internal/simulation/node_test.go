@@ -189,6 +189,12 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 	filled := !slices.ContainsFunc(s.Replicas, func(m *pb.Replica) bool { return !m.Abandoned && !slices.Contains(running, m) })
 	if filled || len(s.Leaving) == 0 {
 		said.DoneGen, said.Sizes = s.Gen, w.sizes(s)
+		if w.weigh != nil {
+			if said.Sizes = w.weigh(s); said.Sizes == nil && s.Split != nil {
+				said.DoneGen = 0
+			}
+			said.Measuring = said.Sizes == nil && s.Member(r.id).Incarnation == 0
+		}
 	}
 	return said
 }

@@ -35,7 +35,7 @@ func (w *world) doubledUp() (count int) {
 
 func TestBusyAndUnequalNodesAreNotSlow(t *testing.T) {
 	t.Parallel()
-	for _, seed := range append(firstSeeds(*seeds/12), 19, 24) { // those two once named a node
+	for _, seed := range append(firstSeeds(max(*seeds/4, 1)), 19, 24) { // those two once named a node
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, 18, 3)

@@ -43,14 +43,17 @@ type world struct {
 	commands int
 	visited  int // shards that the leader has looked at after a change
 
-	tinyShards bool // jobs make a shard of every file
+	tinyShards bool  // jobs make a shard of every file
+	fileSize   int64 // of the backups' files
+	// weigh, if set, stands for a leader that measures its shard; see splits_test.go.
+	weigh      func(*pb.Shard) *pb.Sizes
 	slowCopies bool // a snapshot arrives at its node's speed
 }
 
 func newWorld(t *testing.T, seed uint64, nodes, zones int) *world {
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), catalog: catalog.New(),
-		nodes: map[string]*node{}, damaged: map[int64]bool{},
+		nodes: map[string]*node{}, damaged: map[int64]bool{}, fileSize: 512 << 10,
 	}
 	w.elect()
 	for i := range nodes {
@@ -213,10 +216,10 @@ func (w *world) rest() {
 	})
 }
 
-// submit plans a restore of tables with the given stored sizes, in files of up to 512 KiB.
+// submit plans a restore of tables with the given stored sizes, in files of up to w.fileSize.
 func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 	w.t.Helper()
-	const fileSize = 512 << 10
+	fileSize := w.fileSize
 	var tables []backup.Table
 	var described []plan.Table
 	for i, size := range sizes {
