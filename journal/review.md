@@ -147,4 +147,3 @@ A node's older files only lose the use of their filters until they are compacted
 - `internal/load/pace` is also used by `upload`, so it is not quite `load`'s own.
 - `pairs.Read`, `links.Host.Dial` and `Rig.UploadDir` serve only tests, two of them in other packages.
 - The error for a failed restore names `job resume` twice.
-- A backup benchmark's `cpu_seconds_per_gb` divides by three copies, as a restore's does. The manual quotes none.

@@ -97,7 +97,7 @@ func between(before, after reading, processes []local.Process) (s spent) {
 
 func (r *run) recordUsage(before, after reading) {
 	nodes, coordinators := between(before, after, r.Cluster.Nodes()), between(before, after, r.Cluster.Coordinators())
-	r.CPUSecondsPerGB = (nodes.cpu + coordinators.cpu) / (replicas * float64(r.Bytes) / gb)
+	r.CPUSecondsPerGB = (nodes.cpu + coordinators.cpu) / (r.scenario.copies() * float64(r.Bytes) / gb)
 	r.set(nodePeakMB, nodes.peak/mb)
 	r.set(coordinatorPeakMB, coordinators.peak/mb)
 	r.set(coordinatorCores, coordinators.mostCPU/r.Seconds)
