@@ -221,7 +221,7 @@ func (l *Loader) copyFile(ctx context.Context, d *download, f *file, in io.Reade
 		return fmt.Errorf("the peer sent %s unasked", f.Name)
 	}
 	h := sha256.New()
-	n, err := d.write(piece{f, 0, f.Size}, h, readerFunc(func(p []byte) (int, error) {
+	n, err := l.write(d, piece{f, 0, f.Size}, h, readerFunc(func(p []byte) (int, error) {
 		n, err := in.Read(p)
 		l.yieldFor(ctx, n)
 		return n, err

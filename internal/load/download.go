@@ -101,6 +101,9 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	// its answer, which keeps the connection.
 	defer time.AfterFunc(tickEvery, cancel).Stop()
 	d.writers.Wait()
+	if ctx.Err() == nil {
+		l.Log.Debug("downloaded a shard", "shard", r.shardID, "bytes", c.size, "parts", len(d.pack.parts))
+	}
 	return d, ctx.Err()
 }
 

@@ -161,7 +161,7 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	if object.Size != f.Size {
 		return 0, flaw(fmt.Sprintf("%s has %d bytes, and the manifest says %d", f.Name, object.Size, f.Size))
 	}
-	return d.write(q.piece, q.hash, q.reader(object, &d.job.storeBytes))
+	return l.write(d, q.piece, q.hash, q.reader(object, &d.job.storeBytes))
 }
 
 // answered tells the controllers how the store met a request.
@@ -199,9 +199,10 @@ func explain(ctx context.Context, store objstore.Store, f *file, err error) erro
 
 // write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
 // it wrote. It holds one buffer, so a slow disk slows the sender.
-func (d *download) write(p piece, h hash.Hash, body io.Reader) (int64, error) {
+func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64, error) {
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
 	if d.cold && p.to-p.from == p.file.Size && p.file.Size >= partSize {
+		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
 		buffer := coldBuffers.Get().(*[coldBufferSize]byte)
 		defer coldBuffers.Put(buffer)
 		return d.stream(p, h, body, buffer[:], d.pack.file.WriteCold)

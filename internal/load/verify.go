@@ -75,6 +75,7 @@ func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *conten
 	}
 	defer view.Close()
 	sections := c.sections(view.Span())
+	l.Log.Debug("reading a shard back", "bytes", c.size, "sections", len(sections), "long", c.size >= l.longReadBack)
 	sums := make([][]engine.TableTotals, len(sections))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, section := range sections {
