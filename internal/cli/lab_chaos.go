@@ -43,6 +43,7 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.Int64Var(&options.Scale, "scale", 1, "multiply the main restore's 20 MiB by this `factor`")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "use only these `kinds`: "+strings.Join(chaos.FaultKinds(), ", "))
 	flags.BoolVar(&options.Plain, "plain", false, "leave out the extras that a seed may choose, such as tiny files and a slow link")
+	flags.BoolVar(&options.Large, "large", false, "also restore 500 to 800 MiB in files of up to 100 MiB")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
 	flags.BoolVar(&options.Keep, "keep", false, "keep the history and logs of runs that pass too")
 	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")

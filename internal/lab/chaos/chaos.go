@@ -40,6 +40,8 @@ type Options struct {
 	Faults []string
 	// Plain leaves out the extras that a seed may choose, such as tiny files and a slow link.
 	Plain bool
+	// Large adds restores of files and shards so large that the loader treats them differently.
+	Large bool
 	// Binary is the longshore program to test. The default is this executable.
 	Binary string
 	// Cluster is the folder of a running cluster, whose faults someone else injects. Its backups go
@@ -63,6 +65,7 @@ type Result struct {
 	Seconds float64 `json:"seconds"`
 	history.Tally
 	workload.Paths
+	LargePaths
 	Violations []history.Violation `json:"violations"`
 	// Dir holds the history and the logs, if they were kept.
 	Dir string `json:"dir,omitempty"`
@@ -80,12 +83,13 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	record := workload.NewRecorder()
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))
-	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Record: record}
+	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Large: o.Large, Record: record}
 	var paths workload.Paths
+	var large LargePaths
 	if config.Paths = &paths; o.Cluster != "" {
 		err = runExternal(ctx, o, config)
 	} else {
-		err = runLocal(ctx, o, config, dir)
+		err = runLocal(ctx, o, config, dir, &large)
 	}
 	if ctx.Err() != nil {
 		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(dir))
@@ -94,7 +98,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		record.Addf(history.Failed, "%v", err)
 	}
 	events := record.Events()
-	r := Result{Seed: o.Seed, Tally: history.Count(events), Paths: paths, Violations: history.Check(events)}
+	r := Result{Seed: o.Seed, Tally: history.Count(events), Paths: paths, LargePaths: large, Violations: history.Check(events)}
 	if len(r.Violations) == 0 {
 		r.Violations = append([]history.Violation{}, r.Shortfalls()...)
 	}
@@ -131,7 +135,7 @@ func runExternal(ctx context.Context, o Options, config workload.Config) error {
 	return nil
 }
 
-func runLocal(ctx context.Context, o Options, config workload.Config, dir string) (err error) {
+func runLocal(ctx context.Context, o Options, config workload.Config, dir string, large *LargePaths) (err error) {
 	var only []kind
 	for _, name := range o.Faults {
 		only = append(only, kind(name))
@@ -181,6 +185,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	w.Finish(running)
 	stop()
 	<-watched
+	*large = c.largePaths()
 	return nil
 }
 

@@ -121,3 +121,17 @@ func TestExternalCluster(t *testing.T) {
 		}
 	}})
 }
+
+var large = flag.Bool("large", false, "run a seed with large files, which takes gigabytes")
+
+// TestLarge runs a seed in which the loader takes its paths for large files.
+func TestLarge(t *testing.T) {
+	if !*large {
+		t.Skip("needs -large")
+	}
+	t.Parallel()
+	result := run(t, chaos.Options{Seed: 60006, Large: true})
+	if p := result.LargePaths; !result.Passed || min(p.SplitPacks, p.ColdFiles, p.SplitReads, p.LongReadBacks) == 0 {
+		t.Errorf("want a pass that takes every path, got %+v", result)
+	}
+}

@@ -64,6 +64,12 @@ var plants = []struct {
 	{"skipping a sync", []edit{{
 		"replication/ready.go", "case ready.MustSync:\n\t\tr.write(pebble.Sync,", "case ready.MustSync:\n\t\tr.write(pebble.NoSync,",
 	}}, []string{"power cut"}, []string{"P7", "P2", "P3"}},
+	{"large: syncing only a pack's first part", []edit{{
+		"engine/pack.go", "range p.parts[1:] {", "range p.parts[:0] {",
+	}}, []string{"power cut"}, []string{"P1", "P7", "progress"}},
+	{"large: a direct write in the wrong place", []edit{{
+		"engine/pack.go", "writeDirect(b, at)", "writeDirect(b, at&^(4<<20))",
+	}}, nil, []string{"P1", "progress"}},
 }
 
 // TestPlantedBugs keeps the edits applicable. With -planted, it also shows that each bug is caught.
@@ -79,8 +85,9 @@ func TestPlantedBugs(t *testing.T) {
 			if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, moduleRoot+"/cmd/longshore").CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
+			large := strings.HasPrefix(plant.name, "large:")
 			for seed := range uint64(seedsToTry) {
-				result := run(t, chaos.Options{Seed: seed, Binary: binary, Faults: plant.faults, Dir: t.TempDir()})
+				result := run(t, chaos.Options{Seed: seed, Binary: binary, Faults: plant.faults, Large: large, Dir: t.TempDir()})
 				for _, v := range result.Violations {
 					if slices.Contains(plant.promises, v.Promise) {
 						t.Logf("caught by seed %d: %v", seed, v)

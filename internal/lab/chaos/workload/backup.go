@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
@@ -11,11 +12,12 @@ import (
 	"github.com/longshore-db/longshore/internal/objstore"
 )
 
-// backUp backs up the tables that have been reported so far, and records what the backup holds.
+// backUp backs up the tables that have been reported so far, but for the large ones, and records
+// what the backup holds.
 func (w *Workload) backUp(ctx context.Context, random *rand.Rand) error {
 	const name = "backup"
 	w.sometime(ctx, random, 0.7)
-	tables, call := w.where(true), w.record.Now()
+	tables, call := slices.DeleteFunc(w.where(true), w.isLarge), w.record.Now()
 	request := &api.BackupRequest{Url: w.under(w.config.Store, name), Id: w.prefix + name, Tables: names(tables), Token: rand.Uint64()}
 	if random.IntN(2) == 0 {
 		request.RateLimit = int64(float64(w.live.backup.Summary.StoredBytes) * 4 / w.config.Duration.Seconds())

@@ -37,6 +37,8 @@ type Config struct {
 	Scale int64
 	// Tiny adds a restore of files so small that nodes rewrite them.
 	Tiny bool
+	// Large adds two restores of large files, some 500 to 800 MiB in all.
+	Large bool
 	// First has the main restore ask for its largest table first.
 	First bool
 	// Unlimited leaves the main restore without a rate limit. The caller paces it, with StoreRate.
@@ -74,9 +76,10 @@ type Workload struct {
 	clients   []*client.Client
 	nodes     atomic.Pointer[[]nodeKV]
 
-	live, main, doomed *job     // restored before the faults; under them; and cancelled
-	tiny               *job     // beside main, if Config.Tiny
-	tables             []*table // of all of them, largest first, but for the churned
+	live, main, doomed *job       // restored before the faults; under them; and cancelled
+	tiny               *job       // beside main, if Config.Tiny
+	large              []largeJob // beside main, if Config.Large
+	tables             []*table   // of all of them, largest first, but for the churned
 	churned            []*table
 	writes             atomic.Int64
 	healed             atomic.Bool
@@ -127,6 +130,11 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 	if err := w.FindNodes(ctx); err != nil {
 		return nil, err
 	}
+	if c.Large {
+		if err := w.generateLarge(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := errors.Join(w.submit(ctx, w.live), w.await(ctx, w.live.request.Id, "succeeded")); err != nil {
 		return nil, fmt.Errorf("restore the live tables: %w", err)
 	}
@@ -160,14 +168,22 @@ func (w *Workload) Start(ctx context.Context) {
 	if w.tiny != nil {
 		w.actorsDone.Go(func() { w.errand(ctx, "the restore of tiny files", w.runTiny) })
 	}
+	for _, j := range w.large {
+		w.actorsDone.Go(func() {
+			w.errand(ctx, "the restore "+j.request.Id, func(ctx context.Context) error { return w.runLarge(ctx, j) })
+		})
+	}
 }
 
 // NodesRate returns the bytes a second at which three copies of the main backup, and of the tiny
-// files, last through the faults.
+// and large files, last through the faults.
 func (w *Workload) NodesRate() int64 {
 	bytes := w.main.backup.Summary.StoredBytes
 	if w.tiny != nil {
 		bytes += w.tiny.backup.Summary.StoredBytes
+	}
+	for _, j := range w.large {
+		bytes += j.backup.Summary.StoredBytes
 	}
 	return int64(3 * float64(bytes) / w.config.Duration.Seconds())
 }
