@@ -185,7 +185,9 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	w.Finish(running)
 	stop()
 	<-watched
-	*large = c.largePaths()
+	if *large = c.largePaths(); o.Large {
+		n.noticeDamage()
+	}
 	return nil
 }
 

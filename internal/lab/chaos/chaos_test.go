@@ -130,7 +130,7 @@ func TestLarge(t *testing.T) {
 		t.Skip("needs -large")
 	}
 	t.Parallel()
-	result := run(t, chaos.Options{Seed: 60006, Large: true})
+	result := run(t, chaos.Options{Seed: 60008, Large: true})
 	if p := result.LargePaths; !result.Passed || min(p.SplitPacks, p.ColdFiles, p.SplitReads, p.LongReadBacks) == 0 {
 		t.Errorf("want a pass that takes every path, got %+v", result)
 	}

@@ -125,9 +125,9 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 	if err := w.generate(ctx); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, jobTime)
+	finding, cancel := context.WithTimeout(ctx, jobTime)
 	defer cancel()
-	if err := w.FindNodes(ctx); err != nil {
+	if err := w.FindNodes(finding); err != nil {
 		return nil, err
 	}
 	if c.Large {
@@ -135,6 +135,8 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 			return nil, err
 		}
 	}
+	ctx, cancel = context.WithTimeout(ctx, jobTime)
+	defer cancel()
 	if err := errors.Join(w.submit(ctx, w.live), w.await(ctx, w.live.request.Id, "succeeded")); err != nil {
 		return nil, fmt.Errorf("restore the live tables: %w", err)
 	}
