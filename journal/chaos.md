@@ -116,3 +116,29 @@ The last is still rare. Presumably most faults restart the measuring of rates, o
 
 With a first table as a fourth extra, seeds 31000 to 31029 passed. A planted bug that leaves a file out of each rewrite, and lies in
 the read-back, was caught by seed 0.
+
+## Large files
+
+Shards of 1 MiB reach none of the paths that [save CPU](cpu-per-byte.md) on large ones, so `--large` adds two restores. It draws nothing
+from a seed's streams of choices. Seeds 60004 to 60015 ran with all faults, and 60100 to 60111 with power cuts and corrupt, full, wiped and
+rolled-back disks. All 24 passed, with 158 faults, in 32 to 73 s each. Even seeds got smaller files after the first few runs, as few packs split.
+The last two rows come from a build with two more log lines.
+
+| Path | Runs | Times |
+|---|---|---|
+| A pack in several parts | 18 | 273 |
+| A file written past the page cache | 24 | 339 |
+| A read-back in several sections | 24 | 283 |
+| A long read-back | 24 | 50 |
+| A direct write whose descriptor had `O_DIRECT` | 24 | 335 |
+| A request held back for read-backs | 17 | 1244 |
+
+**Those passes proved less than they seemed to.** Two planted bugs passed too: syncing only a pack's first part (two seeds of power cuts), and
+putting direct writes in the wrong place (one seed). A node finds the damage when it reads, and the replica is replaced from its peers, so no client sees it.
+A large run now also fails if a node logs damage that no fault explains, and that caught each at the first try. It is the one check that looks beyond the history.
+
+Power cuts treat a direct write as any other: it is lost unless its file is synced, through either descriptor
+(`TestCutLosesColdWritesUntilTheirPackIsSynced`). The runs were on tmpfs, so they say nothing of a real disk's alignment rules or cache.
+Drops come once a job has succeeded, which may be after the healing. In two runs on three nodes, each node's packs ended at 338 to 346 MiB, for about 340 MiB of live tables.
+
+No seed is in the ordinary tests: with `-race`, on a busy machine, merely making the backups took over a minute.
