@@ -136,6 +136,7 @@ The last two rows come from a build with two more log lines.
 **Those passes proved less than they seemed to.** Two planted bugs passed too: syncing only a pack's first part (two seeds of power cuts), and
 putting direct writes in the wrong place (one seed). A node finds the damage when it reads, and the replica is replaced from its peers, so no client sees it.
 A large run now also fails if a node logs damage that no fault explains, and that caught each at the first try. It is the one check that looks beyond the history.
+With it, 24 new seeds passed: 61000 to 61011 with all faults, and 61100 to 61111 with those of disks.
 
 Power cuts treat a direct write as any other: it is lost unless its file is synced, through either descriptor
 (`TestCutLosesColdWritesUntilTheirPackIsSynced`). The runs were on tmpfs, so they say nothing of a real disk's alignment rules or cache.
