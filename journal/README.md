@@ -44,6 +44,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [The census and the coordinator's lock](census-and-the-lock.md)
 - [A thousand nodes on one machine](thousand-nodes.md)
 - [Measuring on many machines](many-machines.md)
+- [Loading on one core](one-core.md)
 
 ## Tools and tests
 

@@ -64,7 +64,7 @@ The three runs shared one cluster.
 
 The empty node and coordinator rejoined under their old names with no operator step.
 
-## 135 nodes
+## The first round: 135 nodes
 
 Virtual machines (AMD EPYC where checked): nodes of one core, 4 GB and an 8 GB loop-mounted ext4 disk, in three zones;
 three coordinators of four cores; 44 stores of two cores at 30 ms (p99 200 ms), 36 to 51% idle at the median. Traffic goes
@@ -76,7 +76,7 @@ Both backups use `--distinct 2GB`, with the limits given above, and each was gen
 - **Large files:** 262 GB, 135 tables, 8,100 files of 32 MB; 5.8 to 6.0 GB a node.
 - **Many files:** 218 GB, 64,000 tables, 1.1 million files; 4.8 to 5.0 GB a node.
 
-A and B are two changes that were tried and dropped; see below. **Only the first run had neither, as the product has.**
+A and B are two changes that were tried and dropped; see below. **Only the first run had neither.**
 
 | Backup | Nodes | Changes | Seconds | MB/s a node | First 90% | Last tenth | Moved | Checked against the seed |
 |---|---|---|---|---|---|---|---|---|
@@ -88,7 +88,7 @@ A and B are two changes that were tried and dropped; see below. **Only the first
 | Many, faults | 135 | A | 150.5 | | | | 407 | 2.5% |
 | Many, faults and clients | 133 | A, B | 143.3 | | | | 284 | All 2.1 billion keys, and `verify` |
 
-The goal of 60 MB/s was met in one run of three, and not by the code as it stands. `lab fetch` on the same 135 machines,
+The goal of 60 MB/s was met in one run of three, and not by the code as it stood. `lab fetch` on the same 135 machines,
 once, gave 94 MB/s at the median and 64 on the slowest, which took 91 s: a restore with fixed shares could not have
 beaten 64. The first run was also the machines' first use, and started at 65 MB/s where the later ones started at 95 to 100.
 
@@ -120,29 +120,93 @@ that cost, but none was run.
 **Healthy nodes pass for slow.** Status showed nodes "at 0% of its peers" all through, and 14 to 62 nodes were named as
 behind in runs with no fault. One such node's CPU record showed it reading back, and then idle while others did its work.
 The likely cause is that many download goroutines crowd out the one that reads back, until four shards have piled up and
-downloads stop. Not fixed:
+downloads stop. Two cures failed:
 
 | Change | Result | Verdict |
 |---|---|---|
 | A: on one core, let only two shards pile up | 66.3 MB/s, but more moves (398 against 273), and the gain came in the first 25 s, on machines that were no longer new | No gain shown; dropped |
 | B: judge a node over at least two shards' time | 70 moves against 271 with many files, but 111 s against 92; 58.1 against 66.3 MB/s with large ones | Slower; dropped |
 
-So some of the moves pay, as the machines really differ. The next thing to try is to count read-back as progress and as
-work left, in the node's reports.
+So some of the moves pay, as the machines really differ. What worked later is in
+[Nodes that only looked slow](false-slow-nodes.md) and [Loading on one core](one-core.md).
 
 **After faults, a few nodes finish alone.** In both runs the last 30 s or so went to two to four nodes, and to copying
 replicas. Repair gives a dead node's replicas to the nodes with the fewest, which are those that have just lost work for
-being slow or away; that is the likely cause. Not fixed.
+being slow or away; that is the likely cause. Repair now [avoids slow nodes](balancer.md).
 
 **`verify` waited for its slowest shard.** It took shards in key order through a fixed window, and nodes were often idle:
 308 s for the large files, beside `lab check`. It now takes answers in any order: 84 s, and 68 s for the many files. Those
 two had no `lab check` beside them, so the figures do not show the change alone.
 
 **A job's traffic counts start again when every process loses power.** The two runs with faults report about 510 GB
-for 654 GB of replicas. Progress and results are not affected. The summary now says "at least" when the counts fall short.
+for 654 GB of replicas. Progress and results are not affected. The counts are now kept as of the last seal.
 
-### A projection
+## The second round: 63 and 129 nodes
 
-36 TB on 150 such nodes is 720 GB a node: 3.5 hours at 56.9 MB/s, and 3.0 to 3.8 over the runs with large files and the
-better one with many. That assumes that a rate measured over 100 s and 6 GB holds for 120 times as much, and a store that
-gives 8.5 GB/s. The slowest fault-free run, with B, would take 4.5 hours.
+Requests for 19, 10 and 4 machines were refused over half an hour, and one for 2 was met. Three additions were then refused,
+and three were met in part (164 of the 203 machines asked for). **So again there was no run on 150 nodes or on 1,000**; the largest cluster
+was 164 machines.
+
+The set-up was as before, with coordinators of two to four cores, and 16 stores for 63 nodes and 29 for 129. The code was the
+main branch unchanged: cd5f6aa on 10 and 63 nodes, c7adcff on 129. Each size had backups from new seeds, with 5.8 GB a node in
+large files, or 4.8 GB a node in 64,000 tables and 1.1 million files. These are all the runs of that code.
+
+| Backup | Nodes | Seconds | MB/s a node | Last tenth | Moved | Named as behind | Checked against the seed |
+|---|---|---|---|---|---|---|---|
+| Large, 19 GB | 10 | 78.1 | 74.9 | 20 | | | All keys, and `verify` |
+| Large, 123 GB | 63 | 67.8 | 86.1 | 52 | 116 | 6 | All 1.2 billion keys |
+| Large, 251 GB | 129 | 76.0 | **76.9** | 37 | 280 | 11 | 95% of 2.4 billion keys |
+| Many, 102 GB | 63 | 88.6 | 54.7 | 45 | 141 | 1 | None |
+| Many, 208 GB | 129 | 79.2 | 61.2 | 49 | 253 | 13 | 2.5% |
+| Many, faults and clients | 63 | 147.1 | | | 380 | The 7 that were struck | All 967 million keys, and `verify` |
+| Many, faults and clients | 129 | 125.1 | | | 267 | The 7 that were struck | 2.5% |
+
+The 95% is a slip of ours: the cluster was stopped while 7 of the 129 parts were still reading. None had found a wrong key.
+
+`lab fetch` on the 129 gave 95 MB/s at the median, 55 on the slowest machine and 165 on the fastest. The restore thus reached
+81% of the median, and beat the slowest by moving its work. The floor was 94 in the first round, so the machines were alike.
+
+None of the runs on 63 or 129 nodes left a small shard, or a replica or leader skew over 1.25. Byte skews were up to 1.28. On 129 nodes without faults,
+resident memory reached 208 MB on a node with large files, 325 MB with many, and 157 MB on a coordinator, and `job show` took
+at most 0.09 s. The median node was 5% idle, with 23% user, 52% kernel and 19% taken by the host.
+
+The faults followed the first round's schedule, with its 31 s of outages. On 63 nodes the goal was 1.5 x 88.6 + 31 = 164 s, and
+`lab chaos --external` passed, with 11,018 reads and 9,168 writes amid faults. On 129 it was 150 s, and that passed too, with 13,457 reads and
+8,959 writes.
+
+### What still costs time
+
+**The stores were close to being a limit on 129 nodes.** The median one was 31% idle with large files and 16% with many, and
+nodes took 12% and 16% of their bytes from peers, against 6% and 10% on 63. That may be why the rate with large files fell
+to 89% of that on 63. More stores could not be had, so it was not tested.
+
+**P5's tight bound does not hold on unequal machines.** A few nodes are still named as behind with no fault, where there were
+14 to 62. Some of that is real: the slowest machine downloads at a third of the fastest one's rate. Fast nodes end at P5's
+1.25 times the mean, and then stand idle.
+
+**The slowest zone sets the time.** With three zones, each holds a whole copy. On ten nodes, one zone's three machines loaded
+alone for the last 20 s of a 79 s run. With 21 or 43 machines a zone, that did not show.
+
+**After faults the tail is still long.** On 63 nodes the last tenth took 48 s: six nodes were loading at 120 s, two at 130 s,
+and settling took 8 s more. On 129 it took 39 s. Not fixed.
+
+**A node that is away for 5 to 10 s loses nearly everything.** On 129 nodes, the five that were briefly cut off or without
+power ended the job with 1 to 11 replicas, against a mean of 33. They were named, as P5 allows, and had 16 or more about
+80 s later. But they had been back for 55 s or more, with little to do. Not fixed.
+
+**Beside clients, the status said that nodes were waiting for the store** for most of both runs with faults, where the runs
+without said that the nodes were the limit. The cause was not looked for.
+
+**Reading every key takes three times as long as the restore:** 230 to 270 s, with the checker sharing each node's core.
+
+### A mistake in the set-up
+
+A script wiped and restarted all three coordinators at nearly the same moment, with the old cluster still running on the
+others. They then refused to found a new catalog, and pointed to `recover`. That is the guard against lost disks doing its
+work; it cost three experiments.
+
+## A projection
+
+36 TB on 150 such nodes is 720 GB a node: 2.6 hours at 76.9 MB/s, with a store that gives 11.5 GB/s. Its 1.1 million files
+average 33 MB, so that is the run to go by. At the rates with files of 190 and 92 kB it would be 3.3 and 3.7 hours. All assume
+that a rate measured over 80 s and 6 GB holds for 120 times as much.
