@@ -217,3 +217,54 @@ One check was too strict, and was changed: a shard may be `electing` for a momen
 | Nodes load on during a slow takeover (3f8ec2f) | Weakened: the old workload moved 12 replicas and failed. The new one still catches its bug, with 427 moves. d0d8cf2 brought the old one back, and allows moves only after the takeover |
 | The planner's series test levels leaders itself (f3cf862) | Weakened. d0d8cf2 runs its hard series against the real balancer |
 | Busy nodes are not slow (e7532c6) | Slightly weakened: two seeds that once failed replaced two others, and `-seeds` gives a third as many as before |
+
+## Sixth pass
+
+Another model, which had written none of Longshore, ran the unchanged harness on a148b0c: once on one machine, and twice on
+thirteen. It read Go source to judge changed tests and to explain logs. Nothing was rerun, and **no check failed**.
+
+On one machine, all 29 parts ran, at load averages of 42 to 105. P5 held after all four jobs of one large file, which the fifth pass had found broken.
+
+The thirteen were virtual machines of 1 to 4 cores, linked by tunnels: three coordinators and nine nodes in three zones, and one
+for the store, the clients and the checker. Each run began with empty data folders and had four minutes of faults from outside.
+
+| What | One machine, seed 5201 | Thirteen, seed 5202 | Thirteen, seed 5203 |
+|---|---|---|---|
+| Reads, writes and deletes | 341,985 | 95,378 | 66,785 |
+| Key histories, all linearizable | 360 | 60 | 60 |
+| Polled restores that succeeded; were cancelled | 76; 32 | 26; 12 | 18; 8 |
+| Backups whose cut was checked | 101 | 29 | 21 |
+| Operator's checks, all passed | 697 | | |
+| Restores of one oversized file, each read back whole | | 18 | 13 |
+| Faults | 80 | 17 | 18 |
+
+| Fault on the thirteen, over both runs | Count |
+|---|---|
+| Power cuts that drop unsynced writes: one machine; a zone; all nodes; all twelve, within 2 s | 5; 2; 1; 3 |
+| `kill -9` of one process; of all nodes | 4; 1 |
+| Pauses of one process; of all nodes | 4; 1 |
+| Partitions both ways; one way | 4; 4 |
+| Up to 60 ms of delay with 2 or 3% loss, once also with reordered and duplicated packets | 2 |
+| A clock stepped by between minus a minute and plus a day, and back 25 s later | 4 |
+
+In each run, one node and one coordinator came back from those faults with empty data folders; in the second, both did so as power
+returned to all twelve. At the end `verify` agreed, and P4, P5 and zones held within 10 s more. No process ended by itself, or logged a warning or damage.
+
+**Splits before success** are a new promise, which the harness checks only through P5. So a file of 32 MB was also restored again and
+again into 2 MiB shards, under the faults, and the shards were listed as each job succeeded. The script's own test was empty, as it looked for
+shards that compress and these did not. The saved listings were judged instead, where the file's shards show by their multiple of its pair size.
+Each of the 31 jobs had added 15 or 16 of them, none above 2.04 MB, and no shard but the swelling table's was above 3.3 MB.
+
+Three things broke no promise, but their causes were not established:
+
+- In one of nine restores without faults that check P5's 1.05, a node pinned to its own core was named as slow, which lets that
+  run off the 1.05. Other programs shared the core. The node held 15 replicas where the mean was 39.
+- After one partition healed, a node stayed unheard by the restarted zone for 13 s, and 56 shards named it as awaited.
+- In those seconds, two other nodes lost their connections to the leading coordinator, and had new ones after 60 ms.
+
+Tests changed since 828f0b0 are as strict as before, or stricter. The oversized file's test no longer waits for splits, and the test of busy nodes has
+its earlier seeds back. `TestLarge`, which needs `-large`, changed its seed. Its author says that the old seed never failed, and that
+the test had run only once, failing in a setup deadline that 88a4a61 then moved. This pass did not run it.
+
+Not checked: `ui`, the speeds, more than nine nodes, torn blocks, and on separate machines a rolled-back, full or slow disk, a
+failing store, or files above 32 MB. Three runs say little about rare faults.
