@@ -213,17 +213,23 @@ func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64
 }
 
 func (d *download) stream(p piece, h hash.Hash, body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {
+	// Bytes count as they arrive: on a slow link, the buffers hold seconds of them.
+	counted := readerFunc(func(b []byte) (int, error) {
+		n, err := body.Read(b)
+		d.fetched.Add(int64(n))
+		return n, err
+	})
 	at := p.from
 	for at < p.to {
-		n, readErr := io.ReadFull(body, buffer[:min(int64(len(buffer)), p.to-at)])
+		n, readErr := io.ReadFull(counted, buffer[:min(int64(len(buffer)), p.to-at)])
 		if _, err := write(buffer[:n], p.file.offset+at); err != nil {
+			d.fetched.Add(-int64(n))
 			return at - p.from, d.pack.failed(err)
 		}
 		if h != nil {
 			h.Write(buffer[:n])
 		}
 		at += int64(n)
-		d.fetched.Add(int64(n))
 		if readErr != nil {
 			return at - p.from, fmt.Errorf("read %s: %w", p.file.Name, readErr)
 		}

@@ -71,7 +71,18 @@ func lastNode(v *health.View, job *pb.JobRecord, pool float64) float64 {
 		return pool
 	}
 	shard := float64(job.Bytes) / float64(job.Shards) / (total / nodes)
-	return max(pool, min(latest-staleness, pool+max(shard/2, leastTail)))
+	end := max(pool, min(latest-staleness, pool+max(shard/2, leastTail)))
+	// A slow node keeps what no other would finish sooner, and so may end up to a shard after them.
+	kept := end
+	for _, name := range job.ExemptNodes {
+		status := v.Status(name)
+		if rate, current := status.Rate(); current && rate > 0 {
+			if own := float64(status.Left[job.Number])/rate - staleness; own < end+shard+margin {
+				kept = max(kept, own)
+			}
+		}
+	}
+	return kept
 }
 
 // timeLeftAtMeanRate is for a leader that has not measured rates yet. The nodes that it has heard
