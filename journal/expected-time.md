@@ -87,6 +87,16 @@ sharing rows were short all the way. The tails became 0.6 and 0.5 s. Every full-
 | `store-bound` | 25 | A second short in the last 3 s, presumably since the last leaders cannot fill the store |
 | `dead-node`, before the tails changed | 49 | One sample, 8 s too long, as the new leader took over. The next was 0.5 s off |
 
+The final measurement then gave 38, 9 and 29 in `slow-node`, each at its worst near the end. There were two causes. A node that slows
+late keeps the shard that no other would finish sooner, and so ends up to a shard after the rest, where the estimate allowed half of
+one. And its last megabyte seemed to arrive in half a second, on a link of 0.5 MB/s: bytes counted only once a request's 128 KiB
+buffer was written, so a dozen requests held two seconds of them. The fitted tails had been covering for that. With bytes counted as
+they arrive, and a named node's own time trusted up to a shard past the others', six new seeds gave 5 to 7 in `slow-node` and three
+gave 5 to 6 in `even`. We changed both at once, so the figures do not separate them.
+
+Seen there and left: a slow node whose bytes have all been asked for counts as waiting for others, so the status stops naming it and its
+last shard is not weighed again.
+
 Counting files assumes that larger files will go on raising the bytes a second, and no node knows how far its link allows that. They
 are trusted up to fourfold, so a backup whose later files are far larger is given too long while its tiny ones load. Trusting
 them fully would promise minutes for a restore of hours. A backup job still has the plain estimate, which was off by 55 and 94%.
