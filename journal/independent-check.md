@@ -268,3 +268,9 @@ the test had run only once, failing in a setup deadline that 88a4a61 then moved.
 
 Not checked: `ui`, the speeds, more than nine nodes, torn blocks, and on separate machines a rolled-back, full or slow disk, a
 failing store, or files above 32 MB. Three runs say little about rare faults.
+
+## Seventh pass
+
+At ccd0afc, after c4b968c changed the counting of downloaded bytes and the time left, one run on one machine with seed 6301 broke no promise: 701 operator checks,
+77 faults, 361,535 key operations, 360 linearizable histories, 110 backups, and 84 restores that succeeded and 38 cancelled. In 1,749 status polls, no restore's `bytes_done` passed its total.
+It fell 20 times, all in runs with faults (28 at a148b0c), which no promise forbids. The accuracy of the time left was not checked.
