@@ -27,3 +27,11 @@ load reached 500, so its 381 s is no fair figure either. The manual uses the 330
 We first ran three `after` benchmarks at once, and got p99 ratios of 0.06 to 0.57. The reference was spoiled: p99 after compaction was 33
 to 119 ms, probably as the other runs were compacting just then. Alone, it is 4 to 7 ms, and the ratios are near 1. One run alone gave 244 ms
 before compaction, while the machine's vCPUs waited 1,963 s for their host, against about 30 s in the others.
+
+## Status calls and the takeover
+
+Once the lab gave the coordinators priority over the nodes, the slowest status call in `tallowmere` fell from 0.12 to 0.52 s to 12 to 14 ms,
+with no change to the call. So that gain is the lab's, and shows what coordinators on machines of their own would do.
+
+In the last `takeover`, the job had 3.385 GB at 65.9 s and 3.528 GB at 68.4 s, so downloads lost nothing. One status call waited 1.9 s for
+the new leader, whose first answer was 0.25 GB too low. The whole run took 126.7 s, against 120.0 to 124.8 s with no kill and no second job.
