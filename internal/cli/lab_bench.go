@@ -98,6 +98,9 @@ func describeBench(r bench.Result) string {
 	} else {
 		text.WriteString("; NOT VERIFIED\n")
 	}
+	if len(r.Named) > 0 {
+		fmt.Fprintf(&text, "Named as slow or absent: %s\n", strings.Join(r.Named, ", "))
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
 		fmt.Fprintf(&text, "\n  %-28s%s", name, figure(r.Figures[name]))
 	}

@@ -247,6 +247,7 @@ func (r *run) recordTraffic(before, after counters, job *api.Job) {
 		r.recordUploads(before, after)
 	}
 	r.set("moved_replicas", float64(job.GetMoved()))
+	r.Named = job.GetExemptNodes()
 	r.set("retries", float64(job.GetTraffic().GetRetries()))
 	r.set("hedged", float64(job.GetTraffic().GetHedged()))
 	for _, phase := range job.GetPhases() {

@@ -53,6 +53,7 @@ type Result struct {
 	// Verified means that the job succeeded, every key read back, and no promise was found broken.
 	Verified bool     `json:"verified"`
 	Problems []string `json:"problems,omitempty"`
+	Named    []string `json:"named_nodes,omitempty"` // by the job, as slow, absent or added
 
 	Figures  map[string]float64 `json:"figures"`
 	Goals    []Verdict          `json:"goals"`
