@@ -10,16 +10,6 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	// JobPatience is how long an absent node may hold up a job.
-	JobPatience = 3 * time.Second
-	// crowdPatience is added for each further absent node. Many at once point at the
-	// leader or the network, and moving their work would throw it away.
-	crowdPatience = 100 * time.Millisecond
-	// Patience is how long an absent node keeps its other replicas.
-	Patience = 2 * time.Minute
-)
-
 // Repair replaces replicas that are ruined, or whose nodes are draining, stay away or have no room for them.
 func (b *Balancer) Repair(r *Round) {
 	v := r.View
@@ -27,9 +17,8 @@ func (b *Balancer) Repair(r *Round) {
 		return
 	}
 	suspects := maps.Clone(b.ailing)
-	r.jobPatience = min(JobPatience+time.Duration(max(len(v.Absent())-1, 0))*crowdPatience, Patience)
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience || v.Away(n.Name) > r.jobPatience && v.Waiting() {
+		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience || v.Away(n.Name) > JobPatience && v.Waiting() {
 			maps.Copy(suspects, v.Holding(n.Name).Shards)
 		}
 	}
@@ -37,11 +26,10 @@ func (b *Balancer) Repair(r *Round) {
 	for id := range cramped {
 		suspects[id] = struct{}{}
 	}
-	running := v.Running()
-	if len(running) > 0 && len(suspects) > 0 {
+	if len(v.Running()) > 0 && len(suspects) > 0 {
 		r.speeds, _ = v.Speeds()
 	}
-	exempted := map[string]bool{}
+	patience, exempted := r.newPatience(), map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(suspects)) {
 		s := v.Shard(id)
 		if s == nil {
@@ -51,7 +39,7 @@ func (b *Balancer) Repair(r *Round) {
 		if r.Full() {
 			return
 		}
-		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool { return cramped[id] == replica.Id || r.unfit(s, replica, running) })
+		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool { return cramped[id] == replica.Id || r.unfit(s, replica, patience) })
 		if i < 0 || s.Reshaping() || !r.replace(s, s.Replicas[i]) {
 			continue
 		}
@@ -99,13 +87,9 @@ func Owns(job *pb.JobRecord, s *pb.Shard) bool {
 	return s.Job == job.Number || catalog.JobSpan(job).Overlaps(s.Span())
 }
 
-func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, running []*pb.JobRecord) bool {
+func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, p patience) bool {
 	v := r.View
-	patience := Patience
-	if s.Job == 0 && !s.Published || slices.ContainsFunc(running, func(job *pb.JobRecord) bool { return !job.Held && Owns(job, s) }) {
-		patience = r.jobPatience
-	}
-	return v.Ruined(s, replica) || replica.Abandoned || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > patience
+	return v.Ruined(s, replica) || replica.Abandoned || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > p.with(s)
 }
 
 // replace moves a replica if the shard can fill a new one. If it cannot and

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
@@ -45,9 +44,7 @@ type Round struct {
 	most, tight     int     // replicas that P5 allows one node, with faults and without
 	loose           bool    // the running jobs have named a usable node, and so may end at the looser bound
 	busy            map[uint64]bool
-	// Repair sets these: how long an absent node may hold up a job now, and while one runs, how fast nodes load.
-	jobPatience time.Duration
-	speeds      map[string]float64
+	speeds          map[string]float64 // how fast nodes load; Repair sets it while a job runs
 }
 
 // NewRound starts a pass over the cluster as v has it.
@@ -111,6 +108,9 @@ func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
 
 // Crowded reports whether one more replica would put t past P5.
 func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
+
+// Lacks reports whether t holds fewer replicas than the mean.
+func (r *Round) Lacks(t *Target) bool { return t.Replicas < int(r.mean) }
 
 // StaysEven reports whether P5 holds for both nodes, with no allowance for any further
 // fault, once a replica of so many bytes has gone from one to the other.

@@ -1,9 +1,6 @@
 package health
 
 import (
-	"cmp"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -111,7 +108,12 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 	}
 	v.setJobs(n, jobs)
 	if v.working(n) {
+		var waited time.Duration
+		if n.Waiting() && len(n.waited.samples) > 0 {
+			waited = v.Now.Sub(n.Worked)
+		}
 		n.Worked = v.Now
+		n.waited.add(v.Now, int64(waited))
 		n.meter.add(v.Now, received)
 		n.finished.add(v.Now, n.justLoaded)
 	} else {
@@ -150,126 +152,3 @@ func (n *Status) Backlog() (bytes int64) {
 	}
 	return bytes
 }
-
-// Rate returns the node's download rate when it last had work, in bytes a
-// second, and whether that is a measure of the present.
-func (n *Status) Rate() (rate float64, current bool) { return n.meter.rate, n.Live && n.meter.current }
-
-// RateOver returns a live node's download rate over the last span, and false
-// if it has not had work for that long. The span is at most Memory.
-func (n *Status) RateOver(span time.Duration) (float64, bool) {
-	rate, ok := n.meter.over(span)
-	return rate, ok && n.Live
-}
-
-// Speed is RateOver with credit for the replicas that the node has synced, attached and
-// read back meanwhile, since a node that is busy with those may download nothing.
-func (n *Status) Speed(span time.Duration) (float64, bool) {
-	fetched, ok := n.RateOver(span)
-	loaded, _ := n.finished.over(span)
-	return max(fetched, (fetched+loaded)/2), ok
-}
-
-// usual returns the node's speed over all that is remembered of its last spell of work: at least 1, or 0 if unknown.
-func (n *Status) usual() float64 {
-	if samples := n.meter.samples; len(samples) > 0 {
-		if speed, ok := n.Speed(samples[len(samples)-1].at.Sub(samples[0].at)); ok {
-			return max(speed, 1)
-		}
-	}
-	return n.formerly
-}
-
-func (n *Status) pause() {
-	n.formerly = n.usual()
-	n.meter.pause()
-	n.finished.pause()
-}
-
-// Speeds returns the usual speed of each usable node, and their median, which
-// stands in for a node not yet measured. All are zero if none has been.
-func (v *View) Speeds() (speeds map[string]float64, median float64) {
-	speeds = map[string]float64{}
-	var known []float64
-	for _, n := range v.Usable() {
-		if speeds[n.Name] = v.nodes[n.Name].usual(); speeds[n.Name] > 0 {
-			known = append(known, speeds[n.Name])
-		}
-	}
-	median = Median(known)
-	for name, speed := range speeds {
-		speeds[name] = cmp.Or(speed, median)
-	}
-	// A node that has been named may have slowed down lately, and lost its work before that could show.
-	for _, job := range v.Running() {
-		for _, name := range job.ExemptNodes {
-			if speeds[name] > 0 && v.nodes[name].usual() > 0 {
-				speeds[name] = min(speeds[name], max(v.nodes[name].meter.rate, 1))
-			}
-		}
-	}
-	return speeds, median
-}
-
-// Median sorts values and returns the middle one, or zero.
-func Median(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)/2]
-}
-
-// Ahead returns the node's work left, in bytes. A replica that is fetched counts as half done.
-func (n *Status) Ahead() float64 { return float64(n.Backlog() + n.Piled/2) }
-
-// meter measures rates over sliding windows of uninterrupted work.
-type meter struct {
-	samples []sample // all but the last are at least spacing apart
-	rate    float64  // over window
-	current bool
-}
-
-type sample struct {
-	at    time.Time
-	total int64
-}
-
-const (
-	// Memory is the longest span over which a node's rate is known.
-	Memory  = 30 * time.Second
-	window  = 1400 * time.Millisecond
-	spacing = 100 * time.Millisecond
-)
-
-func (m *meter) add(now time.Time, bytes int64) {
-	if n := len(m.samples); n > 0 {
-		bytes += m.samples[n-1].total
-		if n > 1 && m.samples[n-1].at.Sub(m.samples[n-2].at) < spacing {
-			m.samples = m.samples[:n-1]
-		}
-	}
-	m.samples = append(m.samples, sample{now, bytes})
-	for len(m.samples) > 2 && now.Sub(m.samples[1].at) >= Memory {
-		m.samples = m.samples[1:]
-	}
-	if rate, ok := m.over(window); ok {
-		m.rate, m.current = rate, true
-	}
-}
-
-// over returns the rate over the shortest stretch that is at least span, and at least window.
-func (m *meter) over(span time.Duration) (rate float64, ok bool) {
-	if len(m.samples) == 0 {
-		return 0, false
-	}
-	last := m.samples[len(m.samples)-1]
-	i := sort.Search(len(m.samples), func(i int) bool { return last.at.Sub(m.samples[i].at) < max(span, window) })
-	if i == 0 {
-		return 0, false
-	}
-	from := m.samples[i-1]
-	return float64(last.total-from.total) / last.at.Sub(from.at).Seconds(), true
-}
-
-func (m *meter) pause() { m.samples, m.current = nil, false }

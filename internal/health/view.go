@@ -53,9 +53,11 @@ type Status struct {
 	since   time.Time                    // when it stopped being live
 	reports map[uint64]*pb.ReplicaReport // nil until it first connects
 
-	meter, finished meter   // of bytes received, and of replicas loaded; fed and paused together
-	justLoaded      int64   // bytes that finished has yet to be fed
-	formerly        float64 // its speed before the meters last paused
+	// These count bytes received, bytes of replicas loaded, and nanoseconds spent waiting. They are fed and paused together.
+	meter, finished, waited meter
+
+	justLoaded int64   // bytes that finished has yet to be fed
+	formerly   float64 // its speed before the meters last paused
 }
 
 // New returns the view of a leader that has heard from nobody yet. The owner

@@ -38,7 +38,7 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 		if trouble := status.Jobs[job.Number].GetTrouble(); trouble != "" {
 			return n.Name + ": " + trouble
 		}
-		if working = append(working, n.Name); waiting(status) {
+		if working = append(working, n.Name); status.Waiting() {
 			starved++
 		} else if pace.crawls(status, recent) {
 			lagging = append(lagging, n.Name)

@@ -26,6 +26,8 @@ const (
 	// lumpShards shards, and over pileTimes what it has fetched and not finished.
 	lumpShards = 2
 	pileTimes  = 4
+	// A node that has waited for others is judged only if leastOwn of the time was its own.
+	leastOwn = 0.5
 	// A store that sends under slack of its mean rate so far is not full.
 	slack = 0.6
 )
@@ -36,6 +38,7 @@ type pace struct {
 	shard  float64            // bytes of a usual shard
 	rate   map[string]float64 // the median, for a node not yet measured
 	eta    map[string]float64 // seconds
+	left   float64            // the median of eta
 	slow   []string
 	// contended means that the store may be full, and shared out unfairly. Nodes find that out by
 	// copying from peers, so it stays open only while a job forbids that and keeps the store busy.
@@ -65,21 +68,21 @@ func measure(v *health.View) pace {
 		fetched := float64(catalog.Copies*job.BytesSealed + v.Flow(job.Number).Fetched)
 		return job.Request.Source == api.Source_SOURCE_STORE && inflow*pb.Seconds(job.PlannedMs, v.Now.UnixMilli()) > slack*fetched
 	})
-	left := health.Median(etas)
+	p.left = health.Median(etas)
 	for _, n := range nodes {
 		status := v.Status(n.Name)
-		span, late := duration(evidence*left), 2*margin
+		span, late := duration(evidence*p.left), 2*margin
 		if !named(jobs, n.Name) {
 			span, late = max(span, firstVerdict), firstVerdict.Seconds()
 		}
-		if waiting(status) || !p.crawls(status, 0) {
+		if status.Waiting() || !p.crawls(status, 0) {
 			continue
 		}
 		// It has slowed down, so its past says little.
 		rate, _ := status.RateOver(p.span(status, 0))
 		p.rate[n.Name] = max(rate, 1)
 		p.eta[n.Name] = status.Ahead() / p.rate[n.Name]
-		if p.crawls(status, span) && p.eta[n.Name] > 1.5*left+late {
+		if p.crawls(status, span) && p.eta[n.Name] > 1.5*p.left+late {
 			p.slow = append(p.slow, n.Name)
 		}
 	}
@@ -106,23 +109,18 @@ func (p pace) crawls(status *health.Status, least time.Duration) bool {
 	return current && rate < slowShare*p.median && p.lags(status, p.span(status, least))
 }
 
-// lags reports whether a node has been slow over the last span.
+// lags reports whether a node has been slow over the last span. The time that it waited for others does not count.
 func (p pace) lags(status *health.Status, span time.Duration) bool {
 	speed, known := status.Speed(span)
+	own := 1 - status.Waited(span)
+	if own < leastOwn {
+		return false
+	}
+	speed /= own
 	if status.Piled > 0 {
 		return known && speed < piledShare*p.median
 	}
 	return known && speed < slowShare*p.median
-}
-
-// waiting reports whether a node's rate is set by the peers that it copies from, and so says nothing about it.
-func waiting(status *health.Status) bool {
-	for _, job := range status.Jobs {
-		if job.Waiting && job.Trouble == "" {
-			return true
-		}
-	}
-	return false
 }
 
 // troubled reports whether something stops a node's work on any job.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/health"
 )
 
 const (
@@ -21,15 +22,27 @@ const (
 // fake. Being behind is no fault, so nobody is named, and P5 and the zones are kept in full.
 func share(r *balance.Round, p pace, jobs map[uint64]bool) {
 	v := r.View
+	running := v.Running()
+	// A node that waits for the store would be no faster for losing work. But one that has lost its own
+	// will be refilled sooner or later, and that is free only before the replicas are loaded.
+	refills := func(t *balance.Target) bool { return r.Lacks(t) && named(running, t.Name) }
 	var takers, givers []*balance.Target
 	for _, t := range r.Targets {
-		switch status, rate := v.Status(t.Name), p.rate[t.Name]; {
+		status := v.Status(t.Name)
+		if status.Backlog() == 0 && v.Now.Sub(status.Worked) > health.Memory && p.left > health.Memory.Seconds() {
+			p.rate[t.Name] = max(p.rate[t.Name], p.median) // only new work can show whether it has recovered
+		}
+		_, measured := status.Rate()
+		switch rate := p.rate[t.Name]; {
 		case rate == 0 || troubled(status):
 		case p.eta[t.Name] <= p.shard/rate+lookAhead:
 			takers = append(takers, t)
-		case !waiting(status):
+		case measured || !refills(t):
 			givers = append(givers, t)
 		}
+	}
+	if !slices.ContainsFunc(takers, refills) {
+		givers = slices.DeleteFunc(givers, func(t *balance.Target) bool { return v.Status(t.Name).Waiting() })
 	}
 	slices.SortStableFunc(takers, func(a, b *balance.Target) int { return cmp.Compare(p.eta[a.Name], p.eta[b.Name]) })
 	lists := map[*balance.Target][]work{}
@@ -37,7 +50,7 @@ func share(r *balance.Round, p pace, jobs map[uint64]bool) {
 		from := slices.MaxFunc(givers, func(a, b *balance.Target) int { return cmp.Compare(p.eta[a.Name], p.eta[b.Name]) })
 		done := func(t *balance.Target, bytes int64) float64 { return p.eta[t.Name] + float64(bytes)/p.rate[t.Name] }
 		pays := func(t *balance.Target, bytes int64) bool {
-			return done(t, bytes)+worthwhile < p.eta[from.Name] && r.StaysEven(from, t, bytes)
+			return done(t, bytes)+worthwhile < p.eta[from.Name] && r.StaysEven(from, t, bytes) && (!v.Status(from.Name).Waiting() || refills(t))
 		}
 		if p.eta[takers[0].Name]+worthwhile >= p.eta[from.Name] {
 			return

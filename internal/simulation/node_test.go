@@ -14,6 +14,7 @@ type node struct {
 	up       bool
 	full     bool   // its disk has no room for a snapshot
 	trouble  string // with its store
+	waiting  bool   // for the store or its leaders
 	speed    int64  // bytes a step
 	received int64
 	// A node with one core downloads until pileUp replicas are fetched, and then only reads those
@@ -71,7 +72,7 @@ func (w *world) work(n *node) *pb.Report {
 	for _, job := range w.catalog.Running() {
 		report.Jobs = append(report.Jobs, &pb.JobReport{
 			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received},
-			Trouble: n.trouble, Waiting: n.trouble != "", // as under a rate limit, or with shared downloads
+			Trouble: n.trouble, Waiting: n.waiting || n.trouble != "", // as under a rate limit, or with shared downloads
 		})
 	}
 	return report
