@@ -45,7 +45,9 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 		case stuck != nil && time.Since(began) > changePatience:
 			return nil, refusal(stuck)
 		case len(commands) > 0:
+			l.cutting.RLock()
 			err := l.propose(commands...)
+			l.cutting.RUnlock()
 			if err == nil {
 				continue
 			}

@@ -31,6 +31,8 @@ const pieceTables = 1024
 // ErrNothing means that a backup's patterns do not select what they should. Waiting will not help.
 var ErrNothing = errors.New("nothing to back up")
 
+var allTables = keys.TablesSpan(0, math.MaxUint64)
+
 // Plan is what one attempt backs up.
 type Plan struct {
 	Tables []*pb.TableRecord // by id
@@ -41,6 +43,8 @@ type Plan struct {
 	// NotRestored counts the tables that match, and have no data to back up yet.
 	NotRestored int64
 
+	layout *catalog.Catalog // that it was made from
+	match  func(name string) bool
 	shares []float64 // each piece's part of its shard's size
 }
 
@@ -52,9 +56,9 @@ func NewPlan(layout *catalog.Catalog, patterns []string) (*Plan, error) {
 		return nil, fmt.Errorf("%w: %w", ErrNothing, err)
 	}
 	match := func(name string) bool { return len(patterns) == 0 || name != "" && globs.Match(name) }
-	p := &Plan{}
+	p := &Plan{layout: layout, match: match}
 	var names []string
-	for t := range layout.TablesIn(keys.TablesSpan(0, math.MaxUint64)) {
+	for t := range layout.TablesIn(allTables) {
 		switch {
 		case t.State == pb.TableRecord_RENAMING && (match(t.Name) || match(t.NewName)):
 			return nil, fmt.Errorf("table %q is being renamed", t.Name)
@@ -113,12 +117,19 @@ func shardWeight(layout *catalog.Catalog, s *pb.Shard) (all float64) {
 	return all
 }
 
-// Stands fails if a table has been dropped or renamed since the plan was made.
-// Given a layout from after the marks, it proves that none was at the cut.
+// Stands fails if a table that matches has been made, dropped or renamed since the plan
+// was. Given a layout from after the marks, it proves that none was at the cut.
 func (p *Plan) Stands(layout *catalog.Catalog) error {
 	for _, t := range p.Tables {
 		if now := layout.Table(t.Id); now.GetState() != pb.TableRecord_READY || now.GetVersion() != t.Version {
 			return fmt.Errorf("table %q was dropped or renamed", t.Name)
+		}
+	}
+	for t := range layout.TablesIn(allTables) {
+		was := p.layout.Table(t.Id) // one that was still being restored is counted as left out
+		isNew := was.GetName() != t.Name || was.GetState() == pb.TableRecord_CREATING
+		if isNew && t.State == pb.TableRecord_READY && p.match(t.Name) {
+			return fmt.Errorf("table %q is new", t.Name)
 		}
 	}
 	return nil
