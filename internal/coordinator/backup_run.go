@@ -124,15 +124,21 @@ func (r *backupRun) step() error {
 			return r.commit(ctx, store)
 		case b.Phase == pb.BackupRecord_COPYING:
 			return r.copy(ctx, store)
-		case r.job.Held:
-			r.rest(time.Hour)
-			return nil
 		}
-		if err := backup.CheckAbsent(ctx, store); err != nil {
-			return fatalIf(err, backup.ErrExists)
-		}
-		return fatalIf(r.cut(ctx), cut.ErrNothing)
+		return r.begin(ctx, store)
 	})
+}
+
+// begin starts an attempt, unless the job is paused.
+func (r *backupRun) begin(ctx context.Context, store objstore.PatientStore) error {
+	if r.job.Held {
+		r.rest(time.Hour)
+		return nil
+	}
+	if err := backup.CheckAbsent(ctx, store); err != nil {
+		return fatalIf(err, backup.ErrExists)
+	}
+	return fatalIf(r.cut(ctx), cut.ErrNothing)
 }
 
 func fatalIf(err, target error) error {
@@ -146,29 +152,6 @@ func fatalIf(err, target error) error {
 func (r *backupRun) advance(step *pb.StepBackup) error {
 	step.Job, step.Attempt = r.job.Number, r.job.Backup.Attempt
 	return r.propose(&pb.Command{Kind: &pb.Command_StepBackup{StepBackup: step}})
-}
-
-// sweep deletes the objects of attempts that were given up.
-func (r *backupRun) sweep(ctx context.Context, store objstore.PatientStore) error {
-	b := r.job.Backup
-	_, err := r.askNodes(ctx, func(ctx context.Context, _ string, node pb.BackupsClient) error {
-		_, err := node.Release(ctx, &pb.CutName{Cut: b.Cut})
-		return err
-	})
-	for _, folder := range []string{cut.DataFolder(b), cut.PageFolder(b)} {
-		if err == nil {
-			err = store.Sweep(ctx, folder, func(name string) bool { return cut.Later(b, name) })
-		}
-	}
-	if r.job.State == pb.JobRecord_RUNNING && errors.Is(err, objstore.ErrDenied) {
-		// The next attempt need not wait; the job sweeps again when it ends.
-		r.Log.Warn("cannot delete a backup's abandoned objects", "job", r.job.Id, "error", err)
-		return fatalIf(r.cut(ctx), cut.ErrNothing)
-	}
-	if err != nil && !errors.Is(err, objstore.ErrNoBucket) {
-		return err
-	}
-	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Swept{Swept: true}})
 }
 
 // askNodes calls ask for every live node at once, and reports whether all the cluster's nodes answered.

@@ -14,7 +14,8 @@
 //	loop.go           seal, publish and finish, as package restore says
 //
 // A backup begins in backup.go, and backup_run.go takes it through backup_cut.go,
-// backup_copy.go and backup_commit.go. The other files each serve a few calls of the API.
+// backup_copy.go and backup_commit.go, or backup_sweep.go if an attempt is given up.
+// The other files each serve a few calls of the API.
 //
 // One lock guards the catalog and everything that the leader knows. It is never
 // held across I/O, and work under it is cut into bounded pieces.

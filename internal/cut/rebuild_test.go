@@ -1,0 +1,34 @@
+package cut_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+)
+
+// The survivor knows the job only as copying, and so takes its files for those of a lost cut.
+func TestARebuiltCatalogKeepsABackupThatItDidNotSeeSucceed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, someBytes)
+	c.begin("last")
+	survivor, err := c.LeadingCoordinator(c.ctx)
+	c.must(err)
+	c.must(c.Cluster.Kill(survivor))
+	want := c.finish("last")
+
+	c.must(c.Cluster.Down(c.ctx))
+	for _, p := range c.Cluster.Coordinators() {
+		if p.Name != survivor {
+			c.must(os.RemoveAll(c.Cluster.DataDir(p.Name)))
+		}
+	}
+	c.run("recover", "--catalog", c.Cluster.DataDir(survivor))
+	c.must(c.Cluster.Up(c.ctx))
+	job := c.until("last", func(job *api.Job) bool { return job.Ended() && !strings.Contains(job.Reason, "being deleted") })
+	c.wantPairs(c.read("last"), want)
+	if !strings.Contains(job.Reason, "the backup is whole") {
+		t.Errorf("the job says %q", job.Reason)
+	}
+}
