@@ -56,6 +56,14 @@ func TestOnlySuccessExitsWithZero(t *testing.T) {
 	f.run(t, "restore", "/b").want(1, "longshore: table orders exists\n")
 }
 
+func TestAFailedJobIsToldOnceHowToResume(t *testing.T) {
+	f := newFakeAdmin(t, jobIn("failed", "7.sst is cut short; put the right files back, then run `longshore job resume monday`"))
+	said := f.run(t, "job", "wait", "monday", "--json").want(1, "back, then run `longshore job resume monday --cluster ").stderr
+	if strings.Count(said, "job resume") != 1 {
+		t.Errorf("it said %q", said)
+	}
+}
+
 func TestAnInterruptOnlyDetaches(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -85,7 +86,13 @@ func (env *environment) outcome(job *api.Job) error {
 	case api.JobSucceeded:
 		return nil
 	case api.JobFailed:
-		return fmt.Errorf("job %s failed: %s; once that is put right, run `%s`", job.Id, printable(job.Reason), env.jobCommand("resume", job))
+		// A restore's reason ends with its own advice, whose command may lack this cluster's flag.
+		const advice = "run `longshore job resume "
+		resume := env.jobCommand("resume", job)
+		if i := strings.LastIndex(job.Reason, advice); i >= 0 {
+			return fmt.Errorf("job %s failed: %srun `%s`", job.Id, printable(job.Reason[:i]), resume)
+		}
+		return fmt.Errorf("job %s failed: %s; once that is put right, run `%s`", job.Id, printable(job.Reason), resume)
 	}
 	return fmt.Errorf("job %s was %s", job.Id, job.State)
 }
