@@ -24,6 +24,8 @@ const (
 	verifyPatience = 15 * time.Second
 	// mostSummed bounds the table ids in one span, whose sums from all replicas come in one message.
 	mostSummed = 50_000
+
+	tableDropped = "the table was dropped"
 )
 
 // verification is the tables being verified, by id, with what is known of each so far.
@@ -74,16 +76,28 @@ func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingSe
 	if err := l.sumAll(ctx, v); err != nil {
 		return err
 	}
-	for i, t := range v.records {
-		got := v.results[i]
-		got.MatchesBackup = got.Problem == "" && t.Totals().Equal(&pb.Totals{Keys: got.Keys, Bytes: got.Bytes, Checksum: got.Checksum})
+	if l, err = c.confirmed(ctx); err != nil {
+		return err
 	}
+	v.conclude(l.layout())
 	for chunk := range slices.Chunk(byName, listChunk) {
 		if err := stream.Send(&api.VerifyResponse{Tables: chunk}); err != nil {
 			return err
 		}
 	}
 	return stream.Send(&api.VerifyResponse{NotRestored: v.notRestored})
+}
+
+// conclude judges the sums, given a layout from after the last. A shard sums a dropped table as empty.
+func (v *verification) conclude(layout *catalog.Catalog) {
+	for i, t := range v.records {
+		got := v.results[i]
+		if now := layout.Table(t.Id); now == nil || now.State == pb.TableRecord_DROPPING {
+			got.Problem = tableDropped
+		}
+		sums := &pb.Totals{Keys: got.Keys, Bytes: got.Bytes, Checksum: got.Checksum}
+		got.MatchesBackup = got.Problem == "" && t.Job != 0 && t.Totals().Equal(sums) // a created table has no backup
+	}
 }
 
 // sumAll adds up the shards in whatever order they answer, so that a slow one holds up no other.
@@ -178,7 +192,7 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 	}
 	unlock()
 	if shard == nil {
-		return summed{span: span, problem: "the table was dropped"}
+		return summed{span: span, problem: tableDropped}
 	}
 	part := summed{span: span.Intersect(shard.Span())}
 	ctx, cancel := l.pool.Watch(ctx, address)

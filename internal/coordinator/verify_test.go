@@ -52,3 +52,23 @@ func TestVerifyPassesOverNothingInSilence(t *testing.T) {
 		t.Errorf("a pattern that matches nothing gave %v", err)
 	}
 }
+
+func TestATableDroppedWhileItIsVerifiedDoesNotPassAsEmpty(t *testing.T) {
+	l := newTestLeader(t)
+	l.mustChange(create, "kept", "")
+	v, err := newVerification(l.layout(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	results := v.sortByID()
+	l.mustChange(drop, "first", "")
+	for _, when := range []string{"during", "after"} {
+		results[0].Problem = ""
+		if v.conclude(l.layout()); results[0].Problem == "" || results[1].Problem != "" || results[1].MatchesBackup {
+			t.Errorf("%s the drop, the results are %v", when, results)
+		}
+		if when == "during" {
+			l.settle()
+		}
+	}
+}
