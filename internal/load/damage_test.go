@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -128,6 +129,21 @@ func TestDamageIsNamedAndTheRestIsReused(t *testing.T) {
 				t.Errorf("the new epoch read %d files again", again)
 			}
 		})
+	}
+}
+
+// The store refuses the ranges past the cut, and answers the others with the wrong size.
+func TestACutFileThatIsReadInRangesIsDamaged(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{0, 99, 1_500_000} {
+		w := newWorld(t)
+		s, name := w.shard(1, 1, 1, 3000), fileName(100, 0)
+		w.objects[name] = w.objects[name][:size]
+		n := w.node(1)
+		n.load(s)
+		if got := n.outcome(s).Damage; len(got) != 1 || !strings.Contains(got[0].Reason, fmt.Sprintf("%s has %d bytes", name, size)) {
+			t.Errorf("cut to %d bytes: got %v", size, got)
+		}
 	}
 }
 

@@ -41,6 +41,10 @@ type flaw string
 
 func (f flaw) Error() string { return string(f) }
 
+func wrongSize(f *file, size int64) flaw {
+	return flaw(fmt.Sprintf("%s has %d bytes, and the manifest says %d", f.Name, size, f.Size))
+}
+
 // evidence is a run of equal flaws.
 type evidence struct {
 	flaw   flaw
@@ -159,7 +163,7 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	}
 	defer func() { _ = object.Close() }()
 	if object.Size != f.Size {
-		return 0, flaw(fmt.Sprintf("%s has %d bytes, and the manifest says %d", f.Name, object.Size, f.Size))
+		return 0, wrongSize(f, object.Size)
 	}
 	return l.write(d, q.piece, q.hash, q.reader(object, &d.job.storeBytes))
 }
@@ -182,10 +186,18 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 
 // explain turns the store's refusal into a flaw if it is about the file.
 func explain(ctx context.Context, store objstore.Store, f *file, err error) error {
-	switch {
-	case errors.Is(err, objstore.ErrOutOfRange):
-		return flaw(f.Name + " is shorter than the manifest says")
-	case !errors.Is(err, fs.ErrNotExist) || errors.Is(err, objstore.ErrNoBucket):
+	// Every range of a cut file must give the same flaw, on either side of the cut.
+	if errors.Is(err, objstore.ErrOutOfRange) {
+		object, err := store.Read(ctx, f.Name, 0, -1)
+		if err != nil {
+			return err
+		}
+		_ = object.Close()
+		if object.Size != f.Size {
+			return wrongSize(f, object.Size)
+		}
+	}
+	if !errors.Is(err, fs.ErrNotExist) || errors.Is(err, objstore.ErrNoBucket) {
 		return err
 	}
 	// Without its root it is the whole backup that is away, as when a disk is not mounted.
