@@ -44,15 +44,15 @@ func Scenarios() (all []Scenario) {
 	even := capped(30, 5*mb, gen.Config{Bytes: 2 * gb, Tables: 2000, Files: 12_000})
 	add("even", "the nodes' links are the limit", even, atMost(floorRatio, 1.10), atMost(halfTablesShare, 0.1), atMost(timeLeftError, 0.15))
 
-	s := capped(30, 20*mb, even.Data)
-	s.Store.Bandwidth = 50 * mb
-	add("store-bound", "the store's bandwidth is the limit", s, atMost(floorRatio, 1.15))
+	storeBound := capped(30, 20*mb, even.Data)
+	storeBound.Store.Bandwidth = 50 * mb
+	add("store-bound", "the store's bandwidth is the limit", storeBound, atMost(floorRatio, 1.15))
 
 	requestBound := capped(30, 20*mb, gen.Config{Bytes: 1 * gb, Tables: 64_000, Files: 200_000})
 	requestBound.Store.Requests = 5500
 	add("request-bound", "the store's request rate is the limit", requestBound, atMost(floorRatio, 1.20))
 
-	s = even
+	s := even
 	s.Events = []Event{{SlowNode, 0}, {SlowNode, 0.8}}
 	add("slow-node", "one link is slow from the start, and another near the end", s, atMost(floorRatio, 1.20), atMost(timeLeftError, 0.15))
 
@@ -76,6 +76,8 @@ func Scenarios() (all []Scenario) {
 	steered("first/largest", "--first names the largest table", putFirst(0, 0), atMost(firstRatio, 1.5))
 	steered("first/second", "--first names the second largest", putFirst(1, 0), atMost(firstRatio, 1.5))
 	steered("first/later", "job first names the largest, a fifth of the way on", putFirst(0, 0.2), atMost(firstRatio, 1.5))
+	storeBound.steer = putFirst(1, 0)
+	add("first/store-bound", "--first names the second largest, behind a full store", storeBound, atMost(firstRatio, 1.5))
 	steered("limit", "--rate-limit, then job limit twice", changeLimits, atMost(limitError, 0.05))
 
 	s = even
