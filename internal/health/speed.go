@@ -26,14 +26,14 @@ func (n *Status) Speed(span time.Duration) (float64, bool) {
 }
 
 // Waiting reports whether the node's rate is set by the store or by the peers that it copies from,
-// and so says nothing about it.
+// in every job that it has work for, and so says nothing about it.
 func (n *Status) Waiting() bool {
-	for _, job := range n.Jobs {
-		if job.Waiting && job.Trouble == "" {
-			return true
+	for job := range n.Left {
+		if report := n.Jobs[job]; report != nil && (!report.Waiting || report.Trouble != "") {
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // Waited returns the share of the last span that the node spent Waiting.

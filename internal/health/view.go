@@ -86,12 +86,12 @@ func (v *View) Status(node string) *Status { return v.nodes[node] }
 // ShardChanged implements catalog.Watcher.
 func (v *View) ShardChanged(before, after *pb.Shard) {
 	v.count(before, -1)
-	v.count(after, 1)
 	for _, r := range before.Members() {
 		if after.ReplicaOn(r.Node, v.Node(r.Node).Disk) == nil {
 			delete(v.nodes[r.Node].reports, before.Id)
 		}
 	}
+	v.count(after, 1)
 	if after != nil {
 		v.Touch(after.Id)
 	}

@@ -99,7 +99,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 	var reports []*pb.JobReport
 	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
-			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waited > waitingShare, CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
+			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waits(), CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
 				StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
 				Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
 			}})
@@ -133,6 +133,9 @@ func (l *Loader) reconcileJob(j *job) {
 }
 
 func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
+
+// waits reports whether something other than this node has lately held the job up.
+func (j *job) waits() bool { return !j.runs() || len(j.fetching) > 0 && j.waited > waitingShare }
 
 // sort puts the job's work in loading order, which is the same on every node.
 func (j *job) sort() {

@@ -72,7 +72,7 @@ func (w *world) work(n *node) *pb.Report {
 	for _, job := range w.catalog.Running() {
 		report.Jobs = append(report.Jobs, &pb.JobReport{
 			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received},
-			Trouble: n.trouble, Waiting: n.waiting || n.trouble != "", // as under a rate limit, or with shared downloads
+			Trouble: n.trouble, Waiting: n.waiting || job.Held || n.trouble != "", // as under a rate limit, or with shared downloads
 		})
 	}
 	return report

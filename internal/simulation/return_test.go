@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -104,6 +105,18 @@ func TestTimeSpentWaitingIsNoEvidenceOfSlowness(t *testing.T) {
 	w.step()
 	n.speed = 4 << 20
 	if w.finish(job); len(job.ExemptNodes) > 0 {
+		t.Errorf("named %v", job.ExemptNodes)
+	}
+}
+
+func TestWaitingForOneJobDoesNotHideASlowNodeInAnother(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 12, 3)
+	held := w.submit("a", slices.Repeat([]int64{2 << 20}, 12))
+	w.control(held, api.ControlJobRequest_ACTION_PAUSE)
+	w.nodes["node-1"].speed /= 10
+	job := w.submit("b", slices.Repeat([]int64{100 << 20}, 6))
+	if w.finish(job); !slices.Equal(job.ExemptNodes, []string{"node-1"}) {
 		t.Errorf("named %v", job.ExemptNodes)
 	}
 }
