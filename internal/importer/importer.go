@@ -3,20 +3,18 @@
 // It is an external merge sort. Chunks of the input are parsed and sorted in
 // parallel and spilled as runs (sort.go). The runs are merged (merge.go), and the
 // merged stream is cut into data files, which are written in parallel (output.go).
-// Nothing is stored before the whole input has parsed.
+// Nothing is stored before the whole input has parsed. A failed import deletes what it
+// stored, and one that succeeds deletes what killed ones left (attempt.go).
 package importer
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/objstore"
 )
 
 // Bounds of [Options.FileSize]. A file's pairs are gathered in memory.
@@ -25,12 +23,12 @@ const (
 	MaxFileSize     = 1 << 30
 )
 
-const cleanUpLimit = time.Minute
-
-// A Store receives the backup. A failed import deletes the data files it stored.
+// A Store receives the backup. [objstore.PatientStore] is one.
 type Store interface {
 	backup.Store
 	Delete(ctx context.Context, name string) error
+	List(ctx context.Context, folder string, each func(objstore.Entry)) error
+	Sweep(ctx context.Context, folder string, keep func(name string) bool) error
 }
 
 // Options adjusts an import. The zero value is the default.
@@ -40,6 +38,8 @@ type Options struct {
 	// TempDir holds the sorted runs, about the size of the compressed input. They
 	// have no name there, so even a killed import leaves nothing behind.
 	TempDir string
+	// Warn, if set, is told of unused objects that an import which succeeds could not delete.
+	Warn func(error)
 
 	// Tests shrink these to reach several runs and merge passes with little data.
 	chunkSize, fanIn int
@@ -52,8 +52,8 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 	if o.FileSize < 0 || o.FileSize > MaxFileSize {
 		return nil, fmt.Errorf("the file size must be from 1 to %d bytes", MaxFileSize)
 	}
-	id := backup.NewID()
-	manifest, err := backup.Create(ctx, store, id)
+	a := &attempt{Store: store, id: backup.NewID()}
+	manifest, err := backup.Create(ctx, a, a.id)
 	if err != nil {
 		return nil, err
 	}
@@ -64,38 +64,24 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 	if err := sorted.read(ctx, in); err != nil {
 		return nil, err
 	}
-	probe := "data/" + id + "/probe"
-	err = backup.CheckConditional(ctx, store, probe)
-	_ = store.Delete(ctx, probe) // a store that forbids deleting can still take a backup
-	if err != nil {
+	if err := a.begin(ctx); err != nil {
 		return nil, err
 	}
-	out := &output{store: store, manifest: manifest, id: id, fileSize: cmp.Or(o.FileSize, DefaultFileSize)}
+	out := &output{store: store, manifest: manifest, id: a.id, fileSize: cmp.Or(o.FileSize, DefaultFileSize)}
 	err = out.write(ctx, sorted)
 	if err == nil && out.totals != sorted.totals {
 		err = fmt.Errorf("sorting changed the data (%v became %v); check the disk that holds temporary files", sorted.totals, out.totals)
 	}
+	var b *backup.Backup
+	if err == nil {
+		b, err = manifest.Commit(ctx)
+	}
 	if err != nil {
-		return nil, errors.Join(err, out.discard(ctx))
+		manifest.Abort()
+		return nil, a.fail(ctx, err)
 	}
-	b, err := manifest.Commit(ctx)
-	if errors.Is(err, backup.ErrExists) { // after any other failure the root may have landed
-		return nil, errors.Join(err, out.discard(ctx))
+	if err := sweepUnfinished(ctx, store, a.id); err != nil && o.Warn != nil {
+		o.Warn(err)
 	}
-	return b, err
-}
-
-// discard deletes the data files of an import that failed, even if ctx has ended.
-func (o *output) discard(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpLimit)
-	defer cancel()
-	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(parallelFiles)
-	for n := int64(0); n < o.files && ctx.Err() == nil; n++ {
-		deletes.Go(func() error { return o.store.Delete(ctx, backup.DataName(o.id, n)) })
-	}
-	if err := deletes.Wait(); err != nil {
-		return fmt.Errorf("unused files may remain under data/%s: %w", o.id, err)
-	}
-	return nil
+	return b, nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
+	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pairs"
 )
 
@@ -51,7 +52,7 @@ func TestAnyOrderAndAnyNumberOfPassesGiveTheInput(t *testing.T) {
 	for seed, o := range []Options{{}, {FileSize: 1}, {FileSize: 200, chunkSize: 1000}, {FileSize: 500, chunkSize: 700, fanIn: 3}} {
 		o.TempDir = t.TempDir()
 		want, text := shuffled(uint64(seed), 1500)
-		var store backuptest.Memory
+		var store memory
 		b, err := Import(t.Context(), strings.NewReader(text), &store, o)
 		if err != nil {
 			t.Fatal(err)
@@ -79,7 +80,7 @@ func TestLargestPairs(t *testing.T) {
 	for key, value := range want[name] {
 		text, _ = pairs.Append(text, pairs.Record{Table: name, Key: []byte(key), Value: []byte(value)})
 	}
-	var store backuptest.Memory
+	var store memory
 	if _, err := Import(t.Context(), bytes.NewReader(text), &store, Options{}); err != nil {
 		t.Fatal(err)
 	}
@@ -96,7 +97,7 @@ func TestRefusedInputLeavesNothing(t *testing.T) {
 		"line 501: ": text + strings.Repeat("{\n", 2000),
 		"no records": "\n \n",
 	} {
-		var store backuptest.Memory
+		var store memory
 		_, err := Import(t.Context(), strings.NewReader(input), &store, Options{FileSize: 50, chunkSize: 300, fanIn: 4})
 		if err == nil || !strings.Contains(err.Error(), want) || len(store.Objects()) > 0 {
 			t.Errorf("want %q and no objects, got %v and %d", want, err, len(store.Objects()))
@@ -104,9 +105,29 @@ func TestRefusedInputLeavesNothing(t *testing.T) {
 	}
 }
 
+// memory is a Store in memory.
+type memory struct{ backuptest.Memory }
+
+func (m *memory) List(_ context.Context, folder string, each func(objstore.Entry)) error {
+	for name := range m.Objects() {
+		if strings.HasPrefix(name, folder+"/") {
+			each(objstore.Entry{Name: name})
+		}
+	}
+	return nil
+}
+
+func (m *memory) Sweep(ctx context.Context, folder string, keep func(string) bool) error {
+	return m.List(ctx, folder, func(e objstore.Entry) {
+		if !keep(e.Name) {
+			m.Remove(e.Name)
+		}
+	})
+}
+
 // A hookedStore calls before ahead of every write, which fails if it does.
 type hookedStore struct {
-	*backuptest.Memory
+	*memory
 	before func(name string) error
 }
 
@@ -114,27 +135,27 @@ func (s hookedStore) Put(ctx context.Context, name string, body io.ReadSeeker) e
 	if err := s.before(name); err != nil {
 		return err
 	}
-	return s.Memory.Put(ctx, name, body)
+	return s.memory.Put(ctx, name, body)
 }
 
 func (s hookedStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
-	return errors.Join(s.before(name), s.Memory.PutNew(ctx, name, body))
+	return errors.Join(s.before(name), s.memory.PutNew(ctx, name, body))
 }
 
 func TestStoreFailures(t *testing.T) {
 	want, text := shuffled(2, 500)
 	errFull := errors.New("the store is full")
-	run := func(suffix string, hook func(*backuptest.Memory) error) (*backuptest.Memory, error) {
-		memory := new(backuptest.Memory)
-		_, err := Import(t.Context(), strings.NewReader(text), hookedStore{memory, func(name string) error {
+	run := func(suffix string, hook func(*memory) error) (*memory, error) {
+		kept := new(memory)
+		_, err := Import(t.Context(), strings.NewReader(text), hookedStore{kept, func(name string) error {
 			if strings.HasSuffix(name, suffix) {
-				return hook(memory)
+				return hook(kept)
 			}
 			return nil
 		}}, Options{FileSize: 50})
-		return memory, err
+		return kept, err
 	}
-	fail := func(*backuptest.Memory) error { return errFull }
+	fail := func(*memory) error { return errFull }
 
 	if store, err := run("0000020.sst", fail); !errors.Is(err, errFull) || len(store.Objects()) > 0 {
 		t.Errorf("a failed upload gave %v and left %d objects", err, len(store.Objects()))
@@ -143,8 +164,8 @@ func TestStoreFailures(t *testing.T) {
 		t.Errorf("a root that landed unacknowledged gave %v, or lost its files", err)
 	}
 	winner := contents{"t": {"k": "v"}}
-	store, err := run(backup.RootName, func(memory *backuptest.Memory) error {
-		backuptest.Write(t, memory, winner, 1)
+	store, err := run(backup.RootName, func(kept *memory) error {
+		backuptest.Write(t, kept, winner, 1)
 		return nil
 	})
 	if !errors.Is(err, backup.ErrExists) || !reflect.DeepEqual(backuptest.Read(t, store), winner) {
@@ -153,7 +174,7 @@ func TestStoreFailures(t *testing.T) {
 }
 
 // carelessStore ignores a write's condition, as some S3 servers do.
-type carelessStore struct{ *backuptest.Memory }
+type carelessStore struct{ *memory }
 
 func (s carelessStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
 	return s.Put(ctx, name, body)
@@ -161,7 +182,7 @@ func (s carelessStore) PutNew(ctx context.Context, name string, body io.ReadSeek
 
 // There, the later of two imports would replace the other's root, and both would succeed.
 func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
-	store := carelessStore{new(backuptest.Memory)}
+	store := carelessStore{new(memory)}
 	_, text := shuffled(3, 10)
 	_, err := Import(t.Context(), strings.NewReader(text), store, Options{})
 	if err == nil || !strings.Contains(err.Error(), "ignores If-None-Match") || len(store.Objects()) > 0 {
@@ -170,11 +191,11 @@ func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
 }
 
 func TestABackupMadeDuringAnImportIsKept(t *testing.T) {
-	memory, winner := new(backuptest.Memory), contents{"t": {"k": "v"}}
-	overtake := sync.OnceFunc(func() { backuptest.Write(t, memory, winner, 1) })
+	kept, winner := new(memory), contents{"t": {"k": "v"}}
+	overtake := sync.OnceFunc(func() { backuptest.Write(t, kept, winner, 1) })
 	_, text := shuffled(3, 10)
-	_, err := Import(t.Context(), strings.NewReader(text), hookedStore{memory, func(string) error { overtake(); return nil }}, Options{})
-	if !errors.Is(err, backup.ErrExists) || !reflect.DeepEqual(backuptest.Read(t, memory), winner) {
+	_, err := Import(t.Context(), strings.NewReader(text), hookedStore{kept, func(string) error { overtake(); return nil }}, Options{})
+	if !errors.Is(err, backup.ErrExists) || !reflect.DeepEqual(backuptest.Read(t, kept), winner) {
 		t.Errorf("the import gave %v, or replaced the other backup", err)
 	}
 }
@@ -185,7 +206,7 @@ func FuzzImport(f *testing.F) {
 	f.Add(text)
 	f.Add("\ufeff" + `{"table":"t", "key":"\ud83d\ude00", "value_base64":"/w=="}` + "\r\n\n" + `{"table":"u"}`)
 	f.Fuzz(func(t *testing.T, input string) {
-		var store backuptest.Memory
+		var store memory
 		_, err := Import(t.Context(), strings.NewReader(input), &store, Options{chunkSize: 40, fanIn: 2})
 		if _, bad := errors.AsType[*pairs.LineError](err); bad || (err != nil && strings.Contains(err.Error(), "no records")) {
 			return
