@@ -25,7 +25,7 @@ A split needs only a majority, and a merge needs only a majority of the left sha
 | Case | What the node does |
 |---|---|
 | The right half's record arrives before the local split | Waits while a live local replica still holds the half's first key |
-| A snapshot skips the split | Nothing holds that key any more, so the half is reported broken and replaced under a new id. Starting it empty under its old id would be wrong on a rolled-back disk, where it may have voted. |
+| A snapshot skips the split | Nothing holds that key any more, so the half starts empty under its old id, and votes only by the rule for old disks. It was first reported broken, which [could cost the majority](chaos.md#seed-71000-one-lost-disk-counted-as-two). |
 | The split is applied before the orders know of it | Keeps the half until the orders have reached the split's gen |
 | The right shard's record is removed before the local merge | Keeps the frozen replica until the left one is durably past its record's gen, or is broken or gone |
 | A snapshot skips the merge | Erases the frozen replica as it installs |

@@ -65,6 +65,13 @@ func (n *node) remove(r *replica) {
 	}
 }
 
+// displace forgets the empty replica, if there was one, whose place a split has given to child.
+func (n *node) displace(child *replica) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replicas[child.shard] = slices.DeleteFunc(n.replicas[child.shard], func(o *replica) bool { return o != child && o.id == child.id })
+}
+
 // named returns the local replica that a shard's record names, or nil. n.mu is held.
 func (n *node) named(shard uint64) *replica {
 	for _, r := range n.replicas[shard] {

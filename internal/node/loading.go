@@ -41,14 +41,19 @@ func (n *node) loaderReport(report *pb.ReplicaReport) {
 	}
 }
 
+// foundersOf returns the members that a shard's group began with, or nil if its record no longer says.
+func foundersOf(record *pb.Shard) []*pb.Replica {
+	founders := slices.DeleteFunc(slices.Clone(record.Members()), (*pb.Replica).GetJoiner)
+	if record.Content == nil || len(founders) != len(record.Replicas) {
+		return nil
+	}
+	return founders
+}
+
 // found starts r's group on the data that the loader attached. The loader keeps
 // its own record until the group's is durable (see tend), so a crash in between
 // leaves one of the two.
-func (n *node) found(r *replica, record *pb.Shard, me *pb.Replica) error {
-	founders := slices.DeleteFunc(slices.Clone(record.Members()), (*pb.Replica).GetJoiner)
-	if record.Content == nil || len(founders) != len(record.Replicas) {
-		return errMissing // the record no longer says what the group began with
-	}
+func (n *node) found(r *replica, record *pb.Shard, me *pb.Replica, founders []*pb.Replica) error {
 	lease, err := n.loader.Take(r.shard, r.id, record.Content.Epoch)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errMissing, err)

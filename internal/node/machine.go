@@ -118,6 +118,7 @@ func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err e
 		r.durable.Store(change.State)
 		if child := r.child.Swap(nil); child != nil {
 			child.start(g)
+			r.n.displace(child)
 			r.n.work.kick(child.shard)
 		}
 		if change.Absorbed {

@@ -53,13 +53,18 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 // create adds the replica that a sealed record names and the disk lacks: founded
 // on the loader's data, joining, or broken. It returns false while a local split
 // may yet make it.
+//
+// A voter that only lagged, and so missed its group's beginning, joins under its own id:
+// broken, it would count as a lost disk. If it has voted and forgotten, the rule for old
+// disks holds it back, as it does any joiner that turns out to be a voter.
 func (n *node) create(record *pb.Shard, me *pb.Replica) bool {
 	r := n.newReplica(record.Id, me.Id)
 	n.mu.Lock()
 	// A split adds its right half before it narrows the left, so one of them is seen.
 	parent := n.holders.of(record.Start)
 	spawned := slices.ContainsFunc(n.replicas[r.shard], func(o *replica) bool { return o.id == r.id })
-	awaited := me.Incarnation == 0 && parent != nil && parent.shard != r.shard && parent.fault.Load() == nil
+	half := me.Incarnation == 0 && (parent == nil || parent.fault.Load() == nil)
+	awaited := half && parent != nil && parent.shard != r.shard
 	if !spawned && !awaited {
 		n.replicas[r.shard] = append(n.replicas[r.shard], r)
 	}
@@ -69,9 +74,13 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) bool {
 	}
 
 	err := errMissing
-	if !me.Joiner && me.Incarnation != 0 {
-		err = n.found(r, record, me)
-	} else if me.Incarnation == n.host.Incarnation() {
+	founder := !me.Joiner && me.Incarnation != 0
+	switch founders := foundersOf(record); {
+	case founder && parent != nil && parent.shard != r.shard:
+		err = errOutlived // merged here before the catalog has heard
+	case founder && founders != nil:
+		err = n.found(r, record, me, founders)
+	case founder || half || me.Incarnation == n.host.Incarnation():
 		var g *replication.Group
 		if g, err = n.host.Join(r.shard, r.id, r); err == nil {
 			r.start(g)
@@ -79,9 +88,6 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) bool {
 	}
 	if err != nil {
 		r.fail(err)
-	}
-	if !r.loaded {
-		n.dropLoad(r.shard)
 	}
 	return true
 }
@@ -94,6 +100,9 @@ func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
 	status := r.status()
 	if status.Phase == replication.Broken {
 		r.fail(status.Err)
+	}
+	if r.state.Load() == nil {
+		n.dropLoad(r.shard) // it was not founded on a load, which would keep a snapshot out
 	}
 	if r.loaded && status.Settled > 0 {
 		// The group has stored an entry, so its record is durable and replaces the loader's.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/engine"
@@ -145,8 +146,71 @@ func TestASnapshotSkipsASplit(t *testing.T) {
 	c.split(1, keys.Encode(1, []byte("k04")), 2)
 	c.outrun()
 	c.start("c")
-	c.awaitState(2, pb.ReplicaReport_BROKEN, "c")
-	c.move(2, "c", "c")
+	c.awaitState(2, pb.ReplicaReport_RUNNING, "c")
+	c.expect("t1", want)
+	c.agree(1, 4)
+	c.agree(2, 6)
+}
+
+// wipe restarts a node with an empty disk.
+func (c *cluster) wipe(name string) {
+	c.cut(name)
+	c.machines[name].disk = vfs.NewCrashableMem()
+	c.start(name)
+}
+
+// Only one disk is lost here, so the replica that skips the split must not count as a second.
+func TestAHalfThatWasSkippedStillVotes(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	c.cut("c")
+	c.split(1, keys.Encode(1, []byte("k04")), 2)
+	c.move(1, "b", "d") // d's log begins after the split
+	want := c.fill("t1", 10, "v")
+	c.wipe("a")
+	c.start("c")
+	c.expect("t1", want)
+	c.move(1, "a", "a")
+	c.move(2, "a", "a")
+	c.agree(1, 4)
+	c.agree(2, 6)
+}
+
+func TestAFounderThatWasOvertakenStillVotes(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.load(1, keys.TableSpan(1))
+	c.cut("c")
+	c.seal(1)
+	c.change(func() { c.tables["t1"] = &api.LocateResponse{TableId: 1} })
+	c.move(1, "b", "d")
+	want := c.fill("t1", 5, "v")
+	c.wipe("a")
+	c.start("c")
+	c.expect("t1", want)
+	c.move(1, "a", "a")
+	c.agree(1, 5)
+}
+
+func TestALateSplitTakesThePlaceOfAnEmptyHalf(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.load(1, keys.TableSpan(1))
+	c.cut("c")
+	unsealed := proto.CloneOf(c.shards[1])
+	c.seal(1)
+	c.change(func() { c.tables["t1"] = &api.LocateResponse{TableId: 1} })
+	want := c.fill("t1", 10, "v")
+	c.split(1, keys.Encode(1, []byte("k04")), 2)
+
+	// Node c acts on the half's record first, while its loader still has the keys.
+	sealed := c.shards[1]
+	c.cut("a", "b")
+	c.change(func() { c.shards[1] = unsealed })
+	c.start("c")
+	c.awaitState(2, pb.ReplicaReport_JOINING, "c")
+	c.change(func() { c.shards[1] = sealed })
+	c.start("a")
+	c.start("b")
+	c.awaitState(2, pb.ReplicaReport_RUNNING, "c")
 	c.expect("t1", want)
 	c.agree(1, 4)
 	c.agree(2, 6)

@@ -80,7 +80,7 @@ func (s *staged) claim() (err error) {
 }
 
 // Install skips any splits on the way to the snapshot, so their right halves
-// never start here, and their pairs go with the rest.
+// start empty here, and their pairs go with the rest.
 func (s *staged) Install(uint64) error {
 	defer s.Discard()
 	r := s.r
