@@ -143,3 +143,31 @@ Power cuts treat a direct write as any other: it is lost unless its file is sync
 Drops come once a job has succeeded, which may be after the healing. In two runs on three nodes, each node's packs ended at 338 to 346 MiB, for about 340 MiB of live tables.
 
 No seed is in the ordinary tests: with `-race`, on a busy machine, merely making the backups took over a minute.
+
+## Damage in every run
+
+Every run now searches the logs, of coordinators too, and for set-aside disks and broken replicas as well as damaged files. A fault excuses only the
+process that it hit, from then on. Nothing is drawn from a seed for this. The first version excused too little, and failed 7 of 48 seeds: wiped and
+rolled-back disks rightly break replicas, and so does any restart of a node that was about to join a group.
+
+## Seed 71000: one lost disk counted as two
+
+This came up among 56 seeds of power cuts, kills, pauses, full and wiped disks. The old checks would have caught it too. A table was unavailable for good, with the advice to drop it.
+
+Shard 4 split while its replica on a node with a slow link lagged. A second replica was drained to another node, whose log therefore began after the split.
+The third's disk was wiped. The lagging replica could now catch up only by a snapshot, which skips the split, so its right half was reported broken. That
+half had one whole copy and no majority. No disk but the wiped one had lost anything. The order of events is inferred from the logs; a test of it
+failed in the same way. So did one of a founder that is away from the seal until another replica has moved.
+
+| Option | Verdict |
+|---|---|
+| Settle a split only when all three have applied it | A dead node would stop every split, and the founder's case stays |
+| Move no replica while another lags | Repair must, and a trimmed log has the same effect |
+| Start the missing replica empty, under its own id | Chosen |
+
+That had been ruled out because a rolled-back disk may have voted. But a joiner that finds itself a voter already goes through the rule for old disks, and
+`TestFaults` has always started missing replicas that way. A late split takes the empty replica's place. Until a member with data speaks to it, it reports
+that it is joining, so a shard with no such member still counts as lost. The tests are `TestAHalfThatWasSkippedStillVotes`,
+`TestAFounderThatWasOvertakenStillVotes` and `TestALateSplitTakesThePlaceOfAnEmptyHalf`. `TestASnapshotSkipsASplit` demanded the broken replica, and now demands a running one.
+
+One such case remains: a replica whose process dies while it installs a snapshot is broken, and counts as a lost disk until it has been replaced.

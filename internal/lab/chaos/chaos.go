@@ -158,7 +158,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 
 	n := &nemesis{
 		cluster: c, schedule: s, extras: e, admin: w.Admin, record: config.Record,
-		members: c.started, held: map[string]bool{}, cuts: map[*fault][]link{},
+		members: c.started, held: map[string]bool{}, cuts: map[*fault][]link{}, excused: map[excuse]int64{},
 	}
 	running, stop := context.WithCancel(ctx)
 	watched := make(chan struct{})
@@ -185,9 +185,8 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	w.Finish(running)
 	stop()
 	<-watched
-	if *large = c.largePaths(); o.Large {
-		n.noticeDamage()
-	}
+	*large = c.largePaths()
+	n.noticeDamage()
 	return nil
 }
 

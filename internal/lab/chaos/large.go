@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
-	"slices"
-
-	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 )
 
 // LargePaths counts, from the nodes' logs, how often the loader took its paths for large files.
@@ -39,24 +36,4 @@ func (c *cluster) largePaths() (paths LargePaths) {
 		}
 	}
 	return paths
-}
-
-// noticeDamage records each node that found damage which no fault put there. Such a replica is
-// replaced from its peers, so clients would never show the lost sync or stray write behind it.
-func (n *nemesis) noticeDamage() {
-	corrupts := slices.ContainsFunc(n.rounds, func(r round) bool {
-		return slices.ContainsFunc(r.faults, func(f fault) bool { return f.kind == corrupt })
-	})
-	for i, p := range n.Nodes() {
-		if corrupts && uint64(i) == n.victim%zones {
-			continue
-		}
-		log, _ := os.ReadFile(n.LogFile(p.Name)) // The spare may have none.
-		for line := range bytes.Lines(log) {
-			if bytes.Contains(line, []byte(`"msg":"stored data is damaged"`)) {
-				n.record.Addf(history.Failed, "%s found damage that no fault explains: %s", p.Name, bytes.TrimSpace(line))
-				break
-			}
-		}
-	}
 }

@@ -32,6 +32,7 @@ type nemesis struct {
 	members []local.Process   // that should be running
 	held    map[string]bool   // by a fault, which alone may stop or start them
 	cuts    map[*fault][]link // in force
+	excused map[excuse]int64  // from this length of the log
 }
 
 type link struct{ from, to []string }
@@ -78,6 +79,7 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 	}
 	targets = n.hold(targets)
 	defer n.release(targets)
+	n.excuse(f.kind, targets)
 	switch {
 	case len(targets) == 0:
 		return nil

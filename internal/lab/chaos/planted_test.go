@@ -64,6 +64,11 @@ var plants = []struct {
 	{"skipping a sync", []edit{{
 		"replication/ready.go", "case ready.MustSync:\n\t\tr.write(pebble.Sync,", "case ready.MustSync:\n\t\tr.write(pebble.NoSync,",
 	}}, []string{"power cut"}, []string{"P7", "P2", "P3"}},
+	// Its peers replace what it loses, so only the logs show this one.
+	{"one node not syncing its packs", []edit{{
+		"engine/pack.go", "func (p *Pack) sync() error {", `func (p *Pack) sync() error {
+		if dir := p.engine.dir; dir[len(dir)-1] == '1' { return nil }`,
+	}}, []string{"power cut"}, []string{"progress"}},
 	{"large: syncing only a pack's first part", []edit{{
 		"engine/pack.go", "range p.parts[1:] {", "range p.parts[:0] {",
 	}}, []string{"power cut"}, []string{"P1", "P7", "progress"}},
