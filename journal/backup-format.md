@@ -93,8 +93,24 @@ pair stored twice cancels out and bytes can move from key to value unseen. A sum
 ## Two writers, one URL
 
 A conditional write of the root is not enough: with fixed file names, the loser would overwrite the winner's files. So
-every object but the root is stored under a random id. A losing import deletes its own data files, but only once it has read
-a root that is not its own, because a retried request can meet its own first try. The loser's pages stay behind.
+every object but the root is stored under a random id. A losing import deletes its own objects, but only once it has read
+a root that is not its own, because a retried request can meet its own first try.
+
+A killed import left its files, and the rerun stored a second set beside them. Whose files may a rerun delete?
+
+| Option | Verdict |
+|---|---|
+| All under `data/`, before it begins | Those may be a running writer's, which would then store a root without files |
+| All that its own root does not name, afterwards | No other writer can succeed by then. But it would take a user's own `data/`, or a backup whose root was set aside |
+| Those older than some age | Rests on clocks, and a paused writer looks the same |
+| An ID made from the input, so that the rerun overwrites | The input may differ, or be a pipe that two imports read |
+| Those of attempts that are marked unfinished, afterwards | Chosen. The probe for conditional writes is the mark, so it costs a read and a listing of `pages/` |
+
+The mark is deleted before the root is sent, not after. A kill between the two then leaves garbage, where the other order would leave a finished
+backup marked. The winner deletes a mark first, and a writer that misses its mark sends no root, in case the winner's has been removed meanwhile.
+A store that forbids deleting keeps the marks of finished backups too. The price of waiting for success is that a rerun needs room for both sets.
+
+`backup` needed nothing: its job outlives the command and every process, and sweeps its own folders. Neither writer uses multipart uploads.
 
 Files first went a thousand consecutive numbers to a folder. Writing 110,000 small ones to ext4 then took 52 s and 507 s of
 system time, with 128 writers in one folder. Dealing them round 100 folders took 11,000 files from 9.9 and 10.7 s to 2.7 and 2.6 s.

@@ -15,7 +15,7 @@ import (
 
 func newImportCommand(env *environment) *cobra.Command {
 	var to string
-	options := importer.Options{FileSize: importer.DefaultFileSize}
+	options := importer.Options{FileSize: importer.DefaultFileSize, Warn: func(err error) { env.logf("Warning: %v", err) }}
 	command := &cobra.Command{
 		Use:   "import FILE --to URL",
 		Short: "Build a backup from JSON Lines",
@@ -26,7 +26,7 @@ value_base64 instead. {"table": "t"} alone declares a table, which may be empty.
 64 KiB, values up to 16 MiB and table names up to 512 bytes. No key may appear twice in a table.
 
 FILE is decompressed if its name ends in .gz or .zst, and "-" is standard input.
-An existing backup is never overwritten.`,
+An existing backup is never overwritten. Once it has succeeded, it deletes what killed imports left at URL.`,
 		Example: `  longshore import pairs.jsonl --to backups/monday
   longshore export | longshore import - --to s3://backups/monday`,
 		Args: cobra.ExactArgs(1),
