@@ -223,7 +223,10 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 // publish shows the copying's progress in the job's status.
 func (r *backupRun) publish(now time.Time) {
 	w := r.work
-	w.tally.Measure(now)
+	unlock := r.rlock()
+	limit := r.record.RateLimit
+	unlock()
+	w.tally.Measure(now, limit)
 	notes := w.tally.Notes
 	notes.Traffic = proto.CloneOf(notes.Traffic)
 	// A node's trouble matters only while others have not taken its work.
