@@ -23,7 +23,7 @@ type leader struct {
 	ctx    context.Context
 	resign context.CancelFunc
 	tasks  sync.WaitGroup
-	wake   signal // of the loop
+	wake   parallel.Signal // of the loop
 
 	// planning is held while a job is placed and its plan written, so that the next sees it whole.
 	planning sync.Mutex
@@ -46,18 +46,6 @@ type leader struct {
 // its nodes and no longer follows the catalog. Check l.ctx with the lock held.
 var errDeposed = api.NotLeader("")
 
-// signal wakes one waiter. Signals that it has not yet seen count as one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // lead runs for as long as this process leads.
 func (c *coordinator) lead(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -70,7 +58,7 @@ func (c *coordinator) lead(ctx context.Context) {
 
 func (c *coordinator) leadOnce(ctx context.Context) {
 	l := &leader{
-		coordinator: c, wake: newSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
+		coordinator: c, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*restoreRun{}, probes: map[uint64]*survey{},
 		backups: map[uint64]*backupRun{},
 	}
@@ -129,7 +117,7 @@ func (l *leader) rlock() (unlock func()) {
 // ShardChanged implements catalog.Watcher.
 func (l *leader) ShardChanged(before, after *pb.Shard) {
 	l.view.ShardChanged(before, after)
-	l.wake.send()
+	l.wake.Send()
 	if before != nil && after != nil && before.Published != after.Published {
 		return // replicas need not hear of it
 	}
@@ -145,7 +133,7 @@ func (l *leader) ShardChanged(before, after *pb.Shard) {
 // NodeChanged implements catalog.Watcher.
 func (l *leader) NodeChanged(name string) {
 	l.view.NodeChanged(name)
-	l.wake.send()
+	l.wake.Send()
 	if s := l.sessions[name]; s != nil && !l.view.Status(name).Live {
 		delete(l.sessions, name)
 		s.end()
@@ -169,7 +157,7 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 		l.resign()
 		return nil, l.notLeader()
 	}
-	l.wake.send()
+	l.wake.Send()
 	return result.([]error), nil
 }
 

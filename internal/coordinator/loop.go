@@ -100,13 +100,13 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 	l.updateOrders()
 	// A large job may always have a next step, which must not keep a small one from ending.
 	if time.Since(s.calm) > censusPatience && restore.NeedsCensus(v, false) {
-		l.wake.send()
+		l.wake.Send()
 		return l.takeCensus(s)
 	}
 
 	shards, more := v.Touched(stepShards)
 	if more {
-		l.wake.send()
+		l.wake.Send()
 	}
 	s.stale = s.stale || len(shards) > 0
 	commands = restore.Step(v, shards)
@@ -160,6 +160,6 @@ func (l *leader) updateOrders() {
 	}
 	l.orders = orders
 	for _, s := range l.sessions {
-		s.wake.send()
+		s.wake.Send()
 	}
 }

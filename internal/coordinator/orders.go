@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/restore"
 )
@@ -20,7 +21,7 @@ type session struct {
 	node string
 	disk uint64
 	end  func()
-	wake signal
+	wake parallel.Signal
 
 	shards map[uint64]struct{}     // changed since the last orders
 	peers  map[string]bool         // those it needs, and whether it has their present record
@@ -31,7 +32,7 @@ type session struct {
 
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
 	s := &session{
-		node: h.Name, disk: h.Disk, end: end, wake: newSignal(),
+		node: h.Name, disk: h.Disk, end: end, wake: parallel.NewSignal(),
 		shards: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
 	}
 	maps.Copy(s.shards, v.Holding(h.Name).Shards)
@@ -46,13 +47,13 @@ func newSession(v *health.View, h *pb.Hello, end func()) *session {
 
 func (s *session) changed(shard uint64) {
 	s.shards[shard] = struct{}{}
-	s.wake.send()
+	s.wake.Send()
 }
 
 func (s *session) peerChanged(name string) {
 	if s.peers[name] {
 		s.peers[name], s.stale = false, true
-		s.wake.send()
+		s.wake.Send()
 	}
 }
 

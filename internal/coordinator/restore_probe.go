@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/units"
 )
@@ -22,7 +23,7 @@ type survey struct {
 	waiting map[string]*session
 	errors  map[string]string
 	rate    float64 // summed over the nodes that have answered
-	done    signal
+	done    parallel.Signal
 }
 
 // answer records a node's result. The survey may be nil, if it is over.
@@ -34,7 +35,7 @@ func (p *survey) answer(node string, result *pb.ProbeResult) {
 		p.errors[node] = result.Error
 	}
 	if delete(p.waiting, node); len(p.waiting) == 0 {
-		p.done.send()
+		p.done.Send()
 	}
 }
 
@@ -44,12 +45,12 @@ func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(no
 	order = proto.CloneOf(order)
 	order.Id = rand.Uint64()
 	unlock := l.lock()
-	p := &survey{waiting: maps.Clone(l.sessions), errors: map[string]string{}, done: newSignal()}
+	p := &survey{waiting: maps.Clone(l.sessions), errors: map[string]string{}, done: parallel.NewSignal()}
 	maps.DeleteFunc(p.waiting, func(node string, _ *session) bool { return !chosen(node) })
 	l.probes[order.Id] = p
 	for _, s := range p.waiting {
 		s.probes = append(s.probes, order)
-		s.wake.send()
+		s.wake.Send()
 	}
 	unlock()
 	defer func() {

@@ -107,7 +107,7 @@ func (l *leader) disconnect(s *session) {
 	}
 	delete(l.sessions, s.node)
 	l.view.Disconnect(s.node)
-	l.wake.send()
+	l.wake.Send()
 	if l.ctx.Err() == nil {
 		l.Log.Info("lost touch with a node", "node", s.node)
 	}
@@ -138,7 +138,7 @@ func (l *leader) take(s *session, report *pb.Report) {
 		l.probes[result.Id].answer(s.node, result)
 	}
 	if len(report.Replicas) > 0 {
-		l.wake.send()
+		l.wake.Send()
 	}
 }
 

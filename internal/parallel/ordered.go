@@ -1,5 +1,5 @@
-// Package parallel holds two small helpers for concurrent code: work whose results are used in
-// order, and a sleep that a context can end.
+// Package parallel holds small helpers for concurrent code: work whose results are used in
+// order, a sleep that a context can end, and a signal that wakes a loop.
 package parallel
 
 import (

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // A window bounds a copy's uploads, in number and in bytes. Only one goroutine enters it.
 type window struct {
 	room int64
-	left chan struct{} // signalled when an upload ends
+	left parallel.Signal // sent when an upload ends
 
 	mu           sync.Mutex
 	width, count int
@@ -27,7 +29,7 @@ type window struct {
 
 // newWindow returns a window that begins at the width which an earlier copy reached, if that is not zero.
 func newWindow(fileSize int64, width int) *window {
-	return &window{room: fullUploads * fileSize, width: cmp.Or(width, 2), left: make(chan struct{}, 1)}
+	return &window{room: fullUploads * fileSize, width: cmp.Or(width, 2), left: parallel.NewSignal()}
 }
 
 // enter waits until an upload may start. A file of any size may go alone.
@@ -64,8 +66,5 @@ func (w *window) leave(size int64, took time.Duration) {
 		w.width++
 	}
 	w.count, w.bytes = w.count-1, w.bytes-size
-	select {
-	case w.left <- struct{}{}:
-	default:
-	}
+	w.left.Send()
 }

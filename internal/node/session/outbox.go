@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -21,12 +22,12 @@ type Outbox struct {
 	latest map[uint64]*pb.ReplicaReport
 	unsent map[uint64]bool // each is in latest
 	queue  []uint64        // holds all of unsent, oldest first
-	wake   chan struct{}
+	wake   parallel.Signal
 }
 
 // NewOutbox returns an empty outbox.
 func NewOutbox() *Outbox {
-	return &Outbox{latest: map[uint64]*pb.ReplicaReport{}, unsent: map[uint64]bool{}, wake: make(chan struct{}, 1)}
+	return &Outbox{latest: map[uint64]*pb.ReplicaReport{}, unsent: map[uint64]bool{}, wake: parallel.NewSignal()}
 }
 
 // Put replaces the report on a shard, and sends it if it differs: at once, unless it only says that
@@ -45,7 +46,7 @@ func (o *Outbox) Put(report *pb.ReplicaReport) {
 		o.queue = append(o.queue, report.Shard)
 	}
 	if !downloading(was) || !downloading(report) || was.Replica != report.Replica || was.Epoch != report.Epoch {
-		o.signal()
+		o.wake.Send()
 	}
 }
 
@@ -59,13 +60,6 @@ func (o *Outbox) Forget(shard uint64) {
 	defer o.mu.Unlock()
 	delete(o.latest, shard)
 	delete(o.unsent, shard)
-}
-
-func (o *Outbox) signal() {
-	select {
-	case o.wake <- struct{}{}:
-	default:
-	}
 }
 
 // take returns the next message's reports, and whether more are waiting.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -69,10 +70,8 @@ func (c *Client) Run(ctx context.Context) {
 		} else {
 			c.Log.Debug("no session yet", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 		pause = min(2*pause, lastPause)
 	}
@@ -128,7 +127,7 @@ func (s *session) run(ctx context.Context) (err error) {
 		if first {
 			s.Log.Info("following the leading coordinator", "revision", batch.Revision, "shards", len(batch.Shards))
 			s.following.Store(true)
-			s.Outbox.signal()
+			s.Outbox.wake.Send()
 		}
 		batch = &pb.Orders{}
 	}
