@@ -32,8 +32,8 @@ func (r *backupRun) cut(ctx context.Context) error {
 	if err := r.informed(ctx); err != nil {
 		return err
 	}
-	r.cutting.Lock()
-	defer r.cutting.Unlock()
+	r.naming.Lock()
+	defer r.naming.Unlock()
 	plan, held, err := r.takeCut(ctx)
 	if errors.Is(err, cut.ErrNothing) {
 		return err

@@ -28,9 +28,9 @@ type leader struct {
 	// planning is held while a job is placed and its plan written, so that the next sees it whole.
 	planning sync.Mutex
 	listing  chan struct{} // holds a token for each stream that is reading file entries
-	// cutting is held while a backup takes a cut, so that its pauses do not run together with
-	// another's. Table changes share it, or a stream of them would void every cut.
-	cutting sync.RWMutex
+	// naming is held while a backup takes a cut or a restore checks its names, since a table change
+	// would void either. Changes share it. It also keeps two backups' pauses from running together.
+	naming sync.RWMutex
 
 	// Guarded by mu.
 	view     *health.View

@@ -78,18 +78,9 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	if response, err := l.attach(ctx, r); response != nil || err != nil {
 		return response, err
 	}
-	namesRevision, err := l.checkNames(r.Prefix, m.Tables)
-	if err != nil {
-		return nil, err
-	}
-	p, err := l.scatter(r, m.Split.Shards)
-	if err != nil {
-		return nil, err
-	}
-
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
-	job.SubmittedMs, job.ExemptNodes = submitted.UnixMilli(), p.absent
-	err = l.propose(&pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: namesRevision}}})
+	job.SubmittedMs = submitted.UnixMilli()
+	p, err := l.openJob(r, job, m)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +97,22 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	}
 	defer l.rlock()()
 	return &api.RestoreResponse{Job: l.describe(job)}, nil
+}
+
+// openJob checks a job's names, places its shards and records it. The caller holds the planning lock.
+func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.Manifest) (*scattered, error) {
+	l.naming.Lock()
+	defer l.naming.Unlock()
+	namesRevision, err := l.checkNames(r.Prefix, m.Tables)
+	if err != nil {
+		return nil, err
+	}
+	p, err := l.scatter(r, m.Split.Shards)
+	if err != nil {
+		return nil, err
+	}
+	job.ExemptNodes = p.absent
+	return p, l.propose(&pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: namesRevision}}})
 }
 
 // inspect reads and splits the manifest while every node tries the backup. It

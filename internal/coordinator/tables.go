@@ -45,9 +45,9 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 		case stuck != nil && time.Since(began) > changePatience:
 			return nil, refusal(stuck)
 		case len(commands) > 0:
-			l.cutting.RLock()
+			l.naming.RLock()
 			err := l.propose(commands...)
-			l.cutting.RUnlock()
+			l.naming.RUnlock()
 			if err == nil {
 				continue
 			}

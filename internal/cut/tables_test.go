@@ -10,17 +10,13 @@ import (
 	"github.com/longshore-db/longshore/api"
 )
 
-// A writer makes table after table, and names the latest in an index. A cut that
-// has the index's entry must have the table.
-func TestACutHasTheTablesMadeJustBeforeIt(t *testing.T) {
-	t.Parallel()
-	const backups = 12
-	c := newCluster(t, 3, 0)
+// keepCreating has writers make table after table, and name their latest in the table "index", until the test ends.
+func (c *cluster) keepCreating() {
 	c.run("table", "create", "index")
 	ctx, stop := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
+	c.t.Cleanup(running.Wait)
+	c.t.Cleanup(stop)
 	for w := range 4 {
 		running.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {
@@ -31,6 +27,14 @@ func TestACutHasTheTablesMadeJustBeforeIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A cut that has an entry of the index must have the table that it names.
+func TestACutHasTheTablesMadeJustBeforeIt(t *testing.T) {
+	t.Parallel()
+	const backups = 12
+	c := newCluster(t, 3, 0)
+	c.keepCreating()
 	var got tables
 	for i := 0; i < backups || len(got["index"]) == 0; i++ {
 		name := fmt.Sprint("cut-", i)
@@ -41,5 +45,16 @@ func TestACutHasTheTablesMadeJustBeforeIt(t *testing.T) {
 				t.Fatalf("backup %d names table %s in its index, but lacks it", i, table)
 			}
 		}
+	}
+}
+
+func TestARestoreStartsWhileTablesAreBeingMade(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, someBytes)
+	c.keepCreating()
+	for i := range 8 {
+		// Unlike the command, the call is not repeated if the catalog has changed.
+		_, err := c.Admin.Restore(c.ctx, &api.RestoreRequest{Url: c.Backups[0].URL, Prefix: fmt.Sprint("copy-", i, "/")})
+		c.must(err)
 	}
 }
