@@ -20,8 +20,8 @@ state at that one instant. The hold is then only a way to make success likely. I
 a leader, and the worst result is another try. The mark's commit need not even fit inside the hold: it only has to be
 queued before the writes are. Holding and marking 47 idle shards on 4 nodes took 12 ms.
 
-A frozen shard is refused, since its neighbour may already be taking its writes. Drops and renames are caught by reading
-the catalog after the marks.
+A frozen shard is refused, since its neighbour may already be taking its writes. Creates, drops and renames are caught by reading
+the catalog after the marks, and wait for a try that is under way. At first creates were not, which [the review](review.md) found.
 
 ## What survives
 

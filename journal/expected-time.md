@@ -99,7 +99,34 @@ last shard is not weighed again.
 
 Counting files assumes that larger files will go on raising the bytes a second, and no node knows how far its link allows that. They
 are trusted up to fourfold, so a backup whose later files are far larger is given too long while its tiny ones load. Trusting
-them fully would promise minutes for a restore of hours. A backup job still has the plain estimate, which was off by 55 and 94%.
+them fully would promise minutes for a restore of hours.
+
+### A backup's
+
+It was the bytes left over the last 3 s of rate. That rate is noisy and holds the slow start, and nothing was allowed for the last
+node or the manifest, so the end was about 0.8 s short. We recorded the board at every tick of four runs and replayed them. Worst
+errors, in percent, on a machine 50 to 60% busy:
+
+| Option | `even`, 30 nodes | `even`, 9 nodes | `slow-node`, 9 nodes |
+|---|---|---|---|
+| The plain estimate | 88 | 37, 46 | 92 |
+| The rate over the last 70% of the time | 66 | 37, 42 | 95 |
+| and 0.4 s for the tail | 69 | 20, 38 | 84 |
+| The fullest node's bytes, up to half a piece past the mean, and no tail | 74 | 23, 41 | 78 |
+| The rate of the node at the 90th percentile, and 0.4 s | 35 | 18, 18 | 85 |
+
+The last would promise too much wherever nodes really differ, so the third was built (`cut/tally.go`). It starts afresh when the
+limit changes or nothing flows. **A wrong guess:** the replay ended at the last piece and so left out the manifest, which the real
+runs showed to be another 0.35 s. Both figures are fitted to this one scenario. Every real run, each on a new seed:
+
+| Version | `even`, 30 nodes | `even`, 9 nodes | `slow-node`, 9 nodes |
+|---|---|---|---|
+| Before | 80 | 62, 61, 65 | 93 |
+| Without the manifest's time | 59 | 35, 33 | 54 |
+| As built, with the machine 63 to 83% busy | 51, 65 | 21, 28 | 44 |
+
+That still misses 15%. What remains is up to 1.2 s at the end, when the last of 30 nodes is later than the last of 9, and about 35% too long in
+the first 4 s. A slow node's pieces are overtaken only once another node is idle, and that wait is not counted.
 
 ## The bottleneck
 

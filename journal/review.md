@@ -142,8 +142,55 @@ A node's older files only lose the use of their filters until they are compacted
 ### Left
 
 - Backup files still carry a filter that nodes do not read, at 10 bits a key. Dropping it would change every generated backup's bytes.
-- The four-line wake-up of a channel is written in four packages, and `load` abridges its reasons with its own limit and separator.
+- `load` abridges its reasons with its own limit and separator.
 - The fault tests still spell out job states. `rig` keeps its own figures for P4 and P5 on purpose, to share no mistake with the planner.
 - `internal/load/pace` is also used by `upload`, so it is not quite `load`'s own.
 - `pairs.Read`, `links.Host.Dial` and `Rig.UploadDir` serve only tests, two of them in other packages.
-- The error for a failed restore names `job resume` twice.
+
+## What no review had read
+
+A third model that had written none of the code read the rest.
+
+**Read**, without their tests: `quorum`, `cut`, `catalog`, `health`, `node` with its three packages, `upload`, `lab/powercut`, `replication` but for
+`store.go` and `types.go`, and most of `coordinator` again. It found nothing to fix in `quorum`, `node`, `upload`, `replication` or the power-cut
+file system. Each fault below lies where two features meet.
+
+### Fixed
+
+| What went wrong | Now | Test |
+|---|---|---|
+| **A finished backup was deleted.** After `recover --catalog` from a coordinator that had missed the job's end, the job was still copying. It found its cut lost, and swept its files and pages from under the root | A sweep reads the root first, and deletes nothing if that names the job's pages. The job shows as failed, and says that the backup is whole | `TestARebuiltCatalogKeepsABackupThatItDidNotSeeSucceed` |
+| **A backup was not one cut.** Its tables were chosen before the cut, and one made or renamed into the selection meanwhile was left out in silence. Beside writers that create a table and then name it in an index, the first backup had the name without the table | Such a table voids the try. Table changes wait for a try under way | `TestACutHasTheTablesMadeJustBeforeIt`, `TestACutIsVoidIfItsTablesHaveChanged` |
+| Any create or rename between checking a restore's names and opening its job refused it, and the command began again. Beside four writers that create tables, an 8 MB restore took 1, 6 and 11 s to start. A larger one is open to that for longer | Table changes wait for that step too | `TestARestoreStartsWhileTablesAreBeingMade` |
+| `verify` summed a table that was dropped meanwhile as empty, and exited with 0. It also said that an empty created table equals its backup | The row says that it was dropped. A created table has no backup to equal | `TestATableDroppedWhileItIsVerifiedDoesNotPassAsEmpty` |
+| A paused backup that was not allowed to delete an old attempt went on to take a cut | It waits | None: found by reading |
+| A failed restore's error named `job resume` twice | Once | `TestAFailedJobIsToldOnceHowToResume` |
+
+The first test of each of the first three rows ran on real processes before its fix, and failed. The fault in `verify` was seen on real processes too,
+by pausing a node while a table was dropped; the test that is kept checks only the rule. [A backup's time left](expected-time.md) was also improved.
+
+For the new tables, these were passed over:
+
+| Option | Why not |
+|---|---|
+| Only void the try | Tables made every few milliseconds would void every try |
+| Only make table changes wait | A lock in one leader's memory proves nothing, and a create that has begun can still finish |
+| Choose the tables after the marks | Their shards may not have been held |
+
+### The design
+
+The duplicate finder lists 261 pairs and shows the first 200. Outside tests and generated code they are messages of the protocols, imports, lists of
+constants or errors, a few lines that set up a command, and one conversion of members that has a different type on each side. The
+wake-up of a channel, which three of these packages each had, is now `parallel.Signal`. `deadcode` finds in the product only what is listed under
+"Left" above, and the client's public `WithDialer`. The sweep and the tally each got a file of their own. Nothing here was worth replacing with a library.
+
+### Left
+
+These come from reading, and none was reproduced.
+
+- A cut is refused while any of its shards splits or merges. Under writes so heavy that some shard is always splitting, a backup stays
+  paused, and says why. The balancer could hold new splits back for a moment.
+- A copy that hangs in a system call, as on a dead mount, is overtaken only if there is no rate limit and another holder has finished a piece.
+- A rebuilt catalog does not leap past the lost one's job numbers. Nodes forget those when they are stopped for the rebuild.
+- A rename is not fenced in a shard that was given up as lost while it split or merged. If that shard's disks then return, a node that
+  remembers the old name can still use it.
