@@ -1,6 +1,11 @@
 package e2e
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -59,4 +64,46 @@ func TestDamagedFiles(t *testing.T) {
 		o.checkShapeAfter(faults)
 	}
 	o.checkData(want)
+}
+
+// withoutListing returns a URL of s at which, as in S3 without s3:ListBucket, a missing object is denied.
+func (o *operator) withoutListing(s sample) string {
+	store, err := url.Parse(o.store.endpoint)
+	o.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(store)
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.StatusCode != http.StatusNotFound {
+			return nil
+		}
+		defer r.Body.Close()
+		r.StatusCode, r.Body = http.StatusForbidden, io.NopCloser(strings.NewReader("<Error><Code>AccessDenied</Code></Error>"))
+		r.Header.Del("Content-Length")
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	o.Cleanup(server.Close)
+	return strings.Replace(s.url, o.store.endpoint, server.URL, 1)
+}
+
+// TestMissingFilesWithoutTheRightToList checks P6 where the store will not say that a file is missing.
+func TestMissingFilesWithoutTheRightToList(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	from := o.withoutListing(s)
+	o.up(3)
+	small := s.names()[slices.IndexFunc(s.names(), func(name string) bool { return len(s.files[name]) == 1 })]
+	var repairs []func()
+	for _, file := range slices.Concat(s.files[small], s.files[s.largest()]) {
+		repairs = append(repairs, o.edit(s.path(file), remove))
+	}
+	j := decodeOne[job](o.startRestore(from, "--id", "j").exits(1).says("is missing", "denied", "s3:ListBucket"))
+	if failed := o.tablesIn("failed"); j.TablesDone != j.Tables-2 || !slices.Contains(failed, small) || !strings.Contains(j.Reason, ".sst") {
+		t.Fatalf("the failed tables are %v, and the job is %+v", failed, j)
+	}
+	for _, repair := range repairs {
+		repair()
+	}
+	o.run("job", "resume", "j")
+	o.wait("j")
+	o.checkData(s.contents)
 }

@@ -65,6 +65,6 @@ copy. Shards of tiny files skip both steps, because rewriting keeps only pairs a
 ## Left
 
 - A cut exactly between two parts of a joined `.gz` or `.zst` file cannot be seen.
-- Without `s3:ListBucket`, a missing file pauses a restore as denied access, where it should fail it.
 
-Four more were left here, and fixed in [the review of the design](review.md#the-design-read-again).
+Four more were left here, and fixed in [the review of the design](review.md#the-design-read-again). A fifth, a missing file
+without `s3:ListBucket`, is in [the store client](store-client.md#a-missing-file-without-the-right-to-list).

@@ -43,3 +43,18 @@ load, but each time the job began exactly 10 s late. Data files are hedged, but 
 through the plain patient reader, which waited 10 s on a stalled body. At 0.2% of some 35 reads, that is about one run in 14, which
 three runs will usually miss. A body's first request is now left after 1 s of silence, at no cost to its patience; later requests
 keep the 10 s, so a slow store costs one extra request. The same seeds then took 1.06 and 1.05 x.
+
+## A missing file without the right to list
+
+S3 then answers 403, and the job paused with a reason that named the file and both causes. We took that for a blemish. A test with two tables' files
+missing showed a broken P6: after 30 s, 16 of 40 tables were done, where 38 could be. A denied file holds up every table of its shard, and enough
+of them look like an outage, in which their retries take the few requests that are sent.
+
+| Option | Verdict |
+|---|---|
+| Refuse a restore without the right to list | Breaks read-only roles that work today |
+| Call any denied file damaged if the root can be read | A policy or key that is wrong for the data alone should pause, and go on by itself |
+| The same, but only if a name that cannot exist is denied too | Chosen. With the right to list nothing changes, and without it the job fails, names both causes and can be resumed |
+
+A denied request now costs one or two more. `TestMissingFilesWithoutTheRightToList` ends in 6 s. Many archived or truly denied files can still hold up
+other tables, but that job is paused, says why, and goes on by itself.

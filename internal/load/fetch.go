@@ -197,16 +197,31 @@ func explain(ctx context.Context, store objstore.Store, f *file, err error) erro
 			return wrongSize(f, object.Size)
 		}
 	}
+	if errors.Is(err, objstore.ErrDenied) && deniesAbsence(ctx, store) {
+		return flaw(f.Name + " is missing, or access to it is denied (without s3:ListBucket, the store does not say which)")
+	}
 	if !errors.Is(err, fs.ErrNotExist) || errors.Is(err, objstore.ErrNoBucket) {
 		return err
 	}
 	// Without its root it is the whole backup that is away, as when a disk is not mounted.
-	root, err := store.Read(ctx, backup.RootName, 0, 1)
-	if err != nil {
+	if err := peek(ctx, store, backup.RootName); err != nil {
 		return fmt.Errorf("the backup cannot be reached; check that it is still at its URL: %w", err)
 	}
-	_ = root.Close()
 	return flaw(f.Name + " is missing")
+}
+
+// deniesAbsence reports whether the store serves the backup, and yet denies access to what is merely not there.
+func deniesAbsence(ctx context.Context, store objstore.Store) bool {
+	return peek(ctx, store, backup.RootName) == nil && errors.Is(peek(ctx, store, "absent-"+backup.NewID()), objstore.ErrDenied)
+}
+
+// peek returns why an object cannot be read, if it cannot.
+func peek(ctx context.Context, store objstore.Store, name string) error {
+	object, err := store.Read(ctx, name, 0, 1)
+	if err == nil {
+		_ = object.Close()
+	}
+	return err
 }
 
 // write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
