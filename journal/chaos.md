@@ -142,13 +142,19 @@ Power cuts treat a direct write as any other: it is lost unless its file is sync
 (`TestCutLosesColdWritesUntilTheirPackIsSynced`). The runs were on tmpfs, so they say nothing of a real disk's alignment rules or cache.
 Drops come once a job has succeeded, which may be after the healing. In two runs on three nodes, each node's packs ended at 338 to 346 MiB, for about 340 MiB of live tables.
 
-No seed is in the ordinary tests: with `-race`, on a busy machine, merely making the backups took over a minute.
+CI runs one seed without `-race`, which passed in 74 s on two cores of a busy machine. With `-race` it had not ended after four minutes.
 
 ## Damage in every run
 
 Every run now searches the logs, of coordinators too, and for set-aside disks and broken replicas as well as damaged files. A fault excuses only the
 process that it hit, from then on. Nothing is drawn from a seed for this. The first version excused too little, and failed 7 of 48 seeds: wiped and
 rolled-back disks rightly break replicas, and so does any restart of a node that was about to join a group.
+
+| Planted bug, with power cuts | Result |
+|---|---|
+| One node does not sync its packs | Caught by seed 0, as unexplained damage. Kept |
+| No node does | Seed 0 lost a table, which needs no log |
+| The record of a load is not synced | Missed by 8 seeds. Presumably later syncs of the same log cover it |
 
 ## Seed 71000: one lost disk counted as two
 
@@ -169,5 +175,7 @@ That had been ruled out because a rolled-back disk may have voted. But a joiner 
 `TestFaults` has always started missing replicas that way. A late split takes the empty replica's place. Until a member with data speaks to it, it reports
 that it is joining, so a shard with no such member still counts as lost. The tests are `TestAHalfThatWasSkippedStillVotes`,
 `TestAFounderThatWasOvertakenStillVotes` and `TestALateSplitTakesThePlaceOfAnEmptyHalf`. `TestASnapshotSkipsASplit` demanded the broken replica, and now demands a running one.
+
+With the fix, seeds 72000 to 72059 passed with all faults, and 73000 to 73069 with kills, pauses, partitions and full, wiped and rolled-back disks.
 
 One such case remains: a replica whose process dies while it installs a snapshot is broken, and counts as a lost disk until it has been replaced.
