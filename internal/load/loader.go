@@ -20,6 +20,7 @@ import (
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -52,7 +53,7 @@ type Loader struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	wake    chan struct{}
+	wake    parallel.Signal
 	reading slots // read-backs and inspections, which are bound by CPU
 	tidying slots
 	clients clients
@@ -87,7 +88,7 @@ func New(config Config) (*Loader, error) {
 	}
 	l := &Loader{
 		Config:   config,
-		wake:     make(chan struct{}, 1),
+		wake:     parallel.NewSignal(),
 		reading:  make(slots, readers(runtime.GOMAXPROCS(0))),
 		alarm:    time.NewTimer(0),
 		tidying:  make(slots, 16),

@@ -45,12 +45,7 @@ const (
 )
 
 // poke has the scheduler look for work.
-func (l *Loader) poke() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
+func (l *Loader) poke() { l.wake.Send() }
 
 // pokeAt has the scheduler look for work no later than at.
 func (l *Loader) pokeAt(now, at time.Time) {
