@@ -17,6 +17,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [How much a node has in flight](download-pacing.md)
 - [Direct, shared or adaptive downloads](shared-downloads.md)
 - [Nodes that only looked slow](false-slow-nodes.md)
+- [Nodes that go away and come back](absent-nodes.md)
 - [First tables, rate limits and jobs side by side](steering.md)
 - [Tables that are wanted first](first-tables.md)
 - [Saying when a restore will end](expected-time.md)

@@ -73,6 +73,35 @@ Wrong guesses on the way:
 - That the store has slack as soon as the working nodes' rates add up to less. At the moment when the greedy nodes finish, the starved
   ones have not yet sped up. Finished nodes now count for 3 s more.
 
+## Waiting taken for slowness
+
+One `request-bound` run in six (seed 52829106, beside three other benchmarks) moved 17 replicas with no fault, and ended one replica and
+one leader past 1.05. It had kept no logs, and the benchmark did not print whom a job names. It does now.
+
+Three more runs of that seed passed. But a build that logged every crawling node showed many healthy followers at a few bytes a second,
+for seconds on end, while their leaders were held up by the store. Only their flag `waiting` kept them from being named. The flag
+describes the last half second, and the evidence the last three or more. So in the moment that a leader began to send and the flag fell, all the
+waiting counted as slowness. The simulation repeats that, and names the node.
+
+| Option | Verdict |
+|---|---|
+| Let the benchmark accept 1.25 when a job names a node | No: it would pass every false verdict |
+| Name nobody while the store throttles | Not built. A slow node behind such a store would never be found |
+| Start the evidence again whenever the flag is up | Not built. A really slow node raises it now and then, in its trials of sharing |
+| Keep 1.05 even after a verdict | Not built. With 30 nodes that lead 14 shards each, the slow one would have to lead most of what it keeps |
+| **Take the time spent waiting out of the evidence, and judge only if half is left** | Chosen |
+
+Six more runs of the seed, on a machine 55 to 86% busy, logged both rules side by side. In two of them the old rule would have named
+one to four nodes, each of which had waited for 87% of the time. The new rule named none. That shows the cause at work in this
+scenario; it cannot prove that it was the cause of the first failure. Our guess had been that the node lost its share of the
+store, or that counting bytes on arrival was to blame. Neither was needed.
+
+The flag also erred the other way, twice, which reading found:
+
+- A node counted as waiting if it said so of *any* job, and a paused or finished job kept its last word. One such job hid every slow node.
+  Now a node waits only if it does in every job that it has work for.
+- A node that had asked for all its bytes counted as waiting, however slowly they came. Its last shard was never weighed again.
+
 ## What remains
 
 A node under 0.4 of the median counts as a fault whatever the cause, a neighbour that takes its core included. One between 0.4 and 1

@@ -39,5 +39,9 @@ file counts only while the backup's root is still there, so an unmounted disk is
 The first version counted wrong answers without resetting on good ones, and stray refusals among a large file's ranges could
 have added up; reading the code found that.
 
+A file that was cut short and read in ranges gave two wrong answers in turn: its size before the cut, and a refusal past it. So it was
+never called damaged, and its job stayed paused. [The independent check](independent-check.md) found that with a 2.4 MB file; our tests had cut only
+files of one range. A refused range now asks for the size, so that all ranges give the same answer.
+
 When a read-back fails, the loader hashes the pack again and reads each file directly. Only bytes with the right hash can be
 blamed on the backup, and all of a shard's damaged tables are found in that one pass.
