@@ -46,11 +46,14 @@ var pairHashers = sync.Pool{New: func() any { return new(pairHasher) }}
 // hashPair is the XXH3-64 of the key and then the value, each preceded by its
 // length as four little-endian bytes.
 func hashPair(key, value []byte) uint64 {
+	const small = 512 // clearing this much stack costs less than a visit to the pool
+	if 8+len(key)+len(value) <= small {
+		var buffer [small]byte
+		return xxh3.Hash(append(appendHead(buffer[:0], key, value), value...))
+	}
 	h := pairHashers.Get().(*pairHasher)
 	defer pairHashers.Put(h)
-	b := binary.LittleEndian.AppendUint32(h.buffer[:0], uint32(len(key)))
-	b = append(b, key...)
-	b = binary.LittleEndian.AppendUint32(b, uint32(len(value)))
+	b := appendHead(h.buffer[:0], key, value)
 	if len(b)+len(value) <= cap(b) {
 		return xxh3.Hash(append(b, value...))
 	}
@@ -58,4 +61,10 @@ func hashPair(key, value []byte) uint64 {
 	_, _ = h.stream.Write(b) // hashing cannot fail
 	_, _ = h.stream.Write(value)
 	return h.stream.Sum64()
+}
+
+// appendHead appends all that is hashed before the value.
+func appendHead(b, key, value []byte) []byte {
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(key)))
+	return binary.LittleEndian.AppendUint32(append(b, key...), uint32(len(value)))
 }

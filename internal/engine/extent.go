@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -61,6 +62,47 @@ func (r extentReader) Size() int64 { return r.size }
 func (r extentReader) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
 	handle := objstorage.MakeNoopReadHandle(r)
 	return &handle
+}
+
+// scanWindow is small enough to stay in a core's cache.
+const scanWindow = 128 << 10
+
+var scanWindows = sync.Pool{New: func() any { return new([scanWindow]byte) }}
+
+// scanReader is an extentReader that reads ahead, for one goroutine.
+type scanReader struct {
+	extentReader
+	buffer     *[scanWindow]byte
+	start, end int64 // what buffer holds
+}
+
+func newScanReader(store *packStore, x extent) *scanReader {
+	return &scanReader{extentReader: extentReader{store, x}, buffer: scanWindows.Get().(*[scanWindow]byte)}
+}
+
+func (r *scanReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
+	if end := offset + int64(len(p)); offset < r.start || end > r.end {
+		ahead := min(offset+scanWindow, r.size)
+		if end >= ahead {
+			return r.extentReader.ReadAt(ctx, p, offset)
+		}
+		r.start, r.end = 0, 0
+		if err := r.extentReader.ReadAt(ctx, r.buffer[:ahead-offset], offset); err != nil {
+			return err
+		}
+		r.start, r.end = offset, ahead
+	}
+	copy(p, r.buffer[offset-r.start:])
+	return nil
+}
+
+func (r *scanReader) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	return new(objstorage.MakeNoopReadHandle(r))
+}
+
+func (r *scanReader) Close() error {
+	scanWindows.Put(r.buffer)
+	return nil
 }
 
 func (s *packStore) ReadObject(_ context.Context, name string) (remote.ObjectReader, int64, error) {

@@ -17,15 +17,22 @@ type TableTotals struct {
 	backup.Totals
 }
 
+// tableSums takes pairs in key order.
+type tableSums []TableTotals
+
+func (s *tableSums) add(key, value []byte) {
+	table, userKey := keys.Decode(key)
+	if len(*s) == 0 || (*s)[len(*s)-1].Table != table {
+		*s = append(*s, TableTotals{Table: table})
+	}
+	(*s)[len(*s)-1].AddPair(userKey, value)
+}
+
 // Totals reads span back and sums each table that has a pair in it, in order of id.
 func (v *View) Totals(ctx context.Context, span keys.Span) ([]TableTotals, error) {
-	var tables []TableTotals
+	var tables tableSums
 	err := v.Each(ctx, span, func(key, value []byte) error {
-		table, userKey := keys.Decode(key)
-		if len(tables) == 0 || tables[len(tables)-1].Table != table {
-			tables = append(tables, TableTotals{Table: table})
-		}
-		tables[len(tables)-1].AddPair(userKey, value)
+		tables.add(key, value)
 		return nil
 	})
 	if err != nil {

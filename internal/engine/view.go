@@ -25,15 +25,20 @@ func (l *Lease) View() (view *View, err error) {
 	err = l.shared(func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		origin, err := l.engine.data.NewIter(nil)
-		if err != nil {
-			return err
-		}
-		view = &View{engine: l.engine, span: l.Span(), origin: origin}
-		l.engine.views.Store(view, nil)
-		return nil
+		view, err = l.engine.newView(l.Span())
+		return err
 	})
 	return view, err
+}
+
+func (e *Engine) newView(span keys.Span) (*View, error) {
+	origin, err := e.data.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	view := &View{engine: e, span: span, origin: origin}
+	e.views.Store(view, nil)
+	return view, nil
 }
 
 // Span returns the lease's span at the time of the view.
@@ -53,7 +58,6 @@ func (v *View) Close() {
 // Each calls visit, in key order, for the pairs that lie in both span and the view, and stops at
 // its first error. The slices are valid only during the call.
 func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value []byte) error) error {
-	const checkEvery = 256 << 10 // bytes between looks at the contexts
 	e := v.engine
 	if err := e.enter(); err != nil {
 		return err
@@ -70,15 +74,22 @@ func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value [
 	return e.walk(iter, span, func(key, value []byte) error {
 		if unchecked += len(key) + len(value); unchecked >= checkEvery {
 			unchecked = 0
-			if err := ctx.Err(); err != nil {
+			if err := e.interrupted(ctx); err != nil {
 				return err
-			}
-			if e.ctx.Err() != nil {
-				return ErrClosed
 			}
 		}
 		return visit(key, value)
 	})
+}
+
+// checkEvery is how many bytes a walk reads between calls of interrupted.
+const checkEvery = 256 << 10
+
+func (e *Engine) interrupted(ctx context.Context) error {
+	if ctx.Err() == nil && e.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return ctx.Err()
 }
 
 func (v *View) iterator(span keys.Span) (*pebble.Iterator, error) {

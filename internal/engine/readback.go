@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/rangekey"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+// errNeedsMerging says that a span is more than a run of pairs in attached files.
+var errNeedsMerging = errors.New("only the database's iterator can tell what the span holds")
+
+// ReadBack is a view for summing a lease that has just been loaded.
+//
+// The database's iterator puts every block in the cache, which costs more than reading it. So
+// Pebble is asked what makes up the span. If that is attached files and nothing else, they are read
+// as that iterator would read them, with the place, prefix and bounds that Pebble has on record, but
+// into buffers that are used again.
+type ReadBack struct {
+	view  *View                  // keeps the files on disk
+	files []*pebble.ExternalFile // in key order; none unless they are all that the view holds
+}
+
+// ReadBack captures the lease's contents. Its cost grows with all of the engine's files.
+func (l *Lease) ReadBack() (r *ReadBack, err error) {
+	err = l.exclusively(func() error {
+		view, err := l.engine.newView(l.Span())
+		if err == nil {
+			r = &ReadBack{view, l.engine.onlyAttached(l.Span())}
+		}
+		return err
+	})
+	return r, err
+}
+
+// onlyAttached returns the attached files in span, if it is known to hold no other record of any kind.
+func (e *Engine) onlyAttached(span keys.Span) (files []*pebble.ExternalFile) {
+	err := e.data.ScanInternal(e.ctx, block.CategoryUnknown, span.Start, span.End,
+		func(*pebble.InternalKey, pebble.LazyValue, pebble.IteratorLevel) error { return errNeedsMerging },
+		func(_, _ []byte, _ pebble.SeqNum) error { return errNeedsMerging },
+		func(_, _ []byte, _ []rangekey.Key) error { return errNeedsMerging },
+		nil,
+		func(file *pebble.ExternalFile) error { files = append(files, file); return nil })
+	if err != nil {
+		return nil
+	}
+	return files
+}
+
+// Span returns the lease's span when it was captured.
+func (r *ReadBack) Span() keys.Span { return r.view.Span() }
+
+// Close lets go of the data. Calls of Totals must have returned.
+func (r *ReadBack) Close() { r.view.Close() }
+
+// Totals gives the same result as View.Totals, to which it leaves whatever is unusual or unreadable.
+func (r *ReadBack) Totals(ctx context.Context, span keys.Span) ([]TableTotals, error) {
+	if tables, err := r.sumFiles(ctx, span); err == nil {
+		return tables, nil
+	}
+	return r.view.Totals(ctx, span)
+}
+
+func (r *ReadBack) sumFiles(ctx context.Context, span keys.Span) (tables tableSums, err error) {
+	if len(r.files) == 0 {
+		return nil, errNeedsMerging
+	}
+	e := r.view.engine
+	if err := e.enter(); err != nil {
+		return nil, err
+	}
+	defer e.leave()
+	var buffers sstable.BufferPool
+	buffers.Init(4) // two levels of index, and a block as stored and as decompressed
+	defer buffers.Release()
+	first, _ := slices.BinarySearchFunc(r.files, span.Start, func(f *pebble.ExternalFile, key []byte) int { return bytes.Compare(f.EndKey, key) })
+	for _, file := range r.files[first:] {
+		if bytes.Compare(file.StartKey, span.End) >= 0 {
+			break
+		}
+		if err := e.sumFile(ctx, file, span, &buffers, &tables); err != nil {
+			return nil, err
+		}
+	}
+	return tables, nil
+}
+
+// sumFile adds the pairs that file shows in span.
+func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span keys.Span, buffers *sstable.BufferPool, tables *tableSums) error {
+	bounds := keys.Span{Start: file.StartKey, End: file.EndKey}
+	if file.EndKeyIsInclusive {
+		bounds.End = successor(file.EndKey)
+	}
+	if span = span.Intersect(bounds); isEmpty(span) {
+		return nil
+	}
+	reader, err := sstable.NewReader(ctx, newScanReader(e.packs, parseExtent(file.ObjName)), e.readerOptions)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	iter, err := attachedIter(ctx, reader, file, span, buffers)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = iter.Close() }()
+	var previous []byte
+	unchecked := checkEvery
+	for kv := iter.SeekGE(span.Start, 0); kv != nil; kv = iter.Next() {
+		key := kv.K.UserKey
+		if kv.Kind() != sstable.InternalKeyKindSet || bytes.Compare(key, previous) <= 0 {
+			return errNeedsMerging
+		}
+		previous = append(previous[:0], key...)
+		value, _, err := kv.Value(nil)
+		if unchecked += len(key) + len(value); err == nil && unchecked >= checkEvery {
+			unchecked, err = 0, e.interrupted(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		tables.add(key, value)
+	}
+	return iter.Error()
+}
+
+// attachedIter opens span of file with the settings that the database's own iterator gives it.
+func attachedIter(ctx context.Context, reader *sstable.Reader, file *pebble.ExternalFile, span keys.Span, buffers *sstable.BufferPool) (sstable.Iterator, error) {
+	hideObsolete, filters := reader.TryAddBlockPropertyFilterForHideObsoletePoints(1, 0, nil)
+	filterer, err := sstable.IntersectsTable(filters, nil, reader.UserProperties, file.SyntheticSuffix)
+	if err != nil {
+		return nil, err
+	}
+	if filterer == nil {
+		return nil, errNeedsMerging
+	}
+	return reader.NewPointIter(ctx, sstable.IterOptions{
+		Lower: span.Start,
+		Upper: span.End,
+		Transforms: sstable.IterTransforms{
+			SyntheticPrefixAndSuffix: sstable.MakeSyntheticPrefixAndSuffix(file.SyntheticPrefix, file.SyntheticSuffix),
+			HideObsoletePoints:       hideObsolete,
+		},
+		Filterer:       filterer,
+		Env:            sstable.ReadEnv{Block: block.ReadEnv{BufferPool: buffers}},
+		ReaderProvider: sstable.MakeTrivialReaderProvider(reader),
+		BlobContext:    sstable.AssertNoBlobHandles,
+	})
+}
