@@ -3,3 +3,5 @@
 package engine
 
 func bypassCache(uintptr) {}
+
+func preferHugePages([]byte) {}

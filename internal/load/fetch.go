@@ -15,14 +15,13 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
 )
 
 const (
 	bufferSize = 128 << 10
-	// A cold write waits for the disk, so it has to be worth the trip.
-	coldBufferSize = 1 << 20
 
 	// A file is damaged once the store has given the same wrong answer convincing times in a row,
 	// over convincingTime. Bits flipped on the way do not repeat themselves.
@@ -31,9 +30,8 @@ const (
 )
 
 var (
-	buffers     = sync.Pool{New: func() any { return new([bufferSize]byte) }}
-	coldBuffers = sync.Pool{New: func() any { return new([coldBufferSize]byte) }}
-	errStalled  = errors.New("the store has stopped sending data; check the store and the network")
+	buffers    = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	errStalled = errors.New("the store has stopped sending data; check the store and the network")
 )
 
 // flaw is an answer from the store that does not fit a file's entry.
@@ -230,9 +228,12 @@ func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
 	if d.cold && p.to-p.from == p.file.Size && p.file.Size >= partSize {
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
-		buffer := coldBuffers.Get().(*[coldBufferSize]byte)
-		defer coldBuffers.Put(buffer)
-		return d.stream(p, h, body, buffer[:], d.pack.file.WriteCold)
+		buffer, err := engine.NewColdBuffer()
+		if err != nil {
+			return 0, err
+		}
+		defer buffer.Release()
+		return d.stream(p, h, body, buffer.Bytes, d.pack.file.WriteCold)
 	}
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
