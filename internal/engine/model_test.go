@@ -18,6 +18,8 @@ import (
 
 const modelTables, modelKeys = 12, 40
 
+var modelSection = keys.Span{Start: keys.Encode(3, userKey(20)), End: keys.Encode(8, userKey(20))}
+
 // model runs random operations on an engine and on a map, and cuts the power now and then.
 type model struct {
 	*testing.T
@@ -259,6 +261,7 @@ func (m *model) verify() {
 		if !maps.Equal(got, sums) {
 			m.Fatalf("totals are %v, want %v", got, sums)
 		}
+		readBackAgrees(m, lease, everything, modelSection)
 		for range 50 {
 			if key := m.key(); lease.Span().Contains(key) {
 				value, found, err := lease.Get(key)

@@ -3,7 +3,9 @@ package engine
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -32,5 +34,24 @@ func TestColdWritesReadBackWhateverTheirAlignment(t *testing.T) {
 			t.Errorf("on %s, a write past the end succeeded", name)
 		}
 		check(t, pack.Close())
+	}
+}
+
+func TestColdBuffersAreAlignedAndApart(t *testing.T) {
+	var buffers []*ColdBuffer
+	for i := range 5 {
+		b := must(NewColdBuffer())
+		defer b.Release()
+		if len(b.Bytes) != coldBufferSize || uintptr(unsafe.Pointer(&b.Bytes[0]))%coldBufferSize != 0 {
+			t.Fatalf("buffer %d has %d bytes at %p", i, len(b.Bytes), b.Bytes)
+		}
+		b.Bytes[0] = byte(i)
+		buffers = append(buffers, b)
+		runtime.GC() // which may drop the page's other buffer, and must keep this one
+	}
+	for i, b := range buffers {
+		if b.Bytes[0] != byte(i) {
+			t.Errorf("buffer %d was overwritten", i)
+		}
 	}
 }

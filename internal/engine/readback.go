@@ -62,7 +62,7 @@ func (r *ReadBack) Close() { r.view.Close() }
 
 // Totals gives the same result as View.Totals, to which it leaves whatever is unusual or unreadable.
 func (r *ReadBack) Totals(ctx context.Context, span keys.Span) ([]TableTotals, error) {
-	if tables, err := r.sumFiles(ctx, span); err == nil {
+	if tables, err := r.sumFiles(ctx, span.Intersect(r.Span())); err == nil {
 		return tables, nil
 	}
 	return r.view.Totals(ctx, span)
