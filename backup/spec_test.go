@@ -46,7 +46,7 @@ func TestWorkedChecksum(t *testing.T) {
 func TestChecksumAtEverySize(t *testing.T) {
 	text := strings.Repeat("0123456789abcdefg", 8000)
 	for _, keySize := range []int{1, 8183, 8184, 8185, 8190, backup.MaxKey} {
-		for _, valueSize := range []int{0, 1, 240, 8182, 8183, 8184, 100_000} {
+		for _, valueSize := range []int{0, 1, 240, 503, 504, 8182, 8183, 8184, 100_000} {
 			key, value := text[:keySize], text[3:][:valueSize]
 			var totals backup.Totals
 			if totals.AddPair([]byte(key), []byte(value)); totals.Checksum != xxh3.Hash(specPair(key, value)) {
