@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 // checkpoints gathers the replicas whose applied index is not recorded, so that one
 // SyncData serves them all.
 type checkpoints struct {
-	wake, hurry chan struct{}
+	wake, hurry parallel.Signal
 	bytes       atomic.Int64
 
 	mu      sync.Mutex
@@ -32,7 +34,7 @@ type checkpoints struct {
 // note is called by a replica that has applied a command.
 func (c *checkpoints) note(r *replica, size int) {
 	if c.bytes.Add(int64(size)+itemOverhead) > checkpointBytes {
-		signal(c.hurry)
+		c.hurry.Send()
 	}
 	if !r.unrecorded {
 		r.unrecorded = true
@@ -44,7 +46,7 @@ func (c *checkpoints) add(groups ...*Group) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.waiting = append(c.waiting, groups...)
-	signal(c.wake)
+	c.wake.Send()
 }
 
 func (c *checkpoints) take() []*Group {

@@ -90,7 +90,7 @@ func Open(config Config) (*Host, error) {
 		config: config, incarnation: newRun(),
 		cache: budget{limit: cacheBytes}, proposals: budget{limit: proposalBytes}, inbound: budget{limit: inboundBytes},
 		sendSlots: make(chan struct{}, snapshotSlots), receiveSlots: make(chan struct{}, snapshotSlots),
-		checkpoints: checkpoints{wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)},
+		checkpoints: checkpoints{wake: parallel.NewSignal(), hurry: parallel.NewSignal()},
 		groups:      map[uint64][]*Group{}, peers: map[string]*peer{},
 	}
 	logs, err := loadLogs(config.DB, &h.cache)
@@ -270,14 +270,6 @@ func (h *Host) sleep(ctx context.Context, beats float64) bool {
 
 func (h *Host) span(beats float64) time.Duration {
 	return time.Duration(beats * float64(h.config.Beat))
-}
-
-// signal wakes whoever waits on a channel with room for one, now or later.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 var errStopped = errors.New("the replica has stopped")

@@ -44,7 +44,7 @@ func (p *peer) sendLoop() {
 		}
 		p.host.sleep(p.ctx, pause)
 		pause = min(2*pause, 1)
-		signal(p.wake)
+		p.wake.Send()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -34,7 +35,7 @@ type peer struct {
 	host *Host
 	node string
 	live atomic.Bool
-	wake chan struct{}
+	wake parallel.Signal
 
 	ctx    context.Context // ends when the peer is forgotten
 	cancel context.CancelFunc
@@ -66,7 +67,7 @@ func (h *Host) peer(node string, watcher *Group) *peer {
 	defer h.mu.Unlock()
 	p := h.peers[node]
 	if p == nil {
-		p = &peer{host: h, node: node, wake: make(chan struct{}, 1), watchers: map[*Group]struct{}{}}
+		p = &peer{host: h, node: node, wake: parallel.NewSignal(), watchers: map[*Group]struct{}{}}
 		p.ctx, p.cancel = context.WithCancel(h.ctx)
 		p.live.Store(true)
 		h.peers[node] = p
@@ -80,7 +81,7 @@ func (h *Host) peer(node string, watcher *Group) *peer {
 		if len(p.watchers) == 0 {
 			p.silence.beats, p.beatDue = 0, true
 			p.judgeLocked(false, false)
-			signal(p.wake)
+			p.wake.Send()
 		}
 		p.watchers[watcher] = struct{}{}
 	}
@@ -141,7 +142,7 @@ func (p *peer) send(e *wire.Envelope) bool {
 	defer p.mu.Unlock()
 	p.queue = append(p.queue, data)
 	p.queued += len(data)
-	signal(p.wake)
+	p.wake.Send()
 	return true
 }
 
@@ -159,7 +160,7 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 	defer p.mu.Unlock()
 	if !p.silence.heard() || p.deaf && !frame.Deaf || frame.WantsBeats && !p.wantsBeats {
 		p.beatDue = true
-		signal(p.wake)
+		p.wake.Send()
 	}
 	p.address = cmp.Or(frame.FromAddress, p.address)
 	p.silence.end(restarted)
@@ -192,7 +193,7 @@ func (p *peer) beat(now int64) bool {
 	}
 	if now%frameEvery == 0 && (len(p.watchers) > 0 || p.wantsBeats) {
 		p.beatDue = true
-		signal(p.wake)
+		p.wake.Send()
 	}
 	return true
 }
