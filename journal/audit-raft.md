@@ -66,6 +66,27 @@ In the failure that remains the entry had committed, after the test's minute: an
 time. A node that is silent for 2.5 s still makes a write's outcome unknown, so the last test can still fail on such a machine.
 In an earlier batch with the old code it failed 4 times in 30, once in that way.
 
+### The same three again
+
+Each was later made to fail under the race detector, on one core beside busy loops. No wrong answer was seen, and no group stood still: the long entries were
+on their way or applied when the minute ended. The node test's disks in memory stalled for over 4 s on a write of 2 MiB, or a node was silent for 2.5 s, and
+either rightly makes a write unknown. So the tests were changed, and not the system.
+
+- The replication tests' minute no longer counts time in which the waiting test was due to run and had no CPU. On an idle machine it is about the same minute.
+- The node test has real folders and a minute for each call. It repeats a call, ten times at most, only if a node has logged a peer as not live or the error says that a node
+  does not answer. Otherwise an unknown outcome fails it, as before.
+
+| Failures | Busy loops, and tests, on the core | Before | After |
+|---|---|---|---|
+| `TestCommandLimits` | 24, 1 | 2 of 2 | 0 of 1, in 304 s |
+| `TestALongEntryCrossesASlowLink` | 70, 3 | 2 of 8 | 0 of 6 |
+| `TestReadsAndWritesThroughAnyNode` | 7, 1 | 1 of 4 | 0 of 8 |
+| The same | 12, 1 | 2 of 3 | 0 of 6 |
+| The same | 16, 2 | 2 of 2 | **1 failed, and 1 was stopped after four minutes** |
+
+In the last row four nodes share a twentieth of a core, and ten tries in a row did not get the write through. A router's 2.5 s does not adapt as a peer's limit does. Making it
+adapt would slow clients' failover, for machines on which nothing else works either. Repeating unknown writes without real folders was not enough, as each copy made the next slower.
+
 ## The 31 unknown writes
 
 That run's logs were gone, so we ran the same harness again without faults, recording each error.

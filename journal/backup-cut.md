@@ -67,6 +67,10 @@ when all nodes start at once. Four fifths were reads, as in the workload, so the
 at 1 MiB/s and doubling every 250 ms did not settle it: p99 went from 29 to 65 and from 10 to 25 ms on a busier machine, the slow
 operations came later, and the backup took 1.41 times its floor instead of 1.2. That was dropped.
 
+A later guess was the links: a node has up to 72 uploads, and a small message waits for its share. A build that logged the wait which the links impose on each message under 1 kB
+did not bear that out. Its p99 was 3.1 ms in the first 2 s and about 1 ms afterwards, against 2.7 and 1 ms in the restore of `busy`, which meets its goal. That was one run each, at a load average
+over 100, which may have kept the links less full. The next suspect is CPU at the start, when 30 nodes each make up to 15 files at once on the same 32 cores. It is untested, and nothing was changed.
+
 ## Wrong guesses
 
 - **My first test of the cut proved nothing.** It passed three times with the hold and the check both removed: on loopback
