@@ -108,7 +108,7 @@ A killed import left its files, and the rerun stored a second set beside them. W
 
 The mark is deleted before the root is sent, not after. A kill between the two then leaves garbage, where the other order would leave a finished
 backup marked. The winner deletes a mark first, and a writer that misses its mark sends no root, in case the winner's has been removed meanwhile.
-A store that forbids deleting keeps the marks of finished backups too. The price of waiting for success is that a rerun needs room for both sets.
+Where deleting is forbidden the mark is emptied; at first it stayed, and another model showed that a later import could then delete a backup whose root was set aside. The price of waiting for success is that a rerun needs room for both sets.
 
 `backup` needed nothing: its job outlives the command and every process, and sweeps its own folders. Neither writer uses multipart uploads.
 

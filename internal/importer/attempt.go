@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -45,8 +46,11 @@ func (a *attempt) PutNew(ctx context.Context, name string, root io.ReadSeeker) e
 		return fmt.Errorf("this import's files are being deleted, or cannot be read: %w", err)
 	}
 	_ = mark.Close() // only its presence matters
-	// A store that forbids deleting can still take a backup.
-	if err := a.Delete(ctx, markName(a.id)); err != nil && !errors.Is(err, objstore.ErrDenied) {
+	// A store that forbids deleting can still take a backup. An empty mark is none.
+	if err = a.Delete(ctx, markName(a.id)); errors.Is(err, objstore.ErrDenied) {
+		err = a.Put(ctx, markName(a.id), strings.NewReader(""))
+	}
+	if err != nil && !errors.Is(err, objstore.ErrDenied) {
 		return err
 	}
 	a.rootSent = true
@@ -76,7 +80,7 @@ func (a *attempt) discard(ctx context.Context) error {
 func sweepUnfinished(ctx context.Context, store Store, winner string) error {
 	var ids []string
 	err := store.List(ctx, "pages", func(e objstore.Entry) {
-		if found := markPattern.FindStringSubmatch(e.Name); found != nil && found[1] != winner {
+		if found := markPattern.FindStringSubmatch(e.Name); found != nil && e.Size > 0 && found[1] != winner {
 			ids = append(ids, found[1])
 		}
 	})

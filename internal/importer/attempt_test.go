@@ -182,3 +182,21 @@ func TestAStoreThatForbidsDeletingTakesABackupAndNamesWhatIsLeft(t *testing.T) {
 		t.Error("the backup differs from the input")
 	}
 }
+
+func TestABackupMadeWithoutTheRightToDeleteIsNoLeftover(t *testing.T) {
+	store, dir := openFolder(t)
+	_, text := shuffled(5, 40)
+	mustImport(t, interrupted{store, func(verb, _ string) error {
+		if verb == "delete" {
+			return objstore.ErrDenied
+		}
+		return nil
+	}}, text)
+	if err := os.Rename(filepath.Join(dir, backup.RootName), filepath.Join(dir, "aside.json")); err != nil {
+		t.Fatal(err)
+	}
+	mustImport(t, store, text)
+	if left := attempts(dir); len(left) != 4 {
+		t.Errorf("of two finished backups, only %s is left", strings.Join(left, " "))
+	}
+}

@@ -109,9 +109,9 @@ func TestRefusedInputLeavesNothing(t *testing.T) {
 type memory struct{ backuptest.Memory }
 
 func (m *memory) List(_ context.Context, folder string, each func(objstore.Entry)) error {
-	for name := range m.Objects() {
+	for name, data := range m.Objects() {
 		if strings.HasPrefix(name, folder+"/") {
-			each(objstore.Entry{Name: name})
+			each(objstore.Entry{Name: name, Size: int64(len(data))})
 		}
 	}
 	return nil
