@@ -191,6 +191,22 @@ func TestAFounderThatWasOvertakenStillVotes(t *testing.T) {
 	c.agree(1, 5)
 }
 
+// It looks like a replica that missed the split, but it has acknowledged writes.
+func TestAHalfThatItsDiskHasForgottenWaitsForEveryone(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	old := c.image("c")
+	c.serve(1, 1, 1)
+	c.split(1, keys.Encode(1, []byte("k04")), 2)
+	want := c.fill("t1", 10, "v")
+	c.awaitState(2, pb.ReplicaReport_RUNNING, "a", "b", "c")
+	c.cut("a", "c")
+	c.machines["c"].disk = old
+	c.start("c")
+	c.await("b's campaign makes c wait for a", func() bool { return slices.Equal(c.reports["c"][2].GetWaitingFor(), []string{"a"}) })
+	c.start("a")
+	c.expect("t1", want)
+}
+
 func TestALateSplitTakesThePlaceOfAnEmptyHalf(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.load(1, keys.TableSpan(1))
