@@ -36,5 +36,10 @@ sooner or later, and before loading that is free.
 In the simulation, a node that stood still until it had lost its work, and then recovered, used to end with the 8 replicas that it had
 kept. Its test now demands twice that.
 
+[A review](last-review.md) then broke both rules in the simulation. A node that crashed every few seconds began a new wait each time, so half the tables
+were ready at step 634 to 713, not 516; its absences now add up until it has stayed for 30 s, and it takes no work
+until it has been back for as long as it was away. And a node that was still stalled, but said
+that it was waiting, kept its trial replica for ever. A named node now loses its work after 30 slow seconds, whatever it says.
+
 The first version raised the speed for all purposes. Reading it again showed two faults before any run did: the node would have been given
 another slow node's whole queue, and two such nodes would have passed one replica back and forth until either was measured.

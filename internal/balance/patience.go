@@ -46,7 +46,8 @@ func (r *Round) newPatience() patience {
 	return p
 }
 
-func (p patience) with(s *pb.Shard) time.Duration {
+// with returns the wait for a replica of s. The time that its node has lately missed counts as waited.
+func (p patience) with(s *pb.Shard, missed time.Duration) time.Duration {
 	if s.Job == 0 && !s.Published {
 		return p.least // a table is being created
 	}
@@ -55,11 +56,11 @@ func (p patience) with(s *pb.Shard) time.Duration {
 		switch {
 		case !Owns(job, s):
 		case s.Published:
-			wait = min(wait, p.spare[job.Number])
+			wait = min(wait, p.spare[job.Number]-missed)
 		case s.Content.GetPriority() == 0:
 			return p.least
 		default:
-			wait = min(wait, p.spare[job.Number], hiddenPatience)
+			wait = min(wait, min(p.spare[job.Number], hiddenPatience)-missed)
 		}
 	}
 	return max(wait, p.least)

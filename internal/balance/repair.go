@@ -89,7 +89,7 @@ func Owns(job *pb.JobRecord, s *pb.Shard) bool {
 
 func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, p patience) bool {
 	v := r.View
-	return v.Ruined(s, replica) || replica.Abandoned || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > p.with(s)
+	return v.Ruined(s, replica) || replica.Abandoned || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > p.with(s, v.Status(replica.Node).Missed)
 }
 
 // replace moves a replica if the shard can fill a new one. If it cannot and

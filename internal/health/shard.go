@@ -72,7 +72,14 @@ func (v *View) Voters(s *pb.Shard, without string) (count int) {
 
 // Lost reports whether too few of a sealed shard's voters remain for it ever to commit again.
 func (v *View) Lost(s *pb.Shard) bool {
-	return s.State == pb.Shard_SEALED && v.Voters(s, "") <= catalog.Copies/2
+	voters := v.Voters(s, "")
+	for _, r := range s.Members() {
+		// One that missed its group's beginning has no data yet, but votes for a member that has.
+		if voters > 0 && !r.Joiner && !v.Ruined(s, r) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING {
+			voters++
+		}
+	}
+	return s.State == pb.Shard_SEALED && voters <= catalog.Copies/2
 }
 
 // Serves reports whether a sealed shard can answer clients, as far as is known.

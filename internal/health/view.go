@@ -47,10 +47,12 @@ type Status struct {
 	Piled int64
 	// Worked is when it last reported while it had something to load.
 	Worked time.Time
+	// Missed is the length of its earlier absences, since it last stayed for Memory. It is reset when it next leaves.
+	Missed time.Duration
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
 
-	since   time.Time                    // when it stopped being live
+	since   time.Time                    // when Live last changed
 	reports map[uint64]*pb.ReplicaReport // nil until it first connects
 
 	// These count bytes received, bytes of replicas loaded, and nanoseconds spent waiting. They are fed and paused together.
@@ -114,6 +116,9 @@ func (v *View) Connect(node string) {
 	if later := v.Now.Add(queueGap); n.reports == nil && v.Now.Before(v.grace) && later.After(v.grace) {
 		v.grace = later
 	}
+	if !n.Live {
+		n.Missed, n.since = n.Missed+max(0, v.Away(node)), v.Now
+	}
 	for shard := range n.reports {
 		v.setReport(n, shard, nil)
 	}
@@ -129,6 +134,9 @@ func (v *View) Connect(node string) {
 // Disconnect notes that a node's session has ended. Its reports stop counting.
 func (v *View) Disconnect(node string) {
 	if n := v.nodes[node]; n.Live {
+		if v.Now.Sub(n.since) > Memory {
+			n.Missed = 0
+		}
 		n.Live, n.since = false, v.Now
 		v.touchAll(node)
 	}
@@ -192,6 +200,12 @@ func (v *View) Away(node string) time.Duration {
 	default:
 		return v.Now.Sub(n.since)
 	}
+}
+
+// Steady reports whether a node has been live for as long as it was lately away, or for Memory.
+func (v *View) Steady(node string) bool {
+	n := v.nodes[node]
+	return n.Live && v.Now.Sub(n.since) >= min(n.Missed, Memory)
 }
 
 // Usable returns the live nodes that may take replicas, by name.

@@ -75,6 +75,11 @@ func measure(v *health.View) pace {
 		if !named(jobs, n.Name) {
 			span, late = max(span, firstVerdict), firstVerdict.Seconds()
 		}
+		// A node that has been slow before cannot plead waiting for ever.
+		if speed, known := status.Speed(health.Memory); known && speed < slowShare*p.median && status.Waiting() && named(jobs, n.Name) {
+			p.rate[n.Name] = max(speed, 1)
+			p.eta[n.Name], p.slow = status.Ahead()/p.rate[n.Name], append(p.slow, n.Name)
+		}
 		if status.Waiting() || !p.crawls(status, 0) {
 			continue
 		}

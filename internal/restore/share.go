@@ -34,7 +34,7 @@ func share(r *balance.Round, p pace, jobs map[uint64]bool) {
 		}
 		_, measured := status.Rate()
 		switch rate := p.rate[t.Name]; {
-		case rate == 0 || troubled(status):
+		case rate == 0 || troubled(status) || refills(t) && !v.Steady(t.Name):
 		case p.eta[t.Name] <= p.shard/rate+lookAhead:
 			takers = append(takers, t)
 		case measured || !refills(t):

@@ -120,3 +120,46 @@ func TestWaitingForOneJobDoesNotHideASlowNodeInAnother(t *testing.T) {
 		t.Errorf("named %v", job.ExemptNodes)
 	}
 }
+
+func TestANodeThatKeepsCrashingHoldsUpNoTables(t *testing.T) {
+	t.Parallel()
+	w, _ := longJob(t, 7)
+	n := w.nodes["node-1"]
+	for range 4 { // 40 s away in all
+		w.stop(n)
+		w.steps(20)
+		w.start(n)
+		w.steps(2)
+	}
+	if left := w.view.Status("node-1").Backlog(); left > 0 {
+		t.Errorf("it still has %d bytes to load", left)
+	}
+}
+
+func TestANodeThatHasNotRecoveredLosesItsTrial(t *testing.T) {
+	t.Parallel()
+	w, job := longJob(t, 8)
+	w.nodes["node-1"].speed = 0
+	w.until("it idle", func() bool { return w.view.Status("node-1").Backlog() == 0 })
+	for _, n := range w.nodes {
+		n.waiting = true
+	}
+	w.until("its trial", func() bool { return w.view.Status("node-1").Backlog() > 0 })
+	w.finish(job)
+}
+
+func TestAShardWhoseOnlyCopyIsAwayIsNotLost(t *testing.T) {
+	w := newWorld(t, 1, 3, 3)
+	w.finish(w.submit("a", []int64{2 << 20}))
+	for s := range w.catalog.ShardsFrom(nil) {
+		w.wipe(w.nodes[s.Replicas[0].Node])
+		w.start(w.nodes[s.Replicas[0].Node])
+		w.stop(w.nodes[s.Replicas[1].Node])
+		late := s.Replicas[2] // it missed its group's beginning, and nobody has spoken to it yet
+		w.view.Take(late.Node, &pb.Report{Replicas: []*pb.ReplicaReport{{Shard: s.Id, Replica: late.Id, State: pb.ReplicaReport_JOINING}}})
+		if w.view.Lost(s) {
+			t.Fatal(w.view.Note(s))
+		}
+		break
+	}
+}
