@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -158,11 +159,8 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest) (*api.Restor
 	}
 	own := job.Request.Token == r.Token
 	if !own {
-		// A job can be followed while its store is down, so only a clear difference refuses.
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-		defer cancel()
-		if digest, err := l.rootDigest(ctx, r.Url); err == nil && !bytes.Equal(digest, job.Digest) {
-			return nil, fmt.Errorf("job %s restores another backup that was at this URL; choose another --id", job.Id)
+		if err := l.checkSameBackup(ctx, job, r.Url); err != nil {
+			return nil, err
 		}
 	}
 	defer l.rlock()()
@@ -173,6 +171,26 @@ func (l *leader) attach(ctx context.Context, r *api.RestoreRequest) (*api.Restor
 		}
 	}
 	return &api.RestoreResponse{Job: l.describe(job), Attached: !own}, nil
+}
+
+// checkSameBackup refuses to answer with a job that restores an earlier backup at url. An unfinished job can be
+// followed while its store is down, but a success is repeated only if the backup is the same or gone.
+func (l *leader) checkSameBackup(ctx context.Context, job *pb.JobRecord, url string) error {
+	unlock := l.rlock()
+	succeeded := job.State == pb.JobRecord_SUCCEEDED
+	unlock()
+	if !succeeded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+	}
+	switch digest, err := l.rootDigest(ctx, url); {
+	case err == nil && !bytes.Equal(digest, job.Digest):
+		return fmt.Errorf("job %s restores another backup that was at this URL; choose another --id", job.Id)
+	case err != nil && succeeded && !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("cannot tell whether job %s restored the backup that is now at this URL; `longshore job show %s` describes it: %w", job.Id, job.Id, err)
+	}
+	return nil
 }
 
 // findJob returns the job with the request's token or id or, if it has no id,
