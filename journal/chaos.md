@@ -176,6 +176,6 @@ That had been ruled out because a rolled-back disk may have voted. But a joiner 
 that it is joining, so a shard with no such member still counts as lost. The tests are `TestAHalfThatWasSkippedStillVotes`,
 `TestAFounderThatWasOvertakenStillVotes` and `TestALateSplitTakesThePlaceOfAnEmptyHalf`. `TestASnapshotSkipsASplit` demanded the broken replica, and now demands a running one.
 
-With the fix, seeds 72000 to 72059 passed with all faults, 73000 to 73069 with kills, pauses, partitions and full, wiped and rolled-back disks, and 74000 to 74069 with power cuts in place of kills and roll-backs.
+With the fix, seeds 72000 to 72059 passed with all faults, 73000 to 73069 with kills, pauses, partitions and full, wiped and rolled-back disks, and 74000 to 74069 with power cuts in place of kills and roll-backs. Then 75000 to 75069 passed with all faults, and 76000 to 76011 with `--large`.
 
 One such case remains: a replica whose process dies while it installs a snapshot is broken, and counts as a lost disk until it has been replaced.
