@@ -131,6 +131,7 @@ func (c *Catalog) commitMerge(at *pb.ShardAt) error {
 	}
 	left := proto.CloneOf(c.shardByID[right.Freeze.Left])
 	left.Absorb = &pb.Absorb{Right: right.Id, FrozenGen: right.Gen, End: right.End}
+	left.Fences = slices.Clone(right.Fences) // any are waived, and may be in no log yet
 	c.order(left)
 	c.putShard(left)
 	return nil

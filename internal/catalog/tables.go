@@ -211,12 +211,7 @@ func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
 	t.Fences = 1 // released below, which finishes the change if no shard must answer
 	c.addTable(t)
 	for _, s := range shards {
-		s = proto.CloneOf(s)
-		if !s.Reshaping() {
-			s.Fences = append(s.Fences, &pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost})
-			c.order(s)
-			c.putShard(s)
-		}
+		c.fence(s, &pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost})
 		if s.Lost {
 			c.deleteIfUnused(s)
 		} else {
@@ -225,6 +220,19 @@ func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
 	}
 	c.countFences([]*pb.Fence{{Table: t.Id}})
 	return t.Id, nil
+}
+
+// fence adds f to a shard's order. Only a lost shard can be reshaping here. Its order, which
+// may have been carried out, keeps its gen, and settle orders f afresh in what comes of it.
+func (c *Catalog) fence(s *pb.Shard, f *pb.Fence) {
+	s = proto.CloneOf(s)
+	if s.Fences = append(s.Fences, f); !s.Reshaping() {
+		c.order(s)
+	}
+	c.putShard(s)
+	if c.Absorbing(s) {
+		c.fence(c.shardByID[s.Freeze.Left], f) // it may have the keys already
+	}
 }
 
 // countFences notes committed fences, and finishes each change that has all of its own.
