@@ -127,6 +127,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_Leap:
 		c.leap(k.Leap)
 		return nil
+	case *pb.Command_LeapJobs:
+		c.header.LastJob = max(c.header.LastJob, c.header.Leap)
+		return nil
 	case *pb.Command_Register:
 		return c.register(k.Register)
 	case *pb.Command_SetNodeState:

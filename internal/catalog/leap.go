@@ -14,6 +14,9 @@ const leapSize = 1 << 36
 // Rebuilt reports whether the catalog was ever rebuilt from one survivor.
 func (c *Catalog) Rebuilt() bool { return c.header.Leap > 0 }
 
+// LastRebuild identifies the rebuild that the catalog last leapt for.
+func (c *Catalog) LastRebuild() uint64 { return c.header.LastRebuild }
+
 // leap follows a rebuild from one survivor, which may lack changes that nodes
 // have acted on. It moves past every id and revision that those could have
 // used, and has each Raft group come back into line with its record.

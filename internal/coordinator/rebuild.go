@@ -13,8 +13,11 @@ var RebuildRisks = []string{
 // it, which need not be the survivor, and the catalog ignores repeats.
 func (l *leader) leapIfRebuilt() error {
 	rebuild := l.quorum.LastRebuild()
-	if rebuild == 0 {
+	unlock := l.rlock()
+	leapt := l.catalog.LastRebuild()
+	unlock()
+	if rebuild == 0 || rebuild == leapt {
 		return nil
 	}
-	return l.propose(&pb.Command{Kind: &pb.Command_Leap{Leap: rebuild}})
+	return l.propose(&pb.Command{Kind: &pb.Command_Leap{Leap: rebuild}}, &pb.Command{Kind: &pb.Command_LeapJobs{LeapJobs: true}})
 }

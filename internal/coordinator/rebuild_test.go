@@ -6,7 +6,6 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Every leader of a rebuilt catalog asks for the leap.
 func TestTheCatalogLeapsOnceForEachRebuild(t *testing.T) {
 	l := newTestLeader(t)
 	for i, step := range []struct {

@@ -1234,6 +1234,7 @@ type Command struct {
 	//	*Command_Register
 	//	*Command_SetNodeState
 	//	*Command_Leap
+	//	*Command_LeapJobs
 	//	*Command_OpenJob
 	//	*Command_AddTables
 	//	*Command_AddShards
@@ -1334,6 +1335,15 @@ func (x *Command) GetLeap() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetLeapJobs() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LeapJobs); ok {
+			return x.LeapJobs
+		}
+	}
+	return false
 }
 
 func (x *Command) GetOpenJob() *OpenJob {
@@ -1573,6 +1583,11 @@ type Command_Leap struct {
 	Leap uint64 `protobuf:"varint,4,opt,name=leap,proto3,oneof"`
 }
 
+type Command_LeapJobs struct {
+	// Follows a leap, and moves job numbers too. Logs with a leap alone must replay as they did.
+	LeapJobs bool `protobuf:"varint,5,opt,name=leap_jobs,json=leapJobs,proto3,oneof"`
+}
+
 type Command_OpenJob struct {
 	OpenJob *OpenJob `protobuf:"bytes,10,opt,name=open_job,json=openJob,proto3,oneof"`
 }
@@ -1676,6 +1691,8 @@ func (*Command_Register) isCommand_Kind() {}
 func (*Command_SetNodeState) isCommand_Kind() {}
 
 func (*Command_Leap) isCommand_Kind() {}
+
+func (*Command_LeapJobs) isCommand_Kind() {}
 
 func (*Command_OpenJob) isCommand_Kind() {}
 
@@ -3125,12 +3142,13 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"Y\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xe1\f\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\x80\r\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
 	"\x0eset_node_state\x18\x03 \x01(\v2 .longshore.internal.SetNodeStateH\x00R\fsetNodeState\x12\x14\n" +
-	"\x04leap\x18\x04 \x01(\x04H\x00R\x04leap\x128\n" +
+	"\x04leap\x18\x04 \x01(\x04H\x00R\x04leap\x12\x1d\n" +
+	"\tleap_jobs\x18\x05 \x01(\bH\x00R\bleapJobs\x128\n" +
 	"\bopen_job\x18\n" +
 	" \x01(\v2\x1b.longshore.internal.OpenJobH\x00R\aopenJob\x12>\n" +
 	"\n" +
@@ -3410,6 +3428,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
 		(*Command_Leap)(nil),
+		(*Command_LeapJobs)(nil),
 		(*Command_OpenJob)(nil),
 		(*Command_AddTables)(nil),
 		(*Command_AddShards)(nil),
