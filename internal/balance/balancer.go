@@ -38,13 +38,19 @@ type Balancer struct {
 	frozen  map[uint64]time.Time // since when, by shard
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
 
+	cutWanted time.Time           // since when a backup has waited for its cut, or zero
+	postponed map[uint64]struct{} // shards whose splits wait for that
+
 	quietUntil time.Time // no spreading before then, unless a job needs it
 	evenSince  time.Time // when a settling job first found P5 to hold
 }
 
 // New returns a balancer for a new leader.
 func New() *Balancer {
-	return &Balancer{Yield: func() {}, ailing: map[uint64]struct{}{}, frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{}}
+	return &Balancer{
+		Yield: func() {}, ailing: map[uint64]struct{}{}, postponed: map[uint64]struct{}{},
+		frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{},
+	}
 }
 
 // Step returns what should follow a change to s or to its reports, or nil.
@@ -68,6 +74,10 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 		return &pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{At: catalog.At(s), StoredBytes: stored, LogicalBytes: logical}}}
 	}
 	if middle := report.Sizes.GetMiddle(); middle != nil && stored > s.SplitSize && s.Published && !s.KeepSmall && v.Healthy(s) {
+		if b.holds(v, s) {
+			b.postponed[s.Id] = struct{}{}
+			return nil
+		}
 		split := &pb.BeginSplit{At: catalog.At(s), Key: middle, StoredBytes: stored, LogicalBytes: logical}
 		return &pb.Command{Kind: &pb.Command_BeginSplit{BeginSplit: split}}
 	}
@@ -107,6 +117,7 @@ func (b *Balancer) stepMerge(v *health.View, right *pb.Shard) *pb.Command {
 
 // Tick marks the shards whose time may be up, for Step to see again.
 func (b *Balancer) Tick(v *health.View) {
+	b.tickHold(v)
 	for id := range b.frozen {
 		if v.Shard(id) == nil {
 			delete(b.frozen, id)

@@ -133,7 +133,8 @@ func (l *leader) decide(s *schedule) (commands []*pb.Command, wait time.Duration
 func (l *leader) takeCensus(s *schedule) (commands []*pb.Command, wait time.Duration) {
 	defer func() { s.calm = time.Now() }()
 	v := l.view
-	if !restore.NeedsCensus(v, s.stale || time.Since(s.census.next) > idleCensus) {
+	due := s.stale || time.Since(s.census.next) > idleCensus
+	if !restore.NeedsCensus(v, due && !l.balancer.Holding(v)) {
 		return nil, tick
 	}
 	rest := tick
