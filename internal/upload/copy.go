@@ -68,9 +68,8 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 	if p.pin.view == nil {
 		return nil, lost("the replica missed the cut")
 	}
-	store, err := s.open(c, first.Order.Url)
-	if err != nil {
-		return nil, err
+	if c.hung.Load() > 0 { // another would only take more memory, and keep its piece from a node that is well
+		return nil, errHung
 	}
 	pace := newPacer()
 	pace.set(first.Paused, first.RateLimit)
@@ -80,23 +79,32 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 		}
 	}()
 
-	meter := &meter{Store: store}
+	meter := &meter{pulse: &pulse{}}
 	maker := &fileMaker{
 		order: first.Order, store: objstore.Patient(meter), window: newWindow(first.Order.FileSize, int(c.width.Load())),
-		pace: func(ctx context.Context, n int) error { return cmp.Or(pace.wait(ctx, n), s.clients.wait(ctx, n)) },
+		pace: func(ctx context.Context, n int) error {
+			return meter.pulse.during(func() error { return cmp.Or(pace.wait(ctx, n), s.clients.wait(ctx, n)) })
+		},
 	}
 	var tables []*pb.CopiedTable
-	written := make(chan error)
-	go func() {
+	written := make(chan error, 1)
+	c.writers.Go(func() {
 		var err error
-		tables, err = maker.writeFiles(ctx, p.pin.view, p.Piece)
-		c.width.Store(int64(maker.window.width))
+		if meter.Store, err = s.open(c, first.Order.Url); err == nil {
+			tables, err = maker.writeFiles(ctx, p.pin.view, p.Piece)
+			c.width.Store(int64(maker.window.width))
+		}
 		written <- err
-	}()
+	})
 	for ticks := time.Tick(reportEvery); ; {
 		select {
 		case <-ticks:
 			_ = stream.Send(meter.report()) // a broken stream ends ctx
+			if meter.pulse.look() >= s.patience {
+				c.hung.Add(1)
+				go func() { <-written; c.hung.Add(-1) }()
+				return nil, errHung
+			}
 		case err := <-written:
 			_ = stream.Send(meter.report())
 			if errors.Is(err, errUnreadable) && ctx.Err() == nil {
@@ -144,13 +152,15 @@ func sendTables(stream copyStream, tables []*pb.CopiedTable) error {
 // A meter counts the uploads to a store.
 type meter struct {
 	objstore.Store
+	pulse   *pulse
 	mu      sync.Mutex
 	traffic *api.Traffic // since the last report
 	trouble string
 }
 
 func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error {
-	err := m.Store.Put(ctx, name, body)
+	err := m.Store.Put(ctx, name, pulsedBody{body, m.pulse})
+	m.pulse.beat()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.traffic == nil {

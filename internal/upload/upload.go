@@ -47,9 +47,10 @@ type Config struct {
 // Server implements pb.BackupsServer.
 type Server struct {
 	pb.UnimplementedBackupsServer
-	config  Config
-	clients *clients
-	ending  sync.WaitGroup // cuts that are not yet closed
+	config   Config
+	clients  *clients
+	ending   sync.WaitGroup // cuts that are not yet closed
+	patience int            // reports, before a copy counts as hung
 
 	mu   sync.Mutex // also guards the cuts' pins and pieces
 	cuts map[uint64]*cut
@@ -61,7 +62,9 @@ type cut struct {
 	ctx      context.Context
 	end      context.CancelFunc // called under Server.mu, so that no user is added afterwards
 	users    sync.WaitGroup
-	closed   chan struct{}
+	closed   chan struct{}  // once it has no users
+	writers  sync.WaitGroup // of copies; one that hangs outlasts its user
+	hung     atomic.Int32   // such writers
 
 	pins   map[uint64]*pin // by shard
 	pieces map[int64]*piece
@@ -86,7 +89,7 @@ type piece struct {
 
 // New returns a Server that holds no cut.
 func New(config Config) *Server {
-	return &Server{config: config, clients: newClients(), cuts: map[uint64]*cut{}}
+	return &Server{config: config, clients: newClients(), patience: hangReports, cuts: map[uint64]*cut{}}
 }
 
 // Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.
@@ -124,6 +127,8 @@ func (s *Server) begin(id, revision uint64) *cut {
 		s.mu.Lock()
 		delete(s.cuts, id)
 		s.mu.Unlock()
+		close(c.closed)
+		c.writers.Wait()
 		c.close()
 	})
 	return c
@@ -138,7 +143,6 @@ func (c *cut) close() {
 	if c.store != nil {
 		_ = c.store.Close() // it only drops idle connections
 	}
-	close(c.closed)
 }
 
 // watch pins a replica at the mark. The caller holds the lock.
