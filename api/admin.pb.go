@@ -850,10 +850,11 @@ type Job struct {
 	TablesDone   int64  `protobuf:"varint,8,opt,name=tables_done,json=tablesDone,proto3" json:"tables_done,omitempty"`
 	TablesFailed int64  `protobuf:"varint,9,opt,name=tables_failed,json=tablesFailed,proto3" json:"tables_failed,omitempty"`
 	// Stored bytes of one copy.
-	Bytes      int64   `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	BytesDone  int64   `protobuf:"varint,11,opt,name=bytes_done,json=bytesDone,proto3" json:"bytes_done,omitempty"`
-	Files      int64   `protobuf:"varint,12,opt,name=files,proto3" json:"files,omitempty"`
-	Shards     int64   `protobuf:"varint,13,opt,name=shards,proto3" json:"shards,omitempty"`
+	Bytes     int64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	BytesDone int64 `protobuf:"varint,11,opt,name=bytes_done,json=bytesDone,proto3" json:"bytes_done,omitempty"`
+	Files     int64 `protobuf:"varint,12,opt,name=files,proto3" json:"files,omitempty"`
+	Shards    int64 `protobuf:"varint,13,opt,name=shards,proto3" json:"shards,omitempty"`
+	// For a restore, those that are no longer loading, though their tables may wait for others.
 	ShardsDone int64   `protobuf:"varint,14,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
 	Seconds    float64 `protobuf:"fixed64,15,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	// Recent growth of bytes_done, a second.

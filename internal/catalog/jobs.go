@@ -209,4 +209,4 @@ func addExempt(job *pb.JobRecord, node string) {
 }
 
 // Waiting reports whether a job is running or a table is being created.
-func (c *Catalog) Waiting() bool { return len(c.unfinished) > 0 || c.open[0] > 0 }
+func (c *Catalog) Waiting() bool { return len(c.unfinished) > 0 || c.OpenShards(0) > 0 }

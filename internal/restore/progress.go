@@ -29,7 +29,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		Id: job.Id, Kind: "restore", State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "done",
 		Tables: job.Tables, TablesDone: job.TablesDone, TablesFailed: job.TablesFailed,
 		Bytes: job.Bytes, BytesDone: min(job.Bytes, job.BytesSealed+flow.Fetched/catalog.Copies), Files: job.Files,
-		Shards: job.Shards, ShardsDone: max(0, job.ShardsWritten-int64(v.OpenShards(job.Number))),
+		Shards: job.Shards, ShardsDone: max(0, job.ShardsWritten-int64(flow.Loading)),
 		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
 		Phases:    pb.Phases([]string{"plan", "split", "load", "settle"}, []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, job.LoadedMs}, end),
 		RateLimit: job.RateLimit, Moved: job.Moved, ExemptNodes: slices.Clone(job.ExemptNodes),
