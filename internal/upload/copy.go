@@ -87,14 +87,14 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 		},
 	}
 	var tables []*pb.CopiedTable
-	written := make(chan error, 1)
+	var err error
+	written := make(chan struct{})
 	c.writers.Go(func() {
-		var err error
+		defer close(written)
 		if meter.Store, err = s.open(c, first.Order.Url); err == nil {
 			tables, err = maker.writeFiles(ctx, p.pin.view, p.Piece)
 			c.width.Store(int64(maker.window.width))
 		}
-		written <- err
 	})
 	for ticks := time.Tick(reportEvery); ; {
 		select {
@@ -105,7 +105,7 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 				go func() { <-written; c.hung.Add(-1) }()
 				return nil, errHung
 			}
-		case err := <-written:
+		case <-written:
 			_ = stream.Send(meter.report())
 			if errors.Is(err, errUnreadable) && ctx.Err() == nil {
 				return nil, lost(err.Error())
