@@ -184,13 +184,41 @@ constants or errors, a few lines that set up a command, and one conversion of me
 wake-up of a channel, which three of these packages each had, is now `parallel.Signal`. `deadcode` finds in the product only what is listed under
 "Left" above, and the client's public `WithDialer`. The sweep and the tally each got a file of their own. Nothing here was worth replacing with a library.
 
-### Left
+### What it left
 
-These come from reading, and none was reproduced.
+It suspected four more faults from reading alone. Another model reproduced and fixed them, and a fifth. Each test fails without its fix.
 
-- A cut is refused while any of its shards splits or merges. Under writes so heavy that some shard is always splitting, a backup stays
-  paused, and says why. The balancer could hold new splits back for a moment.
-- A copy that hangs in a system call, as on a dead mount, is overtaken only if there is no rate limit and another holder has finished a piece.
-- A rebuilt catalog does not leap past the lost one's job numbers. Nodes forget those when they are stopped for the rebuild.
-- A rename is not fenced in a shard that was given up as lost while it split or merged. If that shard's disks then return, a node that
-  remembers the old name can still use it.
+| What went wrong | Now | Test |
+|---|---|---|
+| **An old name still answered.** A rename, or a drop, was not fenced in a shard that was given up as lost while it split or merged, and whose disks then returned | The fence goes in the shard's record at once, where nodes heed it, and is ordered afresh in whatever the split or merge leaves | `TestAnOldNameIsFencedInAShardThatWasLostWhileItReshaped`: the real catalog and shard state machine, without nodes. All its 12 cases failed |
+| **A rebuilt catalog reused job numbers,** and so default ids: `job wait backup-1` gave another backup's success for the lost one | Job numbers leap too, so later default ids have 11 digits | `TestARebuiltCatalogReusesNoJobID`, on real processes |
+| **Heavy writes starved a backup,** as some shard was always splitting or electing | While a backup waits for its cut, no split begins and nothing is evened out | `TestASplitWaitsForABackupsCutButNotForEver`, of the rule for splits; and the runs below |
+| A copy that hung in a system call kept its piece under a rate limit, and held up a cancel's sweep | After a minute with no sign of life its node fails it, and takes no more of that cut until the call returns. Other holders then take the work, as from a node that is denied | `TestACopyThatHangsFails`, with a store that blocks; no real mount was hung |
+| A restore's `shards_done` counted published shards, so it stayed 0 for one large table | It counts those that are no longer loading | `TestShardsCountAsDoneBeforeTheirTableIs` |
+
+By reading, a reused number could not mix or delete data: a backup's folder and cut are random, and loads go by shard and replica ids, which leapt.
+A node that was not stopped for the rebuild could have kept the lost job's store, and failed the new job's tables.
+
+For the cut, 48 writers put random 64 KiB values into 12 tables of 1 MiB shards on 4 nodes, which made some 20 to 40 new shards a second. Six backups were
+started in each run, and each was given 10 s. Other work kept the machine's load average between 70 and 230.
+
+| | Runs | Got a cut | Seconds to the cut |
+|---|---|---|---|
+| Before | 2 | 0 of 12 | |
+| After | 2 | 12 of 12 | 0.39 to 0.61 |
+
+Holding back only splits and merges was the first idea, but many refusals named a shard with no leader, which a change of leader also causes. So all evening out waits.
+
+| Passed over | Why |
+|---|---|
+| Give a lost shard's split or merge a new gen, with the fence | A right half that is already split off would not get it, and a merge names its freeze by gen |
+| Add job numbers to the old leap command | A stored log would replay with other numbers than its later commands name |
+| Hold splits for as long as a backup waits | One that waits for a dead store would let shards grow without end. They wait and go on by turns of 20 s |
+| Have the coordinator time a copy out | Under a low limit a sound copy stores nothing for hours. Only its node can tell waiting from hanging |
+
+Still so:
+
+- A store so slow that one `fsync` takes over a minute now counts as hung.
+- The `shards_done` of a failed restore includes its damaged shards, and that of a cancelled one its discarded shards.
+- `TestARolledBackDiskIsNeverBelieved` failed once under the race detector on a starved machine: the rolled-back replica ran, and was not reported broken.
+  Its group had held an election, so the new leader may have known nothing against it and caught it up. That was not confirmed.
