@@ -22,6 +22,8 @@ import (
 const (
 	// verifyPatience is how long a shard may fail to give every replica's sums.
 	verifyPatience = 15 * time.Second
+	// longestTry is the most that one failed try counts for. A busy node may sum for longer than all the patience.
+	longestTry = 3 * time.Second
 	// mostSummed bounds the table ids in one span, whose sums from all replicas come in one message.
 	mostSummed = 50_000
 
@@ -104,6 +106,9 @@ func (v *verification) conclude(layout *catalog.Catalog) {
 func (l *leader) sumAll(ctx context.Context, v *verification) error {
 	spans, window := l.spansOf(v.records)
 	var mu sync.Mutex
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(window)
 	for _, span := range spans {
@@ -163,22 +168,26 @@ type summed struct {
 
 // sumSpan sums a span, in several parts if it has been split meanwhile.
 func (l *leader) sumSpan(ctx context.Context, rest keys.Span) (parts []summed, err error) {
-	var failing time.Time
 	for string(rest.Start) < string(rest.End) {
+		part := persist(ctx, func() summed { return l.sumFirst(ctx, rest) })
 		if l.ctx.Err() != nil || ctx.Err() != nil {
 			return nil, l.notLeader()
 		}
-		part := l.sumFirst(ctx, rest)
-		if part.problem != "" && failing.IsZero() {
-			failing = time.Now()
-		}
-		if part.problem != "" && time.Since(failing) < verifyPatience {
-			parallel.Sleep(ctx, tick)
-			continue
-		}
-		parts, rest.Start, failing = append(parts, part), part.span.End, time.Time{}
+		parts, rest.Start = append(parts, part), part.span.End
 	}
 	return parts, nil
+}
+
+// persist repeats a try until it has no problem, or patience runs out.
+func persist(ctx context.Context, try func() summed) summed {
+	for spent := time.Duration(0); ; {
+		began := time.Now()
+		part := try()
+		if part.problem == "" || spent >= verifyPatience || !parallel.Sleep(ctx, tick) {
+			return part
+		}
+		spent += min(time.Since(began), longestTry)
+	}
 }
 
 // sumFirst asks the shard at the start of span for its part.

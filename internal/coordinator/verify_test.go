@@ -4,6 +4,8 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -70,5 +72,22 @@ func TestATableDroppedWhileItIsVerifiedDoesNotPassAsEmpty(t *testing.T) {
 		if when == "during" {
 			l.settle()
 		}
+	}
+}
+
+func TestSlowTriesDoNotUseUpVerifysPatience(t *testing.T) {
+	for took, want := range map[time.Duration]bool{20 * time.Second: true, time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			got := persist(t.Context(), func() summed {
+				if time.Sleep(took); time.Since(began) < 90*time.Second {
+					return summed{problem: "a node fell silent"}
+				}
+				return summed{}
+			})
+			if (got.problem == "") != want {
+				t.Errorf("with tries of %v, it ended after %v with %q", took, time.Since(began), got.problem)
+			}
+		})
 	}
 }

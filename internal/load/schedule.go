@@ -153,8 +153,7 @@ func (l *Loader) mayRequest(j *job, now time.Time) bool {
 	return true
 }
 
-// readers returns how many of a node's cores may read back at once. They share the engine's cache, so
-// each further one makes the others slower.
+// readers returns how many of a node's cores may read back at once. Using all of them costs more CPU and gains no time.
 func readers(cores int) int { return max(cores/2, min(cores, 2)) }
 
 // readingBack reports whether read-backs leave no room for another request.
