@@ -94,12 +94,23 @@ func TestARolledBackDiskIsNeverBelieved(t *testing.T) {
 	c.machines["d"].disk = empty
 	c.start("d")
 	c.awaitState(1, pb.ReplicaReport_BROKEN, "d")
+	var term uint64
+	c.change(func() { term = c.reports["a"][1].GetTerm() })
 	c.move(1, "d", "d")
 
+	// The leader knows that c has acknowledged more. A later leader does not, and may fill its log instead.
 	c.cut("c")
 	c.machines["c"].disk = old
 	c.start("c")
-	c.awaitState(1, pb.ReplicaReport_BROKEN, "c")
+	var filled bool
+	c.await("c is broken, or runs under a later leader", func() bool {
+		report := c.reports["c"][1]
+		filled = report.GetState() == pb.ReplicaReport_RUNNING && report.Term > term
+		return filled || report.GetState() == pb.ReplicaReport_BROKEN
+	})
+	if filled {
+		c.agree(1, 10)
+	}
 	c.move(1, "c", "c")
 	c.expect("t1", want)
 	c.agree(1, 10)
