@@ -59,7 +59,9 @@ func BenchmarkLoad(b *testing.B) {
 						attach = lease.AttachCopy
 					}
 					err := errors.Join(attach(pack, own), pack.Close())
-					if totals := must(lease.Totals(b.Context())); len(totals) != shape.files || totals[0].Keys != uint64(shape.pairs) {
+					r := must(lease.ReadBack(int64(len(packed))))
+					defer r.Close()
+					if totals := must(r.Totals(b.Context(), r.Span())); len(totals) != shape.files || totals[0].Keys != uint64(shape.pairs) {
 						return errors.Join(err, errors.New("wrong totals"))
 					}
 					return err

@@ -14,6 +14,9 @@ import (
 	"github.com/longshore-db/longshore/internal/keys"
 )
 
+// worthAsking is the fewest bytes that repay asking what makes up a span, for which Pebble visits all its files.
+const worthAsking = 1 << 20
+
 // errNeedsMerging says that a span is more than a run of pairs in attached files.
 var errNeedsMerging = errors.New("only the database's iterator can tell what the span holds")
 
@@ -28,14 +31,17 @@ type ReadBack struct {
 	files []*pebble.ExternalFile // in key order; none unless they are all that the view holds
 }
 
-// ReadBack captures the lease's contents. Its cost grows with all of the engine's files.
-func (l *Lease) ReadBack() (r *ReadBack, err error) {
+// ReadBack captures the lease's contents. Stored is about how many bytes they take, and affects only speed.
+func (l *Lease) ReadBack(stored int64) (r *ReadBack, err error) {
 	err = l.exclusively(func() error {
 		view, err := l.engine.newView(l.Span())
-		if err == nil {
-			r = &ReadBack{view, l.engine.onlyAttached(l.Span())}
+		if err != nil {
+			return err
 		}
-		return err
+		if r = (&ReadBack{view: view}); stored >= worthAsking {
+			r.files = l.engine.onlyAttached(l.Span())
+		}
+		return nil
 	})
 	return r, err
 }

@@ -18,7 +18,7 @@ import (
 // reports whether all of them did without that iterator.
 func readBackAgrees(t testing.TB, lease *Lease, spans ...keys.Span) (direct bool) {
 	t.Helper()
-	r := must(lease.ReadBack())
+	r := must(lease.ReadBack(worthAsking))
 	defer r.Close()
 	direct = true
 	for _, span := range spans {
@@ -34,7 +34,7 @@ func readBackAgrees(t testing.TB, lease *Lease, spans ...keys.Span) (direct bool
 func TestReadBackLeavesTheCacheAlone(t *testing.T) {
 	e := openSwept(t, vfs.NewMem())
 	lease := load(t, e, keys.TablesSpan(1, 2), randomTables(1, 1, 2, 2500, 1000))
-	r := must(lease.ReadBack())
+	r := must(lease.ReadBack(worthAsking))
 	defer r.Close()
 	if tables := must(r.Totals(t.Context(), r.Span())); len(tables) != 2 || tables[1].Keys != 2500 {
 		t.Errorf("the totals are %v", tables)
@@ -113,7 +113,7 @@ func TestReadBackFindsDamage(t *testing.T) {
 	pack := must(fs.OpenReadWrite(filesIn(fs, packDir, packSuffix)[0], vfs.WriteCategoryUnspecified))
 	must(pack.WriteAt([]byte("damage"), 500_000))
 	check(t, pack.Close())
-	r := must(lease.ReadBack())
+	r := must(lease.ReadBack(worthAsking))
 	defer r.Close()
 	if tables, err := r.Totals(t.Context(), r.Span()); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a damaged pack reads back as %v, %v", tables, err)

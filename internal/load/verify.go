@@ -69,7 +69,7 @@ func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) 
 
 // sumSections sums the lease on as many cores as are free. A table may appear more than once.
 func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *content) ([]engine.TableTotals, error) {
-	view, err := lease.ReadBack()
+	view, err := lease.ReadBack(c.size)
 	if err != nil {
 		return nil, err
 	}
