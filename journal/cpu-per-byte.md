@@ -34,9 +34,8 @@ Full scale in RAM on the quiet machine, not counting first runs.
 | And more locks in the block cache (timed only) | 3 | 1.84 to 1.97 | 3.40 to 3.60 | |
 | And read-back on half the cores | 2 | 1.88, 2.01 | 3.38, 3.21 | 1.25, 1.16 |
 
-**The CPU goal is met in some runs only; the other two are missed.** The last build's first run, in partly cold memory, gave 1.34
+At that point the CPU goal was met in some runs only, and the other two were missed; [a second round](#second-round) follows. The last build's first run, in partly cold memory, gave 1.34
 GB/s, 5.08 CPU-s/GB and 1.71. On disk, at half scale on the shared machine, one run gave 3.15 CPU-s/GB and 0.72 of rclone's time.
-The disk's row has not been run at full scale.
 
 **A pack starts a new file after each 16 MiB.** Writers to one file take turns in the kernel, and spin while they wait. With
 cold memory that was about 30% of a node's profile. The scheduler had avoided it by spreading requests over shards, which finishes
@@ -92,9 +91,9 @@ Wrong guesses: that planning and settling matter in a five-second run (they take
 first half second is among the fastest); that read-back falls unevenly (the nodes' last ones ended within 0.2 s); and that it makes a
 system call for each block (Pebble reads ahead by up to 1 MB).
 
-## What limits it
+## What limited it
 
-CPU: the nodes keep 19 or 20 of their 24 cores busy. A profile of all three with the first three changes, at half scale on the shared machine, which cost 3.9 CPU-s/GB
+CPU: the nodes kept 19 or 20 of their 24 cores busy. A profile of all three with the first three changes, at half scale on the shared machine, which cost 3.9 CPU-s/GB
 under the profiler and 3.1 without:
 
 | Work | Share |
@@ -113,8 +112,86 @@ rclone needs only the second and the last, and took 4.8 to 5.8 s. So matching it
 
 One design would remove much of the read-back. Iterating over the files themselves (`NewExternalIter`, which uses no cache) took 1.9 to
 2.3 CPU-s/GB on eight cores, with or without cgo, where the engine's iterator took 4.0 to 4.4. That projects to about 2.8 CPU-s/GB in
-all. It was not built, because P1's checksum would then no longer cover the path that a client reads: the table's prefix, each file's
-bounds, and whatever else lies in the span. A Pebble iterator that could bypass the cache would keep both.
+all. It was not built like that, because P1's checksum would then no longer cover the path that a client reads: the table's prefix, each file's
+bounds, and whatever else lies in the span.
+
+## Second round
+
+### Reading back past the cache
+
+Pebble can be asked for just those three things, and read-back.md says how. One shard of 242 MB on the shared machine, while it was
+busy, in CPU-s for each stored GB. Single runs:
+
+| Files | Pebble's iterator: 1 core | 8 cores | Past the cache: 1 core | 8 cores |
+|---|---|---|---|---|
+| **Snappy, 16 KiB blocks** | 2.84 | 4.94 | 2.21 | 2.58 |
+| Snappy, 32 KiB | 3.17 | 4.31 | 2.26 | 2.62 |
+| MinLZ, 16 KiB (6% smaller) | 2.77 | 4.62 | 2.17 | 2.73 |
+
+Neither another block size nor MinLZ gained enough to change what backups are written with. Smaller costs were lost in the noise of
+separate runs, so these took turns in one process, twelve times each:
+
+| Reading the pack | 1 core | 8 cores | And hashing small pairs on the stack: 1 core | 8 cores |
+|---|---|---|---|---|
+| A system call for each block | 2.38 | 2.83 | 2.27 | 2.58 |
+| Pebble's read-ahead, of up to 1 MiB | 2.13 | 2.57 | 2.05 | 2.35 |
+| **128 KiB ahead** | 2.14 | 2.34 | **2.07** | **2.11** |
+
+So the stack buffer, which the first round could not tell from noise, is worth 3% to 10%.
+
+`uncapped/ram` at full scale, on two quiet machines. Their first runs, in cold memory, are left out: 13.0 and 13.2 s, 8.0 and 8.1
+CPU-s/GB, and for the second 2.51 times rclone.
+
+| Build | Runs | GB/s a node | CPU-s/GB | Time over rclone's |
+|---|---|---|---|---|
+| Through Pebble's iterator, timed only | 2 | 1.92, 1.94 | 3.25, 3.21 | |
+| **Past the cache**, timed only | 8 | 2.34 to 2.67 | 2.49 to 2.77 | 0.93, 0.91 |
+| **The same, with all checks** | 2 | 2.32, 2.26 | 2.75, 2.82 | 1.01, 1.04 |
+| Reading back on all eight cores, timed only | 8 | 1.90 to 2.55 | 2.62 to 3.05 | |
+| That, with twelve streams at least | 2 | 2.54, 2.48 | 2.68, 2.76 | |
+| That, with six streams and without cgo, as released | 2 | 2.46, 2.40 | 2.72, 2.77 | |
+
+**The CPU goal is met. 2.4 GB/s is met in five runs of ten, and rclone's time in two of four.** The second machine's host was busier,
+and the times followed that. Releases have lost their handicap, since no block is allocated.
+
+With the cache's locks gone, reading back on all cores was expected to win, and the first two runs hinted so. It then lost all six
+pairs of runs, in time and in CPU, so half the cores stay. The nodes still keep only 19 or 20 of their 24 cores busy, with twelve streams
+as with six. Our guess is the store, which takes 5.5 cores and is not kept off theirs; that was not tested again. What remains is
+writing packs (30%), the read-back (27%), SHA-256 (26%) and sockets (11%).
+
+### Direct writes were slow
+
+On disk the nodes used three cores in all, so a small program tried the patterns of writing alone: 18 writers, 64 files of 32 MiB, six
+runs each on a quiet machine. The disk's speed drifted by a third, and the third row was the slowest in five of the six turns.
+
+| Pattern | GB/s | Requests to the disk |
+|---|---|---|
+| As rclone: `fallocate`, the page cache, one sync at the end | 2.1 to 3.7 | 550 |
+| As a leader: the page cache, written back each MiB, a sync for each file | 2.2 to 4.0 | 2,400 to 2,700 |
+| As a follower was: direct, 1 MiB from the Go heap's kind of pages, a sync for each file | 1.5 to 2.2 | 2,800 to 3,700 |
+| **The same from a huge page** | 2.5 to 4.0 | 2,300 |
+| That, with one sync at the end | 2.4 to 4.2 | 2,100 |
+| That, with a sync for each file and three logs syncing without pause | 2.4 to 3.8 | 2,700 |
+| From huge pages, 4 MiB at a time after `fallocate` | 2.6 to 4.4 | 730 |
+
+The syncs, which we had suspected, cost next to nothing. A direct write hands the disk the buffer's own pages, and 1 MiB of small ones is up
+to 256 segments, of which this disk takes 254 in a request. Halving the buffer did not help, so the segments cost more than the split.
+The buffers now lie in huge pages, two in each. A kernel that has none to give writes as before.
+
+`uncapped/disk`, timed only, in seconds and CPU-s/GB. The first machine's disk was slower and less steady.
+
+| Followers' writes | First machine, scale 0.33 | Second, scale 0.25 | CPU-s/GB |
+|---|---|---|---|
+| Direct, from small pages | 10.4, 12.8 | 4.3, 4.5, and 6.4 in cold memory | 2.61 to 2.69 |
+| **Direct, from huge pages** | 10.3, 11.2 | 3.2, 3.2, 4.5 | 2.66 to 2.71 |
+| Through the page cache | 7.5, 8.8 | 2.6, 3.3, 3.6 | 2.96 to 3.06 |
+| Huge pages, `fallocate`, and writing back each 4 MiB; on the second machine, 4 MiB buffers too | 8.1, 11.7 | 2.8, 3.2, 3.8 | 2.30 to 2.51 |
+| rclone | 11.9, 6.9 | 6.6, 5.1, 5.5 | |
+
+The page cache was as fast or faster here, but costs a tenth more CPU, which is what limits small machines (one-core.md), and evicts what clients
+read. Larger writes save CPU, but hold four times the memory for each stream and make log writes wait behind longer bursts; their effect
+on clients was not measured, so they were left. At full scale, timed only, the chosen design took 19.2, 30.6 and 45.2 s as the disk
+slowed from run to run: **0.52, 0.77 and 1.07 of rclone's time**, at 2.53 to 2.60 CPU-s/GB.
 
 ## Using the tables at once
 

@@ -31,6 +31,32 @@ A follower does read back in two cases:
 - Its engine has reported corruption, or an attach has failed.
 - It rewrote the shard (packs-or-rewrite.md). It then serves a file of its own making, which no SHA-256 covers.
 
+## Past the block cache
+
+Pebble's iterator allocates every block that it reads and puts it in the cache. On eight cores that doubled the cost of a read-back
+(cpu-per-byte.md), and it filled the cache on every node (node-memory.md). No iterator option avoids it.
+
+| Option | Verdict |
+|---|---|
+| Read the files that the loader downloaded | Would not notice a wrong prefix or bound, a file that was never attached, or a stray pair |
+| Shrink the cache during a restore | Hurts clients, and helps only builds with cgo |
+| Fork Pebble, or replace malloc | Too much to keep up |
+| **Ask Pebble what makes up the span** | Chosen |
+
+`ScanInternal` lists the external files in a span's bottom level, with the place, prefix and bounds in Pebble's own records, and visits every
+other record there, in any level or in memory. If there is none, the span is those files. Each is then opened with Pebble's table
+iterator, with that prefix and those bounds, hiding obsolete keys as the database does, but with buffers that are used again. Block checksums
+are checked as before. Nothing comes from the loader's idea of the shard.
+
+What is skipped is the merging of levels, which has nothing to do for one ascending run of plain pairs. So any other record in the span, any
+record in a file that is not such a pair, and any error hands the section to the ordinary iterator, whose answer stands. That also keeps the
+reporting of damage in one place. The engine's model test compares the two on every lease, and other tests do so with stray pairs, deletions, holes,
+keys beyond a file's bounds, old versions and obsolete keys. `longshore verify` and backups still use only the ordinary iterator.
+
+Each `ScanInternal` walks all the files of the bottom level. That was judged trivial, and was not: 2,800 shards of 5 KB went from 0.8 to
+2.0 CPU-s attached, and from 2.4 to 12.7 rewritten. Shards under 1 MiB therefore do not ask, which brought back 0.8 and 2.2. With 22,000
+tiny files in 88 shards the two ways cost the same, within the noise.
+
 ## When a file is called damaged
 
 A wrong verdict hides a good table, and a missing one retries for ever. A file is damaged once the store gives the same wrong
