@@ -29,3 +29,20 @@ Fewer arenas could mean waiting for their locks. Six pairs of `uncapped/ram --sc
 Their times were 2.0 to 6.2 s before and 2.1 to 6.1 s after, which is too noisy to show a small loss.
 
 With the slow disk, the restore took 1.00 times the disks' floor.
+
+## Keeping the restore out of the cache
+
+The cache later grew to 4 MiB a core, for the sake of its locks (cpu-per-byte.md), and these nodes see 32 cores. A read-back filled all 128 MiB,
+and malloc's waste grew the longer it churned. It now goes past the cache (read-back.md), which only clients and shards that are tiny or
+rewritten fill. Measured as above:
+
+| Build | 0.6 GB | 6 GB | 0.6 GB, disk ten times slower |
+|---|---|---|---|
+| Through the cache | 226 | 306 | 222 |
+| **Past it** | 79, 80 | 105, 107 | 69, 70 |
+| Past it, without cgo | 72 | 102 | 65 |
+
+Ten times the data still costs 26 to 30 MB more. It also has ten times the files, 6,000 on each node, and a heap profile half-way through
+held 35 MB against 16. The largest parts of that difference that we could name were the entries of files that were listed ahead, Pebble's catalog of
+external files, and the readers in its file cache. The first and last are bounded, and the catalog is the constant for each local file that P8 allows. The
+profile's samples are too coarse to account for all of it. With 12 GB in 375 files, an eight-core node peaks at about 100 MB.
