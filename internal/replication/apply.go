@@ -148,7 +148,7 @@ func (r *replica) prepareChild(spawn *Spawn) (child, joiner *Group) {
 			}
 			must(err)
 		case !other.claim():
-		case !other.replica.log.empty():
+		case !other.replica.log.empty() || other.replica.log.record.Installing != nil:
 			other.release(false)
 			must(fmt.Errorf("split off group %d: %w", spawn.Group, ErrExists))
 		default:

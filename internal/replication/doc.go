@@ -52,6 +52,10 @@
 // acknowledged becomes Broken. A learner has promised nothing, and skips all
 // this if the entry that promotes it names its present run.
 //
+// A replica that stopped while installing a snapshot reopens empty, and waits for
+// another. It keeps that snapshot's position, as its answer and as the least that
+// it votes for.
+//
 // # Idle groups
 //
 // Groups do not tick. Hosts that share a group exchange small frames, and a group

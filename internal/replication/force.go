@@ -37,6 +37,7 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 	self := []Member{memberOf(findSeat(best.record.Roster.Seats, best.replica))}
 	best.record.Roster = &wire.Roster{Seats: seatsFor(self, asFounder), Gen: gen, Wanted: seatsFor(self, asLearner), Settled: gen}
 	best.record.RosterIndex, best.record.Broken = best.last().index, ""
+	best.record.FloorTerm, best.record.FloorIndex = 0, 0
 	best.hard = hardState{term: best.hard.term + forcedTerms, commit: best.last().index}
 	return self[0], catch(func() { write(db, pebble.Sync, best.putRecord) })
 }

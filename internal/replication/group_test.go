@@ -285,25 +285,6 @@ func TestABrokenReplicaIsReplacedOnItsOwnNode(t *testing.T) {
 	}
 }
 
-func TestACrashDuringInstallLeavesABrokenReplica(t *testing.T) {
-	c := three(t, 4)
-	disks := make(chan *vfs.MemFS, 1)
-	hook := func(p *process) {
-		c.onInstall.Store(nil)
-		p.off.Store(true)
-		disks <- p.fs.CrashClone(vfs.CrashCloneCfg{})
-	}
-	c.onInstall.Store(&hook)
-	c.replace(1, 3, "d")
-	disk := <-disks
-	c.powerOff("d")
-	stored := c.boot("d", disk).host.Stored()
-	if len(stored) != 1 || !stored[0].Broken || rangeOf(stored[0].Installing) != allKeys {
-		t.Fatalf("d stores %+v", stored)
-	}
-	c.awaitPhase("d", 1, Broken)
-}
-
 func TestSplitAndAbsorb(t *testing.T) {
 	c := three(t, 3)
 	c.put(200, "right")

@@ -73,6 +73,10 @@ func recordAt(p position, roster *wire.Roster, state []byte) *wire.Record {
 
 func (l *raftLog) empty() bool { return l.record.Applied == 0 }
 
+// floor is the position of a snapshot whose install was cut short, or zero. It is committed, and
+// stands for all that the replica acknowledged before.
+func (l *raftLog) floor() position { return position{l.record.FloorTerm, l.record.FloorIndex} }
+
 func (l *raftLog) slot(index uint64) *slot { return &l.slots[index-l.record.BaseIndex-1] }
 
 // at returns the position of an entry from the base to the last.

@@ -15,8 +15,8 @@ import (
 // as in a crash.
 func (r *replica) beginRecovery() {
 	r.standing, r.node = asking, nil
-	r.recovery = &recovery{self: r.member(r.id), answers: map[string]*wire.Answer{}}
-	r.heard = later(origin, r.log.last())
+	r.recovery = &recovery{self: r.member(r.id), floor: r.log.floor(), answers: map[string]*wire.Answer{}}
+	r.heard = later(origin, later(r.log.last(), r.log.floor()))
 	r.electAlarm = alarm{}
 	r.observe()
 	r.failRequests(errors.New("the replica must recover"))

@@ -30,6 +30,8 @@ func positionOf(a *wire.Answer) position { return position{a.GetLogTerm(), a.Get
 // their best position every forgotten entry.
 type recovery struct {
 	self Member
+	// floor is the least that the replica's own disk demands.
+	floor position
 	// answers holds each node's latest answer to this run's question. A later one is
 	// as good as the first, and lowers the floor if its holder has lost its disk.
 	answers map[string]*wire.Answer
@@ -51,7 +53,7 @@ func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
 	if want == nil {
 		return verdict{}
 	}
-	var v verdict
+	v := verdict{floor: c.floor}
 	for _, m := range c.members(want, own) {
 		if m.ID != c.self.ID && !slices.Contains(want.Gone, m.Node) && !slices.Contains(v.witnesses, m.Node) {
 			v.witnesses = append(v.witnesses, m.Node)

@@ -251,6 +251,7 @@ func (r *replica) witness() witness {
 		// nobody might reach. Whoever sent that tail answers for it.
 		w.end = r.log.at(max(min(r.log.hard.commit, w.end.index), r.log.record.BaseIndex))
 	}
+	w.end = later(w.end, r.log.floor())
 	return w
 }
 

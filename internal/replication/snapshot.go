@@ -229,11 +229,24 @@ func (r impatientReader) Read(p []byte) (int, error) {
 }
 
 func (r *replica) admitSnapshot(a *arrival) bool {
-	if r.node == nil || a.message.GetTerm() < r.term {
+	if r.node == nil || a.message.GetTerm() < r.term || r.goesBack(a) {
 		return false
 	}
 	r.nodes[a.header.Envelope.From] = a.header.From
 	return r.admit(a.header.Envelope, a.message)
+}
+
+// goesBack reports whether a snapshot is too old to follow an install that was cut short. That one
+// may have removed what an Effect before it needs, or have left a later checkpoint.
+func (r *replica) goesBack(a *arrival) bool {
+	record, index := r.log.record, a.message.GetSnapshot().GetMetadata().GetIndex()
+	if record.Installing == nil {
+		return false
+	}
+	if m, ok := r.machine.(Checkpointer); ok && index < m.Durable() {
+		return true
+	}
+	return index < record.FloorIndex && !bytes.Equal(a.header.State, record.Installing)
 }
 
 // offer gives a staged snapshot to the Raft node, which decides whether it is needed.
@@ -247,13 +260,22 @@ func (r *replica) offer(a *arrival) {
 	}
 }
 
-// install marks the replica broken on disk, replaces its data, and mends it again in
-// the write that replaces its log.
+// install empties the replica on disk, replaces its data, and only then stores where its log
+// starts. After a crash in between it waits for another snapshot, and votes as if it had this one.
 func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	header, staged := r.arrived.header, r.arrived.staged
-	r.log.record.Broken = "it stopped while installing a snapshot"
-	r.log.record.Installing = append([]byte{}, header.State...)
-	r.write(pebble.Sync, r.log.putRecord)
+	at := position{snapshot.GetTerm(), snapshot.GetIndex()}
+	floor := later(at, r.log.floor())
+	r.write(pebble.Sync, func(b *pebble.Batch) {
+		r.log.hard = hardState{term: hard.term, vote: hard.vote}
+		if !r.log.empty() {
+			// The leader counts on the entries that go here, and forgets them only in a new term.
+			r.log.hard = hardState{term: hard.term + 1}
+		}
+		r.log.truncate(b, r.log.last().index)
+		r.log.record = &wire.Record{Installing: append([]byte{}, header.State...), FloorTerm: floor.term, FloorIndex: floor.index}
+		r.log.putRecord(b)
+	})
 
 	r.arrived.staged = nil
 	if err := staged.Install(snapshot.GetIndex()); err != nil {
@@ -262,8 +284,10 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	r.syncData()
 
 	r.write(pebble.Sync, func(b *pebble.Batch) {
-		r.log.truncate(b, r.log.last().index)
-		r.log.record = recordAt(position{snapshot.GetTerm(), snapshot.GetIndex()}, header.Roster, header.State)
+		r.log.record = recordAt(at, header.Roster, header.State)
+		if at.before(floor) {
+			r.log.record.FloorTerm, r.log.record.FloorIndex = floor.term, floor.index
+		}
 		r.log.hard, r.log.applied = hard, snapshot.GetIndex()
 		r.log.putRecord(b)
 	})

@@ -53,12 +53,12 @@ type Stored struct {
 	Replica uint64
 	// State is as of the last Effect or snapshot, and nil if Empty.
 	State []byte
-	// Empty marks a joiner that no snapshot has filled.
+	// Empty marks a replica that waits for a snapshot to fill it.
 	Empty bool
 	// Broken marks a replica that will reopen Broken.
 	Broken bool
 	// Installing is the State of a snapshot whose Install was cut short, which may
-	// have left data behind. Such a replica is Broken.
+	// have left data behind. Such a replica is Empty or Broken.
 	Installing []byte
 }
 

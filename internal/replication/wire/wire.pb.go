@@ -598,8 +598,11 @@ type Record struct {
 	BaseTerm  uint64 `protobuf:"varint,6,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
 	// Why the replica is broken, if it is.
 	Broken string `protobuf:"bytes,7,opt,name=broken,proto3" json:"broken,omitempty"`
-	// The state of a snapshot that is being installed.
-	Installing    []byte `protobuf:"bytes,8,opt,name=installing,proto3,oneof" json:"installing,omitempty"`
+	// The state of a snapshot that is being installed. Until that is done the replica is empty.
+	Installing []byte `protobuf:"bytes,8,opt,name=installing,proto3,oneof" json:"installing,omitempty"`
+	// The latest snapshot that it has begun to install, which covers what it has acknowledged.
+	FloorIndex    uint64 `protobuf:"varint,9,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	FloorTerm     uint64 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +691,20 @@ func (x *Record) GetInstalling() []byte {
 		return x.Installing
 	}
 	return nil
+}
+
+func (x *Record) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
+func (x *Record) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
 }
 
 // SnapshotHeader starts a snapshot's HTTP body; the machine's image follows.
@@ -823,7 +840,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
-	"\bpromoted\x18\x03 \x01(\x06R\bpromoted\"\x9c\x02\n" +
+	"\bpromoted\x18\x03 \x01(\x06R\bpromoted\"\xdc\x02\n" +
 	"\x06Record\x127\n" +
 	"\x06roster\x18\x01 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12!\n" +
 	"\froster_index\x18\x02 \x01(\x04R\vrosterIndex\x12\x14\n" +
@@ -835,7 +852,12 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x06broken\x18\a \x01(\tR\x06broken\x12#\n" +
 	"\n" +
 	"installing\x18\b \x01(\fH\x00R\n" +
-	"installing\x88\x01\x01B\r\n" +
+	"installing\x88\x01\x01\x12\x1f\n" +
+	"\vfloor_index\x18\t \x01(\x04R\n" +
+	"floorIndex\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\n" +
+	" \x01(\x04R\tfloorTermB\r\n" +
 	"\v_installing\"\xc2\x01\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

@@ -1,0 +1,65 @@
+package node_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Node c loses power before each sync of catching up by snapshots, across a split. Then b loses its disk.
+func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	c.serve(1, 1, 1)
+	c.fill("t1", 10, "old")
+	c.cut("c")
+	c.split(1, keys.Encode(1, []byte("k04")), 2)
+	c.move(1, "a", "d") // d's log begins after the split
+	want := c.fill("t1", 10, "new")
+	c.wipe("b")
+
+	var mu sync.Mutex
+	var images []*vfs.MemFS
+	disk := c.machines["c"].disk
+	c.cut("d")
+	c.machines["c"].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if images != nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})
+	c.start("c")
+	mu.Lock()
+	images = []*vfs.MemFS{c.image("c")}
+	mu.Unlock()
+	c.start("d")
+	c.awaitState(1, pb.ReplicaReport_RUNNING, "c")
+	c.awaitState(2, pb.ReplicaReport_RUNNING, "c")
+	c.cut("a", "c", "d")
+	c.machines["c"].faults = nil
+
+	survivors := map[string]*vfs.MemFS{"a": c.image("a"), "d": c.image("d")}
+	for i, image := range images {
+		if i > 0 {
+			c.cut("a", "c", "d")
+		}
+		t.Logf("the crash before sync %d of %d", i, len(images)-1)
+		c.machines["c"].disk = image
+		c.start("c")
+		for name, survivor := range survivors {
+			c.machines[name].disk = survivor.CrashClone(vfs.CrashCloneCfg{})
+			c.start(name)
+		}
+		c.expect("t1", want)
+	}
+	c.move(1, "b", "b")
+	c.move(2, "b", "b")
+	c.agree(1, 4)
+	c.agree(2, 6)
+}
