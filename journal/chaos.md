@@ -178,4 +178,4 @@ that it is joining, so a shard with no such member still counts as lost. The tes
 
 With the fix, seeds 72000 to 72059 passed with all faults, 73000 to 73069 with kills, pauses, partitions and full, wiped and rolled-back disks, and 74000 to 74069 with power cuts in place of kills and roll-backs. Then 75000 to 75069 passed with all faults, and 76000 to 76011 with `--large`.
 
-One such case remains: a replica whose process dies while it installs a snapshot is broken, and counts as a lost disk until it has been replaced.
+A replica whose process died while it installed a snapshot also counted as a lost disk. It now [goes on as an empty voter](old-disks.md#a-crash-in-a-snapshots-install).

@@ -91,6 +91,33 @@ that never became whole.
 The last two slip through random faults because a cut-off leader gives up about as soon as its followers do. Their tests
 stop the leader's clock.
 
+## A crash in a snapshot's install
+
+An install replaces the data and then the log, in two databases. A crash in between used to leave the replica broken, so a plain crash
+and one lost disk cost a group its majority for good. No chaos run showed it; it was found by reading, after a [sibling case](chaos.md#seed-71000-one-lost-disk-counted-as-two).
+
+| Option | Verdict |
+|---|---|
+| Finish the install after the restart | Needs staged files that outlive a crash, in both machines |
+| Keep the log, and vote without data | Needs a way to ask for a snapshot, and a follower that appends without applying |
+| Start empty, like a replica that missed its beginning | Forgets what it acknowledged, and a leader that remembers breaks it |
+| Start empty, with a floor and a new term | Chosen |
+
+The install's first synced write drops the log, and stores the snapshot's position and State. After a crash:
+
+- **That position is its floor,** and its answer as a witness. The snapshot is committed and was not in its log, so it covers every committed
+  entry that the replica acknowledged. It votes as it would have after the install, and cannot campaign until its log is there.
+- **Its term is one higher,** if it had a log. That deposes the one leader that can remember its acknowledgements, at the price of an election.
+- **It takes no older snapshot with another State.** The install may have erased a frozen neighbour, and a replayed merge would take
+  in the empty span. An older one with the same State is taken: a restarted survivor may not know that its last entries are committed, and
+  cannot commit them alone. A coordinator also takes none from before its checkpoint. A late split does not displace it.
+
+That refusal leaves a limit. If the only other copy has yet to learn that such an order, or the saved checkpoint, was committed, the group stays unavailable.
+
+`TestACrashInAnInstallIsNoLostDisk` restarts a node from before each sync of catching up across a split, beside a wiped disk.
+`TestAVoterOutlivesACrashInItsInstall` crashes twice, and loses the leader, a follower or nobody. `TestAJoinerOutlivesACrashInItsInstall` replaces a test that
+demanded the broken replica. A record that an earlier version left in mid-install is still broken.
+
 ## The price
 
 With one member unreachable and another restarted, a group of three waits, and names the node it waits for, until that
