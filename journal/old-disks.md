@@ -118,6 +118,9 @@ That refusal leaves a limit. If the only other copy has yet to learn that such a
 `TestAVoterOutlivesACrashInItsInstall` crashes twice, and loses the leader, a follower or nobody. `TestAJoinerOutlivesACrashInItsInstall` replaces a test that
 demanded the broken replica. A record that an earlier version left in mid-install is still broken.
 
+All three failed before the change. With the new term left out, three of the voter's six cases failed; with the floor left out,
+`TestAnEmptiedVoterDoesNotVoteForLessThanItAcknowledged` did. Chaos seeds 77000 to 77019 passed, and 24 seeds of `TestFaults` under the race detector.
+
 ## The price
 
 With one member unreachable and another restarted, a group of three waits, and names the node it waits for, until that
