@@ -98,3 +98,32 @@ func TestARebuildFromAStaleSurvivor(t *testing.T) {
 		})
 	}
 }
+
+// What is left of the split shard is small, and ends before its record does.
+func TestAMissedSplitHarmsNoNeighbour(t *testing.T) {
+	o := newOperator(t)
+	bulk := func() map[string]string {
+		pairs := map[string]string{}
+		for i := range 80 {
+			pairs[fmt.Sprint("key-", i)] = noise(uint64(i), 24<<10)
+		}
+		return pairs
+	}
+	first, second := o.importData("a", contents{"neighbour": bulk()}), o.importData("b", contents{"bit": {"k": "v"}, "growing": bulk()})
+	o.up(3)
+	o.restore(first.url, "--shard-size", "3MiB")
+	o.restore(second.url, "--shard-size", "3MiB")
+	o.kill("coordinator-3")
+	before, stop := len(o.shards()), o.keepBusy(second.contents, 32<<10, "growing")
+	o.eventually(func() error { return unless(len(o.shards()) > before, "no shard has split") })
+	stop()
+	o.run("down", "--dir", o.dir)
+	o.wipe("coordinator-1")
+	o.wipe("coordinator-2")
+	o.run("recover", "--catalog", filepath.Join(o.dir, "coordinator-3"))
+	o.up(3)
+
+	o.run("table", "drop", "growing")
+	o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards are %+v", o.shards()) })
+	o.checkData(first.add("", second.only("bit")))
+}

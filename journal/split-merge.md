@@ -84,3 +84,19 @@ than a check of linearizability, and no disk lost unsynced writes.
 Unsynced writes are lost in `TestPowerCutsDuringSplitsAndMerges`. The first form of its power cut copied a node's disk and
 then stopped the node. On a loaded machine a follower acknowledged an entry in between, and was rightly broken as rolled
 back. The cut now silences the node's connections first.
+
+## A rebuilt catalog that has missed a split
+
+`TestARebuildFromAStaleSurvivor` failed once, on a loaded machine. The survivor had missed a split, so its record of the shard ended
+later than the shard did. Once the unreadable table was dropped, what remained was small and was merged. The left shard's replicas found
+that the right one did not end where the order said, and all three broke. `recover --catalog` warns of the tables that the lost changes
+touched, but this cost tables that they had not. With the short shard on the left, a merge would instead have claimed the lost half as a gap,
+and served its keys as missing; that was found by reading.
+
+| Option | Verdict |
+|---|---|
+| Let the left shard absorb whatever the right one has | Not built. A repeated order is recognised by its end, and the gap would still be served |
+| Never merge such a shard | Not enough: it would stay small for good |
+| **Leaders report their real end. No merge while it differs, and the record follows once no table or shard is in the way** | Chosen |
+
+It applies only to a catalog that has been rebuilt. `TestAMissedSplitHarmsNoNeighbour` broke all three replicas before the fix.

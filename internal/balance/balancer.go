@@ -99,7 +99,7 @@ func (b *Balancer) stepMerge(v *health.View, right *pb.Shard) *pb.Command {
 		b.resting[right.Id] = v.Now.Add(mergeRest)
 		return abort
 	}
-	if !v.CanAbsorb(right) {
+	if !v.CanAbsorb(right) || v.OtherEnd(right) != nil || v.OtherEnd(v.Shard(right.Freeze.Left)) != nil {
 		return abort
 	}
 	ready := v.Healthy(v.Shard(right.Freeze.Left))

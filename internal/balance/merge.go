@@ -13,6 +13,10 @@ import (
 func (c *census) merge(resting map[uint64]time.Time) (pending bool) {
 	paired := map[*entry]bool{}
 	for i, e := range c.entries {
+		if end := c.View.OtherEnd(e.Shard); end != nil && e.healthy && c.View.MayEndAt(e.Shard, end) {
+			c.Add(&pb.Command{Kind: &pb.Command_SetEnd{SetEnd: &pb.SetEnd{At: catalog.At(e.Shard), End: end}}}, e.Shard)
+			pending = true
+		}
 		if !e.small || e.KeepSmall || !c.viable(e) {
 			continue
 		}
@@ -45,9 +49,11 @@ func (c *census) merge(resting map[uint64]time.Time) (pending bool) {
 	return pending
 }
 
-// viable reports whether a shard is healthy, or busy with an order that it can finish.
+// viable reports whether a shard is healthy, or busy with an order that it can finish. One that ends
+// elsewhere than its record says is not: a merge would break it, or have it serve the keys between as missing.
 func (c *census) viable(e *entry) bool {
-	return c.View.Serves(e.Shard) && !slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool { return c.byName[r.Node] == nil })
+	return c.View.Serves(e.Shard) && c.View.OtherEnd(e.Shard) == nil &&
+		!slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool { return c.byName[r.Node] == nil })
 }
 
 // better reports whether a is a better partner than b for e. Shared nodes

@@ -176,6 +176,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.commitMerge(k.CommitMerge)
 	case *pb.Command_AbortMerge:
 		return c.abortMerge(k.AbortMerge)
+	case *pb.Command_SetEnd:
+		return c.setEnd(k.SetEnd)
 	case *pb.Command_Waive:
 		return c.waive(k.Waive)
 

@@ -157,3 +157,30 @@ func (c *Catalog) finishMerge(left *pb.Shard, cmd *pb.Settle) {
 	left.StoredBytes, left.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
 	c.putShard(left)
 }
+
+// MayEndAt reports whether s can end at another key with no table losing its shard, and no shard its keys.
+func (c *Catalog) MayEndAt(s *pb.Shard, end []byte) bool {
+	if bytes.Compare(end, s.End) < 0 {
+		for range c.TablesIn(keys.Span{Start: end, End: s.End}) {
+			return false
+		}
+		return bytes.Compare(s.Start, end) < 0
+	}
+	for range c.ShardsIn(keys.Span{Start: s.End, End: end}) {
+		return false
+	}
+	return true
+}
+
+func (c *Catalog) setEnd(cmd *pb.SetEnd) error {
+	s, err := c.editResting(cmd.At)
+	if err != nil {
+		return err
+	}
+	if !c.MayEndAt(s, cmd.End) {
+		return fmt.Errorf("the end of shard %d: %w", s.Id, ErrStale)
+	}
+	s.End = cmd.End
+	c.putShard(s)
+	return nil
+}

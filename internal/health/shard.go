@@ -1,6 +1,7 @@
 package health
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -102,6 +103,17 @@ func (v *View) Sizes(s *pb.Shard) (stored, logical int64) {
 		return report.Sizes.Stored, report.Sizes.Logical
 	}
 	return s.StoredBytes, s.LogicalBytes
+}
+
+// OtherEnd returns where a shard really ends, if a rebuilt catalog has missed its split or merge; or else nil.
+func (v *View) OtherEnd(s *pb.Shard) []byte {
+	if v.LastRebuild() == 0 || s == nil || s.Split != nil || s.Absorb != nil {
+		return nil
+	}
+	if _, report := v.Leader(s); !bytes.Equal(report.GetEnd(), s.End) {
+		return report.GetEnd()
+	}
+	return nil
 }
 
 // Note says in words what a shard waits for or is busy with; empty if nothing.

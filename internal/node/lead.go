@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -16,7 +17,11 @@ const orderPatience = 2 * time.Second
 // lead completes and sends a leader's report, and commits the record's order if that is due.
 func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, report *pb.ReplicaReport) (retry time.Duration) {
 	// The state is read first: sizes that are known afterwards are those of its span.
-	order := r.durable.Load().Due(record)
+	state := r.durable.Load()
+	order := state.Due(record)
+	if !bytes.Equal(state.Span.End, record.End) {
+		report.End = state.Span.End
+	}
 	report.Sizes, report.Measuring, retry = n.weigh(r, record)
 	settled := status.Settled >= record.Gen
 	if settled && order == nil && (report.Sizes != nil || record.Split == nil && record.Absorb == nil) {

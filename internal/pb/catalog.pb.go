@@ -1256,6 +1256,7 @@ type Command struct {
 	//	*Command_AbortMerge
 	//	*Command_Waive
 	//	*Command_Abandon
+	//	*Command_SetEnd
 	//	*Command_ChangeTable
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
@@ -1535,6 +1536,15 @@ func (x *Command) GetAbandon() *Abandon {
 	return nil
 }
 
+func (x *Command) GetSetEnd() *SetEnd {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetEnd); ok {
+			return x.SetEnd
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChangeTable() *ChangeTable {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ChangeTable); ok {
@@ -1672,6 +1682,10 @@ type Command_Abandon struct {
 	Abandon *Abandon `protobuf:"bytes,38,opt,name=abandon,proto3,oneof"`
 }
 
+type Command_SetEnd struct {
+	SetEnd *SetEnd `protobuf:"bytes,39,opt,name=set_end,json=setEnd,proto3,oneof"`
+}
+
 type Command_ChangeTable struct {
 	ChangeTable *ChangeTable `protobuf:"bytes,40,opt,name=change_table,json=changeTable,proto3,oneof"`
 }
@@ -1736,6 +1750,8 @@ func (*Command_Waive) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
+func (*Command_SetEnd) isCommand_Kind() {}
+
 func (*Command_ChangeTable) isCommand_Kind() {}
 
 func (*Command_OpenBackup) isCommand_Kind() {}
@@ -1795,6 +1811,59 @@ func (x *ShardAt) GetGen() uint64 {
 	return 0
 }
 
+// SetEnd makes a shard's record end where its replicas do, after a rebuild that missed a split or merge.
+type SetEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetEnd) Reset() {
+	*x = SetEnd{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetEnd) ProtoMessage() {}
+
+func (x *SetEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetEnd.ProtoReflect.Descriptor instead.
+func (*SetEnd) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetEnd) GetAt() *ShardAt {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *SetEnd) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type SetNodeState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1805,7 +1874,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1886,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1899,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -1858,7 +1927,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1939,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1952,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -1912,7 +1981,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1993,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2006,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -1972,7 +2041,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2053,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2066,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -2036,7 +2105,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2117,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2130,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -2121,7 +2190,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2202,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2215,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -2196,7 +2265,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2277,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2290,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -2255,7 +2324,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2336,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2349,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
@@ -2301,7 +2370,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2382,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2395,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -2355,7 +2424,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2436,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2449,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -2415,7 +2484,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2496,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2509,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -2474,7 +2543,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2555,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2568,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -2526,7 +2595,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2607,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2620,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -2577,7 +2646,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2658,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2671,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -2624,7 +2693,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2705,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2718,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -2685,7 +2754,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2766,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2779,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -2737,7 +2806,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2818,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2831,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -2791,7 +2860,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2872,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2885,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -2852,7 +2921,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2933,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2946,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -2918,7 +2987,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +2999,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3012,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -2971,7 +3040,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3052,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3065,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -3142,7 +3211,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"Y\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\x80\r\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xb7\r\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -3179,7 +3248,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\vabort_merge\x18$ \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\n" +
 	"abortMerge\x123\n" +
 	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x127\n" +
-	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x12D\n" +
+	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x125\n" +
+	"\aset_end\x18' \x01(\v2\x1a.longshore.internal.SetEndH\x00R\x06setEnd\x12D\n" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
@@ -3188,7 +3258,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04kind\"1\n" +
 	"\aShardAt\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x10\n" +
-	"\x03gen\x18\x02 \x01(\x04R\x03gen\"^\n" +
+	"\x03gen\x18\x02 \x01(\x04R\x03gen\"G\n" +
+	"\x06SetEnd\x12+\n" +
+	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"^\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\x05state\x18\x02 \x01(\x0e2$.longshore.internal.NodeRecord.StateR\x05state\"a\n" +
@@ -3288,7 +3361,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -3303,109 +3376,112 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Batch)(nil),                     // 10: longshore.internal.Batch
 	(*Command)(nil),                   // 11: longshore.internal.Command
 	(*ShardAt)(nil),                   // 12: longshore.internal.ShardAt
-	(*SetNodeState)(nil),              // 13: longshore.internal.SetNodeState
-	(*OpenJob)(nil),                   // 14: longshore.internal.OpenJob
-	(*AddTables)(nil),                 // 15: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 16: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 17: longshore.internal.NewShard
-	(*Seal)(nil),                      // 18: longshore.internal.Seal
-	(*Exclude)(nil),                   // 19: longshore.internal.Exclude
-	(*Publish)(nil),                   // 20: longshore.internal.Publish
-	(*Rebuild)(nil),                   // 21: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 22: longshore.internal.Retry
-	(*ControlJob)(nil),                // 23: longshore.internal.ControlJob
-	(*FinishJob)(nil),                 // 24: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 25: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 26: longshore.internal.Prioritize
-	(*Move)(nil),                      // 27: longshore.internal.Move
-	(*Abandon)(nil),                   // 28: longshore.internal.Abandon
-	(*Lead)(nil),                      // 29: longshore.internal.Lead
-	(*Settle)(nil),                    // 30: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 31: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 32: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 33: longshore.internal.ChangeTable
-	nil,                               // 34: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 35: longshore.internal.Shard
-	(*api.RestoreRequest)(nil),        // 36: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 37: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 38: longshore.v1.Traffic
-	(*BackupRecord)(nil),              // 39: longshore.internal.BackupRecord
-	(*api.Balance)(nil),               // 40: longshore.v1.Balance
-	(*StepBackup)(nil),                // 41: longshore.internal.StepBackup
-	(*Content)(nil),                   // 42: longshore.internal.Content
-	(*Replica)(nil),                   // 43: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 44: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 45: longshore.v1.ChangeTableRequest
+	(*SetEnd)(nil),                    // 13: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 14: longshore.internal.SetNodeState
+	(*OpenJob)(nil),                   // 15: longshore.internal.OpenJob
+	(*AddTables)(nil),                 // 16: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 17: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 18: longshore.internal.NewShard
+	(*Seal)(nil),                      // 19: longshore.internal.Seal
+	(*Exclude)(nil),                   // 20: longshore.internal.Exclude
+	(*Publish)(nil),                   // 21: longshore.internal.Publish
+	(*Rebuild)(nil),                   // 22: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 23: longshore.internal.Retry
+	(*ControlJob)(nil),                // 24: longshore.internal.ControlJob
+	(*FinishJob)(nil),                 // 25: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 26: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 27: longshore.internal.Prioritize
+	(*Move)(nil),                      // 28: longshore.internal.Move
+	(*Abandon)(nil),                   // 29: longshore.internal.Abandon
+	(*Lead)(nil),                      // 30: longshore.internal.Lead
+	(*Settle)(nil),                    // 31: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 32: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 33: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 34: longshore.internal.ChangeTable
+	nil,                               // 35: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 36: longshore.internal.Shard
+	(*api.RestoreRequest)(nil),        // 37: longshore.v1.RestoreRequest
+	(*Totals)(nil),                    // 38: longshore.internal.Totals
+	(*api.Traffic)(nil),               // 39: longshore.v1.Traffic
+	(*BackupRecord)(nil),              // 40: longshore.internal.BackupRecord
+	(*api.Balance)(nil),               // 41: longshore.v1.Balance
+	(*StepBackup)(nil),                // 42: longshore.internal.StepBackup
+	(*Content)(nil),                   // 43: longshore.internal.Content
+	(*Replica)(nil),                   // 44: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 45: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 46: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	6,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	8,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	7,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	35, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	36, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	5,  // 5: longshore.internal.Header.changes:type_name -> longshore.internal.TableChange
 	0,  // 6: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
 	1,  // 7: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
 	2,  // 8: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	36, // 9: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	37, // 10: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	38, // 11: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	37, // 9: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	38, // 10: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	39, // 11: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
 	9,  // 12: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	39, // 13: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	38, // 14: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	40, // 15: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	40, // 13: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	39, // 14: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	41, // 15: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
 	11, // 16: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
 	6,  // 17: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	13, // 18: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	14, // 19: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	15, // 20: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	16, // 21: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	18, // 22: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	19, // 23: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	20, // 24: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	21, // 25: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	22, // 26: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	23, // 27: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	24, // 28: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	25, // 29: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	26, // 30: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	27, // 31: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	29, // 32: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	30, // 33: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	31, // 34: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	32, // 35: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	14, // 18: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15, // 19: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	16, // 20: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	17, // 21: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	19, // 22: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	20, // 23: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	21, // 24: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	22, // 25: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	23, // 26: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	24, // 27: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	25, // 28: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	26, // 29: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	27, // 30: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	28, // 31: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	30, // 32: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	31, // 33: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	32, // 34: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	33, // 35: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
 	12, // 36: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
 	12, // 37: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
 	12, // 38: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	28, // 39: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	33, // 40: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 41: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	41, // 42: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	0,  // 43: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	8,  // 44: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	7,  // 45: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	17, // 46: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	42, // 47: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	43, // 48: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	37, // 49: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	38, // 50: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	34, // 51: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	12, // 52: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	12, // 53: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	44, // 54: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	9,  // 55: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	12, // 56: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	12, // 57: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	12, // 58: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	12, // 59: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	12, // 60: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	12, // 61: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	45, // 62: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	29, // 39: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	13, // 40: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	34, // 41: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 42: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	42, // 43: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	12, // 44: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 45: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	8,  // 46: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	7,  // 47: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	18, // 48: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	43, // 49: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	44, // 50: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	38, // 51: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	39, // 52: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	35, // 53: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	12, // 54: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	12, // 55: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	45, // 56: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	9,  // 57: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	12, // 58: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	12, // 59: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	12, // 60: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	12, // 61: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	12, // 62: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	12, // 63: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	46, // 64: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -3450,6 +3526,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_AbortMerge)(nil),
 		(*Command_Waive)(nil),
 		(*Command_Abandon)(nil),
+		(*Command_SetEnd)(nil),
 		(*Command_ChangeTable)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
@@ -3460,7 +3537,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

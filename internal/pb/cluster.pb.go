@@ -283,7 +283,9 @@ type ReplicaReport struct {
 	// The nodes that a recovering replica has not heard from.
 	WaitingFor []string `protobuf:"bytes,15,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// From the leader: a drop, split or merge has voided the sizes, and new ones will follow.
-	Measuring     bool `protobuf:"varint,16,opt,name=measuring,proto3" json:"measuring,omitempty"`
+	Measuring bool `protobuf:"varint,16,opt,name=measuring,proto3" json:"measuring,omitempty"`
+	// From the leader: where its keys end, if the record says otherwise.
+	End           []byte `protobuf:"bytes,17,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *ReplicaReport) GetMeasuring() bool {
 		return x.Measuring
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 type Sizes struct {
@@ -1536,7 +1545,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x121\n" +
 	"\x04jobs\x18\x04 \x03(\v2\x1d.longshore.internal.JobReportR\x04jobs\x127\n" +
-	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\"\xf7\x04\n" +
+	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\"\x89\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -1556,7 +1565,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05sizes\x18\x0e \x01(\v2\x19.longshore.internal.SizesR\x05sizes\x12\x1f\n" +
 	"\vwaiting_for\x18\x0f \x03(\tR\n" +
 	"waitingFor\x12\x1c\n" +
-	"\tmeasuring\x18\x10 \x01(\bR\tmeasuring\"V\n" +
+	"\tmeasuring\x18\x10 \x01(\bR\tmeasuring\x12\x10\n" +
+	"\x03end\x18\x11 \x01(\fR\x03end\"V\n" +
 	"\x05State\x12\v\n" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +

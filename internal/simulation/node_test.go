@@ -186,7 +186,7 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 	if !quorum || running[max(leader, 0)].Id != r.id {
 		return said
 	}
-	said.Leading, said.Term = true, 1
+	said.Leading, said.Term, said.End = true, 1, w.ends[s.Id]
 	filled := !slices.ContainsFunc(s.Replicas, func(m *pb.Replica) bool { return !m.Abandoned && !slices.Contains(running, m) })
 	if filled || len(s.Leaving) == 0 {
 		said.DoneGen, said.Sizes = s.Gen, w.sizes(s)

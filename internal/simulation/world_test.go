@@ -47,7 +47,8 @@ type world struct {
 	fileSize   int64 // of the backups' files
 	// weigh, if set, stands for a leader that measures its shard; see splits_test.go.
 	weigh      func(*pb.Shard) *pb.Sizes
-	slowCopies bool // a snapshot arrives at its node's speed
+	ends       map[uint64][]byte // by shard, where it really ends, if not as the catalog says
+	slowCopies bool              // a snapshot arrives at its node's speed
 }
 
 func newWorld(t *testing.T, seed uint64, nodes, zones int) *world {
