@@ -58,5 +58,6 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Other systems' bugs, tried on Longshore](other-systems-bugs.md)
 - [A newcomer's review](review.md)
 - [The code against its libraries](audit-libraries.md)
+- [The last review](last-review.md)
 - [Measuring it all again](final-measurement.md)
 - [The web page](web-page.md)

@@ -70,7 +70,7 @@ In an earlier batch with the old code it failed 4 times in 30, once in that way.
 
 Each was later made to fail under the race detector, on one core beside busy loops. No wrong answer was seen, and no group stood still: the long entries were
 on their way or applied when the minute ended. The node test's disks in memory stalled for over 4 s on a write of 2 MiB, or a node was silent for 2.5 s, and
-either rightly makes a write unknown. So the tests were changed, and not the system.
+either rightly makes a write unknown. So these changes to the tests were tried.
 
 - The replication tests' minute no longer counts time in which the waiting test was due to run and had no CPU. On an idle machine it is about the same minute.
 - The node test has real folders and a minute for each call. It repeats a call, ten times at most, only if a node has logged a peer as not live or the error says that a node
@@ -86,6 +86,10 @@ either rightly makes a write unknown. So the tests were changed, and not the sys
 
 In the last row four nodes share a twentieth of a core, and ten tries in a row did not get the write through. A router's 2.5 s does not adapt as a peer's limit does. Making it
 adapt would slow clients' failover, for machines on which nothing else works either. Repeating unknown writes without real folders was not enough, as each copy made the next slower.
+
+**Both changes were taken back.** [A review](last-review.md) found them looser than the tests that they replaced, and they only helped a machine
+with a small part of one core. The three tests can still fail there. So can `TestAChangeOfMembersIsTriedAgainAfterAFullLog`, if a stall of 3 s lets another member
+win the election that it arranges; it did once, at a load average of 120.
 
 ## The 31 unknown writes
 

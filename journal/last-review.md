@@ -40,3 +40,5 @@ scripted tests on real nodes, and in the simulation. It ran no chaos seeds and n
 | The replication tests' `eventually` and `putLong` | The minute leaves out oversleeping | **Looser in time**: about 71 s at a load average of 200, with no bound of its own. Assertions are unchanged |
 | `TestReadsAndWritesThroughAnyNode` | Real folders, a minute for each call, and ten tries once a node has been silent | **Looser** after a silence. Three ordinary runs logged none |
 | `TestARolledBackDiskIsNeverBelieved` | Under a later term the replica may run, if its pairs then equal the others' | **Looser** after an election, rightly: a new leader has no record to catch it by |
+
+Afterwards the first two looser changes were taken back. The third test now repeats the rollback after an election, so it again ends only on a broken replica.

@@ -222,4 +222,4 @@ Still so:
 - The `shards_done` of a failed restore includes its damaged shards, and that of a cancelled one its discarded shards.
 - `TestARolledBackDiskIsNeverBelieved` failed once under the race detector on a starved machine: the rolled-back replica ran, and was not reported broken.
   Its group had held an election, so the new leader knew nothing against it and caught it up, which is safe. Forcing an election
-  gave that outcome in three runs of three. The test now accepts it, but only in a later term and with all three replicas' sums equal.
+  gave that outcome in three runs of three. The test now checks the sums in that case, and rolls the disk back again until a leader has caught it out.

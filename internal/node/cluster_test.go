@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,14 +38,11 @@ type cluster struct {
 	machines map[string]*machine
 	ports    sync.Map // from a node's lasting address to where it listens now
 	lastID   uint64
-	// upset says that some node has taken one for dead or stalled. A starved machine is enough for that.
-	upset atomic.Bool
 }
 
 type machine struct {
 	address string
 	disk    *vfs.MemFS
-	dir     string           // if set, a real folder takes the place of disk
 	faults  errorfs.Injector // may be nil
 	power   *power
 	stop    func()
@@ -76,15 +72,11 @@ func newCluster(t *testing.T, names ...string) *cluster {
 	c.pool = rpc.NewPool(c.folders.Node, c.dial)
 	t.Cleanup(c.pool.Close)
 	c.router = route.New(c.pool, rpc.NewLeader(c.pool, c.folders.Node.Coordinators))
-	for _, name := range names {
-		c.add(name, &machine{disk: vfs.NewCrashableMem()})
+	for i, name := range names {
+		c.machines[name] = &machine{address: fmt.Sprint("127.0.0.1:", i+1), disk: vfs.NewCrashableMem()}
+		c.start(name)
 	}
 	return c
-}
-
-func (c *cluster) add(name string, m *machine) {
-	m.address, c.machines[name] = fmt.Sprint("127.0.0.1:", len(c.machines)+1), m
-	c.start(name)
 }
 
 func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -105,10 +97,7 @@ func (c *cluster) start(name string) {
 	var running sync.WaitGroup
 	cfg := process.Config{
 		Name: name, Data: "/data", Advertise: m.address, Listener: m.power, Folder: c.folders.Node,
-		Dial: m.power.dial, FS: m.disk, Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{ReplaceAttr: c.noticeUpset})).With("node", name),
-	}
-	if m.dir != "" {
-		cfg.FS, cfg.Data = vfs.Default, m.dir
+		Dial: m.power.dial, FS: m.disk, Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	}
 	if m.faults != nil {
 		cfg.FS = errorfs.Wrap(m.disk, m.faults)
@@ -121,13 +110,6 @@ func (c *cluster) start(name string) {
 	m.stop = func() { cancel(); running.Wait() }
 	c.Cleanup(m.stop)
 	c.await(name+" says hello", func() bool { return c.hellos[name].GetIncarnation() != earlier.GetIncarnation() })
-}
-
-func (c *cluster) noticeUpset(_ []string, a slog.Attr) slog.Attr {
-	if a.Equal(slog.Bool("live", false)) {
-		c.upset.Store(true)
-	}
-	return a
 }
 
 // image returns what a power cut would leave of a node's disk.

@@ -5,15 +5,11 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 func (c *cluster) get(node, table, key string) (string, error) {
@@ -30,57 +26,37 @@ func (c *cluster) refused(err error, reason api.Reason, words string) {
 
 func second[T any](_ T, err error) error { return err }
 
-// ask makes a call, and repeats it only if it ends for the excused reason after some node was silent or stalled.
-func ask[Request, Response any](c *cluster, excused api.Reason, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
-	for tries := 1; ; tries++ {
-		ctx, cancel := context.WithTimeout(c.Context(), patience)
-		response, err := call(ctx, request)
-		cancel()
-		if err == nil || api.ReasonOf(err) != excused || tries == 10 {
-			return response, err
-		}
-		if !c.upset.Load() && !strings.Contains(err.Error(), rpc.ErrSilent.Error()) {
-			return response, err
-		}
-		time.Sleep(time.Second)
-	}
-}
-
 func TestReadsAndWritesThroughAnyNode(t *testing.T) {
-	c := newCluster(t)
-	for _, name := range []string{"a", "b", "c", "d"} {
-		c.add(name, &machine{dir: t.TempDir()}) // under the race detector, a large write stalls a disk in memory
-	}
+	c := newCluster(t, "a", "b", "c", "d")
 	c.serve(1, 1, 2)
-	const unknown, unavailable = api.Reason_REASON_OUTCOME_UNKNOWN, api.Reason_REASON_UNAVAILABLE
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
 	outsider := c.kv("d")
 	big := bytes.Repeat([]byte{0xff}, 2<<20) // more than a page
 	longest := bytes.Repeat([]byte{0xff}, backup.MaxKey)
 	for key, value := range map[string][]byte{"empty": nil, "\x00": {0}, string(longest): big} {
-		must(ask(c, unknown, outsider.Put, &api.PutRequest{Table: "t1", Key: []byte(key), Value: value}))
-		if got := must(ask(c, unavailable, outsider.Get, &api.GetRequest{Table: "t1", Key: []byte(key)})); !bytes.Equal(got.Value, value) {
+		must(outsider.Put(ctx, &api.PutRequest{Table: "t1", Key: []byte(key), Value: value}))
+		if got := must(outsider.Get(ctx, &api.GetRequest{Table: "t1", Key: []byte(key)})); !bytes.Equal(got.Value, value) {
 			t.Fatalf("key %.10q gave %.10q", key, got.Value)
 		}
 	}
 	if pairs := must(c.scan("t1")); len(pairs) != 3 {
 		t.Fatalf("scanned %d pairs", len(pairs))
 	}
-	page := must(ask(c, unavailable, outsider.Scan, &api.ScanRequest{Table: "t1", Start: []byte("a"), End: []byte("f")}))
+	page := must(outsider.Scan(ctx, &api.ScanRequest{Table: "t1", Start: []byte("a"), End: []byte("f")}))
 	if len(page.Pairs) != 1 || string(page.Pairs[0].Key) != "empty" || len(page.Next) != 0 {
 		t.Fatalf("a bounded scan gave %v", page)
 	}
 	c.expect("t2", nil)
-	must(ask(c, unknown, outsider.Delete, &api.DeleteRequest{Table: "t1", Key: []byte("empty")}))
-	c.refused(second(ask(c, unavailable, outsider.Get, &api.GetRequest{Table: "t1", Key: []byte("empty")})), api.Reason_REASON_NO_SUCH_KEY, "no such key")
+	must(outsider.Delete(ctx, &api.DeleteRequest{Table: "t1", Key: []byte("empty")}))
+	c.refused(second(outsider.Get(ctx, &api.GetRequest{Table: "t1", Key: []byte("empty")})), api.Reason_REASON_NO_SUCH_KEY, "no such key")
 	c.refused(second(c.get("d", "t1", "k")), api.Reason_REASON_WRONG_NODE, "unavailable")
-	// After an upset, b may lead for a moment.
-	direct := &api.GetRequest{Table: "t1", Key: []byte("k"), Direct: true}
-	c.refused(second(ask(c, api.Reason_REASON_NO_SUCH_KEY, c.kv("b").Get, direct)), api.Reason_REASON_NOT_LEADER, "unavailable")
+	c.refused(second(c.get("b", "t1", "k")), api.Reason_REASON_NOT_LEADER, "unavailable")
 
 	for _, bad := range []*api.PutRequest{
 		{Table: "t1"}, {Key: []byte("k")}, {Table: "t1", Key: append(longest, 0)}, {Table: "t1", Key: []byte("k"), Value: make([]byte, backup.MaxValue+1)},
 	} {
-		c.refused(second(outsider.Put(t.Context(), bad)), api.Reason_REASON_INVALID, "")
+		c.refused(second(outsider.Put(ctx, bad)), api.Reason_REASON_INVALID, "")
 	}
 	c.agree(1, 2)
 }

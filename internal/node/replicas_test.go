@@ -98,18 +98,25 @@ func TestARolledBackDiskIsNeverBelieved(t *testing.T) {
 	c.change(func() { term = c.reports["a"][1].GetTerm() })
 	c.move(1, "d", "d")
 
-	// The leader knows that c has acknowledged more. A later leader does not, and may fill its log instead.
-	c.cut("c")
-	c.machines["c"].disk = old
-	c.start("c")
-	var filled bool
-	c.await("c is broken, or runs under a later leader", func() bool {
-		report := c.reports["c"][1]
-		filled = report.GetState() == pb.ReplicaReport_RUNNING && report.Term > term
-		return filled || report.GetState() == pb.ReplicaReport_BROKEN
-	})
-	if filled {
-		c.agree(1, 10)
+	// Only a leader that has heard c acknowledge more can tell. One that is elected meanwhile
+	// fills c's log instead, and must tell the next time.
+	for broken := false; !broken; {
+		c.cut("c")
+		c.machines["c"].disk = old
+		old = c.image("c")
+		c.start("c")
+		c.await("c is broken, or runs under a later leader", func() bool {
+			report := c.reports["c"][1]
+			if report.GetState() == pb.ReplicaReport_RUNNING && report.Term > term {
+				term = report.Term
+				return true
+			}
+			broken = report.GetState() == pb.ReplicaReport_BROKEN
+			return broken
+		})
+		if !broken {
+			c.agree(1, 10)
+		}
 	}
 	c.move(1, "c", "c")
 	c.expect("t1", want)

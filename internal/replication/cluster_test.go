@@ -15,15 +15,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/trust"
 	"github.com/longshore-db/longshore/internal/trust/trusttest"
 )
 
-const (
-	patience = 60 * time.Second
-	pollGap  = 2 * time.Millisecond
-)
+const patience = 60 * time.Second
 
 // A cluster is real hosts on loopback, and a stand-in for the catalog.
 type cluster struct {
@@ -285,16 +281,10 @@ func (c *cluster) describe() string {
 	return text.String()
 }
 
-// eventually counts its patience as a host counts silence: the time in which it was due to run,
-// and got no CPU, does not count.
 func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
-	for waited := time.Duration(0); ; time.Sleep(pollGap) {
-		began := time.Now()
-		if done() {
-			return
-		}
-		if waited += time.Since(began) + pollGap; waited > patience {
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
 			c.t.Fatalf("never happened: %s%s", what, c.describe())
 		}
 	}
@@ -303,7 +293,7 @@ func (c *cluster) eventually(what string, done func() bool) {
 // always checks that something holds for long enough that many timers have run.
 func (c *cluster) always(what string, holds func() bool) {
 	c.t.Helper()
-	for end := time.Now().Add(25 * c.beat); time.Now().Before(end); time.Sleep(pollGap) {
+	for end := time.Now().Add(25 * c.beat); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
 		if !holds() {
 			c.t.Fatalf("did not hold: %s%s", what, c.describe())
 		}
@@ -417,17 +407,10 @@ func (c *cluster) put(key byte, value string) {
 // putLong waits for each attempt's outcome, since a second copy would only queue behind the first.
 func (c *cluster) putLong(key byte, value string) {
 	c.t.Helper()
-	ctx, cancel := context.WithCancel(context.Background())
-	var writer sync.WaitGroup
-	defer writer.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	var written atomic.Bool
-	writer.Go(func() {
-		for command := putCommand(key, value); !written.Load() && parallel.Sleep(ctx, pollGap); {
-			written.Store(c.tryPropose(ctx, command, key) == nil)
-		}
-	})
-	c.eventually("a long write", written.Load)
+	command := putCommand(key, value)
+	c.eventually("a long write", func() bool { return c.tryPropose(ctx, command, key) == nil })
 }
 
 func (c *cluster) expect(key byte, want string) {
