@@ -205,8 +205,68 @@ A script wiped and restarted all three coordinators at nearly the same moment, w
 others. They then refused to found a new catalog, and pointed to `recover`. That is the guard against lost disks doing its
 work; it cost three experiments.
 
+## The third round: 150 and 900 nodes
+
+Every request was met: 2 machines, then 9, 165, 550 and 274. Two were destroyed on purpose, so the large run had 998: 900
+nodes, 94 stores, three coordinators and the operator's. The 150 nodes had 22 stores. Stores had four cores and coordinators
+two. The code was c387ed9 throughout, and the backups came from new seeds. These are all the runs, apart from a trial of the
+scripts on six nodes. The round cost 596 core-hours, of which about 260 went on waiting for the last 824 machines to start.
+
+| Backup | Nodes | Seconds | MB/s a node | First 90% | Last tenth | Moved | Named as behind | Checked against the seed |
+|---|---|---|---|---|---|---|---|---|
+| Large, 291 GB | 150 | 75.1 | **77.4** | 90 | 34 | 256 | 5 | 2.5% of keys, and `verify` |
+| Many, 244 GB | 150 | 79.1 | 61.8 | 64 | 46 | 263 | 0 | 2.5%, and `verify` at the second try |
+| Many, faults and clients | 150 | **143.7** | | | | 443 | The 7 that were struck, and 1 | All 2.3 billion keys, and `verify` |
+| Large, 1.74 TB | 900 | 120.0 | **48.4** | 74 | 12 | 1,384 | 69 | 1% of 16.7 billion keys; no `verify` |
+
+| `lab fetch`, MB/s | Slowest | Median | Fastest |
+|---|---|---|---|
+| 150 nodes | 48 | 83 | 128 |
+| 900 nodes | Under 39: 32 nodes were stopped after 150 s | 64 | 141 |
+
+**Both goals for 150 nodes were met.** With faults, on the first round's schedule, the goal was 1.5 x 79.1 + 31 = 150 s, and
+`lab chaos --external` passed, with 16,040 reads and 8,750 writes amid faults. **The goal for 1,000 machines was missed:**
+900 nodes reached 63% of the rate of 150, not 85%.
+
+No run left a small shard, or a replica or leader skew over 1.25. Byte skews were up to 1.27. The median store was 45 to 57% idle.
+A node's peak resident memory was 107 MB with large files (142 MB among 900) and 308 MB with many, and a coordinator's
+363 MB. On 900 nodes, the records of the leading coordinator and of 22 stores were not collected; `job show` took at most 0.84 s.
+
+### Why 900 nodes were slower
+
+**The machines gave less.** The bare download fell to 77% of that on 150, and the restore's first 90% to 81%. The median
+download by store machine ran from under 39 to 106 MB/s, so some stores, or the paths to them, were a limit. Nodes took 25%
+of their bytes from peers, against 9%.
+
+**Two tables took the last 25 s.** 99% of the bytes were loaded at 81 s, and 898 of the 900 tables were done at 95 s. Three nodes
+then stood idle with work outstanding, apparently waiting to copy. From 98 s one replica at a time was moved, four times. Each move began its
+download again, and three of the new nodes loaded at under 20 MB/s. Why was not found. Had the job ended at 95 s, it would
+have reached 79%, which is still a miss.
+
+### What else showed
+
+**Most nodes named as slow are not.** The five on 150 nodes had downloaded at 82 to 128 MB/s in `lab fetch`, and the slowest machines
+went unnamed. Three of the five had chosen to share downloads, and fell from over 100 MB/s to under 25 while their peers were
+"much slower than the store". The other two are unexplained. On 900, the 69 named had a median of 71 MB/s in `lab fetch`, above the cluster's.
+
+**After faults, the last bytes were in at 100 s and success came 44 s later.** One node that no fault had struck had its core
+full from 92 to 137 s, probably with clients' requests. Four to eleven shards stayed unfinished, and the status gave no reason, until that
+node counted as away at 120 s and its replicas were loaded elsewhere. Settling, which included copies for the two destroyed nodes, took 18 s.
+
+**Briefly absent nodes now get work back.** Against a mean of 32 replicas, the node without power for 5 s ended with 26, the
+three cut off for 10 s with 11, 16 and 18, and the one cut off one way for 8 s with 7; they had 1 to 11 before. The two that we traced
+still lost every replica, about when the network healed, and then loaded new ones.
+
+**The status no longer blames the store beside clients**, apart from one sample just after the power cut. The likely cause was that a node
+counted as waiting if it waited in any job, even one whose files it had all fetched. But with large files the status did say that the store had
+"stopped sending data" to one node or another: early on 150 nodes, and in 19 of 110 samples on 900.
+
+**`verify` failed once on good data.** Straight after the fault-free run of many files it could not verify 177 tables, and a
+second run passed all 64,000. We did not keep its rows. Its totals lacked about two shards' keys, and busy nodes were briefly losing
+touch, so those shards probably ran out of patience. It now gives a shard several tries, which has not been run on these machines.
+
 ## A projection
 
-36 TB on 150 such nodes is 720 GB a node: 2.6 hours at 76.9 MB/s, with a store that gives 11.5 GB/s. Its 1.1 million files
-average 33 MB, so that is the run to go by. At the rates with files of 190 and 92 kB it would be 3.3 and 3.7 hours. All assume
-that a rate measured over 80 s and 6 GB holds for 120 times as much.
+36 TB on 150 such nodes is 720 GB a node: 2.6 hours at 77.4 MB/s, with a store that gives 11.6 GB/s. Its 1.1 million files
+average 33 MB, so that is the run to go by. At the rates with files of 220 and 92 kB it would be 3.2 and 3.7 hours. All assume
+that a rate measured over 75 to 90 s and 6 GB holds for 120 times as much.
