@@ -22,8 +22,7 @@ scripted tests on real nodes, and in the simulation. It ran no chaos seeds and n
   Like the old one, it scans, and so proves nothing about seeks through a file's index.
 - **Direct writes** changed only in where their buffer comes from, which stays mapped while it is in use.
 - **The lock on names** is taken after the planning lock, and never under the catalog's. A cut waits for no table change. A try can hold changes and new restores up for 30 s.
-- **The crash in an install** came last, and was only read: its floor, its new term, and a half, a merge or a load beside it. No test crashes a coordinator in an install,
-  so that case, with its rule for checkpoints, rests on reading alone.
+- **The crash in an install** came last, and was only read: its floor, its new term, and a half, a merge or a load beside it. A coordinator's was tested later, and has a fault: see the end.
 
 ## Existing tests that changed
 
@@ -42,3 +41,8 @@ scripted tests on real nodes, and in the simulation. It ran no chaos seeds and n
 | `TestARolledBackDiskIsNeverBelieved` | Under a later term the replica may run, if its pairs then equal the others' | **Looser** after an election, rightly: a new leader has no record to catch it by |
 
 Afterwards the first two looser changes were taken back. The third test now repeats the rollback after an election, so it again ends only on a broken replica.
+
+A third model crashed a coordinator in an install (`TestACoordinatorOutlivesACrashInItsInstall`). It keeps its seat, and if it had not yet saved the checkpoint, the group outlasts a lost disk too.
+**One fault is open**, and the test leaves its case out: with the checkpoint saved, a second disk lost and the holder's power cut, the catalog stayed down in 5 runs of 5. The holder forgot its last commit,
+so `goesBack` refuses its snapshot (index 40, against a checkpoint at 41), and it can commit no more alone. The holder keeps every entry. Reading `SetEnd` and `OtherEnd` found no fault.
+`TestARolledBackDiskIsNeverBelieved` is still a little looser than at 546b725: it excuses any number of rollbacks that end in a later term with equal pairs. The other two looser changes are wholly undone.

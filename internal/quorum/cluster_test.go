@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/rpc"
@@ -66,6 +67,7 @@ func (h *history) list() []string {
 type coordinator struct {
 	name, address string
 	disk          *vfs.MemFS
+	watcher       errorfs.Injector // if set, it sees the disk's operations from the next start
 	// These are set while it runs.
 	*Quorum
 	history *history
@@ -132,9 +134,13 @@ func (c *cluster) start(coordinators ...*coordinator) {
 		check(c, err)
 		log := slog.New(slog.NewTextHandler(c.Output(), nil)).With("coordinator", co.name)
 		co.history, co.server, co.pool = &history{}, rpc.NewServer(c.folder, log), rpc.NewPool(c.folder, c.dial)
+		var disk vfs.FS = co.disk
+		if co.watcher != nil {
+			disk = errorfs.Wrap(disk, co.watcher)
+		}
 		co.Quorum, err = Open(process.Config{
 			Name: co.name, Data: dataDir, Advertise: co.address, Zone: "zone-" + co.name,
-			Listener: listener, Folder: c.folder, Dial: c.dial, FS: co.disk, Log: log,
+			Listener: listener, Folder: c.folder, Dial: c.dial, FS: disk, Log: log,
 		}, co.server, co.pool, co.history)
 		check(c, err)
 		c.ports.Store(co.address, listener.Addr().String())

@@ -118,3 +118,22 @@ func TestAnEmptiedReplicaDoesNotGoBackAcrossAnEffect(t *testing.T) {
 		}
 	}
 }
+
+// A Checkpointer keeps its later checkpoint, so a log that began before it would not lead up to it.
+func TestAnEmptiedCheckpointerDoesNotGoBackBeforeItsCheckpoint(t *testing.T) {
+	m := new(counter)
+	r := &replica{machine: m, log: &raftLog{record: &wire.Record{Installing: []byte{}, FloorTerm: 2, FloorIndex: 9}}}
+	for _, test := range []struct {
+		checkpoint, index uint64
+		want              bool
+	}{{0, 8, false}, {8, 8, false}, {8, 7, true}, {9, 8, true}, {9, 9, false}, {9, 10, false}} {
+		m.durable.Store(test.checkpoint)
+		a := &arrival{
+			header:  &wire.SnapshotHeader{},
+			message: &raftpb.Message{Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &test.index}}},
+		}
+		if got := r.goesBack(a); got != test.want {
+			t.Errorf("%+v: got %v", test, got)
+		}
+	}
+}
