@@ -179,3 +179,9 @@ that it is joining, so a shard with no such member still counts as lost. The tes
 With the fix, seeds 72000 to 72059 passed with all faults, 73000 to 73069 with kills, pauses, partitions and full, wiped and rolled-back disks, and 74000 to 74069 with power cuts in place of kills and roll-backs. Then 75000 to 75069 passed with all faults, and 76000 to 76011 with `--large`.
 
 A replica whose process died while it installed a snapshot also counted as a lost disk. It now [goes on as an empty voter](old-disks.md#a-crash-in-a-snapshots-install).
+
+## A first start that was cut short
+
+The check for unexplained damage then failed seed 2129 in CI. A wiped node had lost power while Pebble made its first database, and on restarting called
+its disk damaged and set it aside. Nothing was in it, but an operator would have been told to distrust a sound disk. Excusing that message after a wipe would also have
+hidden real damage. So a file now marks the folder until the databases are made, and a start that finds it makes them again. `TestACrashInTheFirstOpenIsNoDamage` cuts the power at each sync.

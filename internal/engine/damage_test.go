@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -343,4 +345,29 @@ func TestCorruptLogIsSetAsideAtTheNextOpen(t *testing.T) {
 		t.Fatal("the broken disk kept its identity")
 	}
 	check(t, next.Close())
+}
+
+func TestACrashInTheFirstOpenIsNoDamage(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	var mu sync.Mutex
+	var images []*vfs.MemFS
+	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			mu.Lock()
+			defer mu.Unlock()
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	check(t, must(Open(testConfig(watched))).Close())
+	for i, image := range images {
+		e := must(Open(testConfig(image)))
+		expect(t, must(e.Claim(everything)), contents{})
+		check(t, e.Close())
+		names := must(image.List(testDir))
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "damaged-") || name == unfinishedFile }) {
+			t.Errorf("a crash at sync %d of %d left %v", i, len(images), names)
+		}
+	}
 }

@@ -26,6 +26,8 @@ const (
 	stagingDir  = "staging"
 	lockFile    = "DISK-LOCK"
 	damagedFile = "DAMAGED" // the disk must be set aside before it is used again
+	// unfinishedFile is there while the databases are being made, so they have never held anything.
+	unfinishedFile = "UNFINISHED"
 
 	dirMode = 0o700
 )
@@ -142,7 +144,7 @@ func (d *Disk) checkOwner(foreign string) error {
 	return nil
 }
 
-// openOnce writes a fresh disk's identity last, so a disk that has one was created completely.
+// openOnce makes the databases of a fresh disk, or of one whose first run never finished doing so.
 func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 	names, err := d.fs.List(d.dir)
 	if err != nil {
@@ -151,7 +153,12 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 	if slices.Contains(names, damagedFile) {
 		return errors.New("damage was found in an earlier run")
 	}
-	fresh := !slices.Contains(names, logDir) && !slices.Contains(names, dataDir)
+	fresh := slices.Contains(names, unfinishedFile) || !slices.Contains(names, logDir) && !slices.Contains(names, dataDir)
+	if fresh {
+		if err := errors.Join(d.mark(unfinishedFile), d.fs.RemoveAll(d.path(logDir)), d.fs.RemoveAll(d.path(dataDir))); err != nil {
+			return err
+		}
+	}
 	if d.db, err = d.openDB(logDir, d.logOptions(), fresh); err != nil {
 		return err
 	}
@@ -164,6 +171,12 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 	if err == nil && fresh {
 		d.id = randomID()
 		err = d.db.Set([]byte(identityKey), binary.BigEndian.AppendUint64(nil, d.id), pebble.Sync)
+	}
+	if err == nil && fresh {
+		err = d.fs.Remove(d.path(unfinishedFile))
+	}
+	if err == nil {
+		err = SyncDir(d.fs, d.dir) // an earlier run may have stopped just after that removal
 	}
 	if err != nil {
 		return errors.Join(err, d.db.Close())
@@ -204,7 +217,7 @@ func isWriteAheadLog(name string) bool { return strings.HasSuffix(name, ".log") 
 // setAside moves the disk's contents into a new folder. The marker goes last, so a crash half-way
 // leads here again.
 func (d *Disk) setAside(cause error) error {
-	if err := d.markDamaged(); err != nil {
+	if err := d.mark(damagedFile); err != nil {
 		return err
 	}
 	aside := d.path("damaged-" + time.Now().UTC().Format("20060102-150405.000000"))
@@ -228,8 +241,9 @@ func (d *Disk) setAside(cause error) error {
 	return SyncDir(d.fs, d.dir)
 }
 
-func (d *Disk) markDamaged() error {
-	marker, err := d.fs.Create(d.path(damagedFile), vfs.WriteCategoryUnspecified)
+// mark durably makes an empty file.
+func (d *Disk) mark(name string) error {
+	marker, err := d.fs.Create(d.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -240,7 +254,7 @@ func (d *Disk) markDamaged() error {
 func (d *Disk) logDamaged(info pebble.DataCorruptionInfo) {
 	d.markBroken.Do(func() {
 		d.log.Error("the log database is damaged", "file", info.Path,
-			"error", errors.Join(info.Details, d.markDamaged()))
+			"error", errors.Join(info.Details, d.mark(damagedFile)))
 		close(d.broken)
 	})
 }
