@@ -94,9 +94,12 @@ func TestARolledBackDiskIsNeverBelieved(t *testing.T) {
 	c.machines["d"].disk = empty
 	c.start("d")
 	c.awaitState(1, pb.ReplicaReport_BROKEN, "d")
-	var term uint64
-	c.change(func() { term = c.reports["a"][1].GetTerm() })
 	c.move(1, "d", "d")
+	var term uint64
+	c.change(func() {
+		term = max(c.reports["a"][1].GetTerm(), c.reports["c"][1].GetTerm(), c.reports["d"][1].GetTerm())
+	})
+	c.agree(1, 10)
 
 	// Only a leader that has heard c acknowledge more can tell. One that is elected meanwhile
 	// fills c's log instead, and must tell the next time.
