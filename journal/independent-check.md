@@ -274,3 +274,56 @@ failing store, or files above 32 MB. Three runs say little about rare faults.
 At ccd0afc, after c4b968c changed the counting of downloaded bytes and the time left, one run on one machine with seed 6301 broke no promise: 701 operator checks,
 77 faults, 361,535 key operations, 360 linearizable histories, 110 backups, and 84 restores that succeeded and 38 cancelled. In 1,749 status polls, no restore's `bytes_done` passed its total.
 It fell 20 times, all in runs with faults (28 at a148b0c), which no promise forbids. The accuracy of the time left was not checked.
+
+## Eighth pass
+
+The earlier harness no longer existed, so another model wrote a new one. It had written none of Longshore and read none of its Go
+source or tests: only the requirements, the manual, `--help`, the `go doc` of `client` and `backup`, `api/admin.proto` and this page.
+
+**Method.** The load only records, and a separate checker judges the record. So both run unchanged against other machines.
+
+- Twelve clients, two of them on plain gRPC, read, scan, write and delete 80 Zipf-chosen keys, 20 of them in a table that swells and shrinks.
+  Porcupine checks each key. A refused write counts as not applied.
+- Two series of restores load new data built by `import`: heavy-tailed, in files from 6 kB to 20 MB. Jobs are paused, cancelled, submitted
+  three times or given a damaged file. Each name must go from absent to hidden to whole to gone, and never back. Renames and drops race with writes.
+- Two writers add numbered keys to six tables. A backup must hold every write acknowledged before its latest one began, and none that was refused.
+- On one machine, 3 to 9 nodes are killed, paused, cut off both ways and one way, emptied and rolled back, and so are coordinators. The store misbehaves meanwhile.
+- Eighteen single restores list the shards at success, many behind a store that throttles requests or bandwidth. Eleven sessions use the command line.
+- 21 doctored records, such as a stale read, data before the report and a torn backup, must each fail the checker. All did.
+
+| What | One machine, 57e7b19 to 5ca5e34, seeds 102 to 107 | One machine, 4ba6306, seed 208 | Thirteen machines, three runs |
+|---|---|---|---|
+| Faults | 473 | 71 | 47, and 38 of the store |
+| Reads, writes and deletes | 1,303,364 | 88,242 | 546,930 |
+| Key histories, all linearizable; most are short | 8,170 | 1,226 | 1,513 |
+| Polled restores that succeeded; were cancelled | 386; 104 | 41; 6 | 106; 37 |
+| Of those, with a damaged file | 104 | 13 | 33 |
+| Backups whose cut was checked | 433 | 56 | 139 |
+| Restores within P5's 1.05, none naming a slow node | 62 of 62 | 10 of 10 | 11 of 11 |
+| Operator's checks, all passed | 2,475 | 520 | |
+
+The one machine had load averages of about 100 to 170. The thirteen were virtual machines: three coordinators, nine nodes in three zones, and
+one for the store and the clients. Two runs and the 11 restores were on 4ba6306, and the third run on e8ba08b. Their faults were:
+
+| Fault | Count |
+|---|---|
+| Power cuts that drop unsynced writes, of one machine up to all twelve; two of these hit every process in its first start | 19 |
+| Partitions both ways; one way; pauses | 8; 4; 5 |
+| A machine destroyed and replaced: two nodes, one of them after 160 s, and a coordinator | 3 |
+| Delay with loss, twice; a stepped clock; slow disks; a slow link; `kill -9` of a zone; old disks for a node and a coordinator; an emptied disk | 8 |
+
+No run lost an acknowledged write, gave a wrong answer or showed part of a table. The trial runs before those above found two bugs:
+
+1. **P6 was broken: a cut file could pause its job for ever.** A 2.4 MB file cut to half was read in ranges, which failed in two ways. The job said
+   that the store "gives different wrong answers", and had not failed after 190 s. Fixed by 4817cab. Eight kinds of damage at four sizes now fail their tables.
+2. **`shards_done` stayed 0** through the restore of one large table, although its shards were saved. It rises on e8ba08b.
+
+Two operator's checks failed in the trial runs through the harness's fault, and were rewritten. One never filled its disk. The other waited on
+`shards_done`, and so crashed the cluster only after the job had ended.
+
+Once, after every process was killed and one node rolled back, all three replicas of a shard logged that they could not start, two because "another shard
+has taken over" their keys. That suggests a merge that the catalog had not yet recorded. No check failed, and the cause was not established.
+
+Not checked: `ui`, `demo`, the speeds, certificate renewal, more than ten nodes, backups above 400 MB, and torn blocks. P8 was checked only roughly: processes
+peaked under 200 MiB, and the catalog wrote 36 bytes a table for 2,000 tables and 37 for 10,000. Beside clients, P4 and P5 were judged only once the cluster
+was idle, not at each success. Three runs on separate machines say little about rare faults.
