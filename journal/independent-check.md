@@ -325,5 +325,5 @@ Once, after every process was killed and one node rolled back, all three replica
 has taken over" their keys. That suggests a merge that the catalog had not yet recorded. No check failed, and the cause was not established.
 
 Not checked: `ui`, `demo`, the speeds, certificate renewal, more than ten nodes, backups above 400 MB, and torn blocks. P8 was checked only roughly: processes
-peaked under 200 MiB, and the catalog wrote 36 bytes a table for 2,000 tables and 37 for 10,000. Beside clients, P4 and P5 were judged only once the cluster
+peaked at 230 MiB, and the catalog wrote 36 bytes a table for 2,000 tables and 37 for 10,000. Beside clients, P4 and P5 were judged only once the cluster
 was idle, not at each success. Three runs on separate machines say little about rare faults.
