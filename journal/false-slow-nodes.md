@@ -102,6 +102,10 @@ The flag also erred the other way, twice, which reading found:
   Now a node waits only if it does in every job that it has work for.
 - A node that had asked for all its bytes counted as waiting, however slowly they came. Its last shard was never weighed again.
 
+The first cure for that went too far: any node with a request in flight, or with nothing to fetch, counted as its own limit. In `many-shards` nodes mostly wait for
+the coordinator's lists. Three runs moved 877 to 5,700 replicas and named up to nine nodes, and one broke P5. Our checks of the change had
+all been on 30 nodes. It now applies only to a node's last nine shards, and that row moves nothing again.
+
 ## What remains
 
 A node under 0.4 of the median counts as a fault whatever the cause, a neighbour that takes its core included. One between 0.4 and 1

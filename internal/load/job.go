@@ -135,7 +135,13 @@ func (l *Loader) reconcileJob(j *job) {
 func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
 
 // waits reports whether something other than this node has lately held the job up.
-func (j *job) waits() bool { return !j.runs() || len(j.fetching) > 0 && j.waited > waitingShare }
+func (j *job) waits() bool {
+	return !j.runs() || j.waited > waitingShare && (len(j.fetching) > 0 || !j.ending())
+}
+
+// ending reports whether the job is down to its last shards. Before then, a node that has nothing to ask
+// for is held up by the coordinator's lists. Now it has asked for everything, and the pace is its own.
+func (j *job) ending() bool { return len(j.queue) <= lastShards }
 
 // sort puts the job's work in loading order, which is the same on every node.
 func (j *job) sort() {

@@ -178,7 +178,7 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	// Within a priority, a node's own shards go first at the end, which leaves no read-back for last.
 	// So do those that are wanted first while it measures the store, which wastes nothing if it then shares.
 	hurried := j.mode() == pace.Measuring && len(j.firsts()) > 0
-	ownFirst := mode == pace.Direct && j.tokens() == 0 && (len(j.queue) <= lastShards || hurried)
+	ownFirst := mode == pace.Direct && j.tokens() == 0 && (j.ending() || hurried)
 	inStep := mode == pace.Shared && j.order.RateLimit == 0 // a limit gives equal parts by itself
 	var second *download                                    // to be taken if nothing better follows
 	for i, d := range j.pressing() {

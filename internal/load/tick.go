@@ -143,7 +143,7 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 // waiting returns 1 if the store or the leaders hold a job up now, and 0 if this node's link or disk may.
 func (l *Loader) waiting(j *job, s pace.Sample) float64 {
 	storeLimits := s.Throttled || j.order.RateLimit > 0 || j.mode().Copies() || j.mode() == pace.Measuring && j.chooser.Sharing()
-	if s.Backlog || (s.Hungry || len(l.requests) > 0) && !storeLimits || slices.ContainsFunc(j.fetching, func(d *download) bool { return !l.mayStart(d) }) {
+	if s.Backlog || (s.Hungry || j.ending() && len(l.requests) > 0) && !storeLimits || slices.ContainsFunc(j.fetching, func(d *download) bool { return !l.mayStart(d) }) {
 		return 0
 	}
 	return 1
