@@ -107,6 +107,9 @@ func (r *run) start() (err error) {
 	if s.InRAM {
 		config.Parent = ramDir
 	}
+	if s.StoreInRAM {
+		config.PackParent = ramDir
+	}
 	if s.Clients > 0 {
 		config.Backups = append(config.Backups, liveTables(s))
 	}

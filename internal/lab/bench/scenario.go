@@ -32,6 +32,7 @@ type Scenario struct {
 
 	Cores      int  // that each node is pinned to; zero is no pinning
 	InRAM      bool // keep all data in /dev/shm
+	StoreInRAM bool // keep only the store's data there
 	TinyShards bool // make a shard of every file, giving up P4
 	Clients    int  // operations a second on other, live tables during the restore
 	PlanOnly   bool // only plan the restore, with no data and no cluster

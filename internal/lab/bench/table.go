@@ -103,6 +103,8 @@ func Scenarios() (all []Scenario) {
 	s = Scenario{Nodes: 3, Cores: 8, Data: gen.FixedFiles(12, 12*gb, 32*mb, 0), rival: (*run).raceRclone}
 	uncapped := []Goal{atMost(cpuPerGB, 3.3), atMost(rcloneRatio, 1)}
 	add("uncapped/disk", "no caps, large files", s, uncapped...)
+	s.StoreInRAM = true
+	add("uncapped/own-disk", "the same, with the store's files off the nodes' disk", s, uncapped...)
 	s.InRAM = true
 	add("uncapped/ram", "the same with no disk", s, append(uncapped, Goal{nodeGBPerSecond, 2.4, true})...)
 

@@ -29,6 +29,7 @@ import (
 
 const (
 	upTimeout = 5 * time.Minute
+	dirPrefix = "longshore-lab-"
 
 	// What a rig keeps in its folder.
 	clusterDir  = "cluster"
@@ -42,6 +43,8 @@ const (
 type Config struct {
 	// Parent is the folder in which the rig makes its own. The default is the temporary folder.
 	Parent string
+	// PackParent, if set, is where the generated backups go instead. They are never kept there.
+	PackParent string
 	// Keep leaves the rig's folder behind, with the data and logs of every process.
 	Keep bool
 
@@ -80,6 +83,7 @@ type Rig struct {
 	Meter *emulator.Meter
 
 	config   Config
+	pack     string // the file of the generated backups
 	endpoint string // of the store
 	hosts    map[string]links.Host
 	relays   []int // pids
@@ -92,7 +96,7 @@ func Start(ctx context.Context, c Config) (*Rig, error) {
 	if c.Logf == nil {
 		c.Logf = func(string, ...any) {}
 	}
-	dir, err := os.MkdirTemp(c.Parent, "longshore-lab-")
+	dir, err := os.MkdirTemp(c.Parent, dirPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +126,16 @@ func (r *Rig) Close() (err error) {
 func bucketName(i int) string { return fmt.Sprint("lab", i) }
 
 func (r *Rig) generate(ctx context.Context) error {
-	pack, err := emulator.CreatePack(filepath.Join(r.Dir, packFile))
+	dir := r.Dir
+	if r.config.PackParent != "" {
+		var err error
+		if dir, err = os.MkdirTemp(r.config.PackParent, dirPrefix); err != nil {
+			return err
+		}
+		r.onClose(func() error { return os.RemoveAll(dir) })
+	}
+	r.pack = filepath.Join(dir, packFile)
+	pack, err := emulator.CreatePack(r.pack)
 	if err != nil {
 		return err
 	}

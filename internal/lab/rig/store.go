@@ -33,6 +33,7 @@ const (
 
 // relayConfig is what a relay needs besides the files in the rig's folder.
 type relayConfig struct {
+	Pack  string
 	Store emulator.Config
 	Links bool
 }
@@ -64,7 +65,7 @@ func (r *Rig) startStore(context.Context) (err error) {
 	r.setEndpoint(listener.Addr().String())
 	c.Store.Meter = r.Meter
 	var stop func() error
-	if r.Store, stop, err = serveStore(r.Dir, c.Store, listener); err == nil {
+	if r.Store, stop, err = serveStore(r.Dir, r.pack, c.Store, listener); err == nil {
 		r.onClose(stop)
 	}
 	return err
@@ -87,9 +88,9 @@ func serveNetwork(network *links.Network, proxies bool) (net.Listener, error) {
 	return network.Listen(network.Host(storeHost))
 }
 
-// serveStore serves the backups in a rig's folder until stop is called.
-func serveStore(dir string, c emulator.Config, l net.Listener) (_ *emulator.Server, stop func() error, _ error) {
-	pack, err := emulator.OpenPack(filepath.Join(dir, packFile))
+// serveStore serves a pack of backups, and the uploads in a rig's folder, until stop is called.
+func serveStore(dir, packPath string, c emulator.Config, l net.Listener) (_ *emulator.Server, stop func() error, _ error) {
+	pack, err := emulator.OpenPack(packPath)
 	uploads := emulator.Dir(filepath.Join(dir, uploadsDir))
 	if err := errors.Join(err, uploads.MakeBucket(uploadsBucket)); err != nil {
 		return nil, nil, errors.Join(err, l.Close())
@@ -104,7 +105,7 @@ func serveStore(dir string, c emulator.Config, l net.Listener) (_ *emulator.Serv
 }
 
 func (r *Rig) startRelays(count int) error {
-	config, err := json.Marshal(relayConfig{r.config.Store, r.config.Links})
+	config, err := json.Marshal(relayConfig{r.pack, r.config.Store, r.config.Links})
 	executable, executableErr := os.Executable()
 	if err := errors.Join(err, executableErr, os.WriteFile(filepath.Join(r.Dir, storeFile), config, 0o600)); err != nil {
 		return err
@@ -153,7 +154,7 @@ func Relay(dir string, index uint64, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	_, stop, err := serveStore(dir, c.Store, listener)
+	_, stop, err := serveStore(dir, c.Pack, c.Store, listener)
 	if err != nil {
 		return err
 	}
