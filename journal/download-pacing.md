@@ -119,3 +119,25 @@ than the run. A milder form had no need of faults: a rate taken in any lull stay
 
 Now yielding does not begin under 64 KiB/s; the limit is lifted for one second in 30, to measure the whole again; a debt is paid at
 the present rate; and a copy sleeps a second at most. None of 21 runs of those seeds then hung.
+
+## Two stalls taken for a silent store
+
+[On 150 and 900 machines](many-machines.md#what-else-showed), with large files and healthy stores, the status said that the store had
+stopped sending to one node or another. A request that is silent for its patience, which may be just 0.4 s, is given up and counts as a
+failure. Two failures became trouble 2 s after the first, unless some request ended well meanwhile. With small files one always does. A request
+for a large file is meant to last 2 to 8 s, so two stalls were enough while every other stream ran. A test with one moving file beside
+two silent ones reproduced it.
+
+It was more than wording. A node with trouble is given no work from others, and is named if it is also slow; trouble on most nodes shows the job
+as paused. Whether that accounts for any of the 69 nodes named on 900 is not known. Nor is why the requests stalled.
+
+Two other suspects were cleared by reading. Time in a disk write was never counted as silence, and the trouble did end with the next whole request.
+A node that is itself frozen can give up all its requests at once, though, which led to the same report.
+
+| Option | Verdict |
+|---|---|
+| End the run of failures whenever bytes arrive | No: that run also spaces requests in an outage, and bytes do arrive while a disk refuses them or their hashes are wrong |
+| Require 2 s since the last byte | No: a node that asks for nothing, during a read-back or under a rate limit, would blame the store |
+| **Require 2 s of waiting for the store since the last byte, and count a late tick as a punctual one** | Chosen. Requests are sent and given up as before |
+
+Other failures, such as two refusals amid long requests, can still show as trouble until one of those ends. They are named in the store's own words.

@@ -259,7 +259,8 @@ still lost every replica, about when the network healed, and then loaded new one
 
 **The status no longer blames the store beside clients**, apart from one sample just after the power cut. The likely cause was that a node
 counted as waiting if it waited in any job, even one whose files it had all fetched. But with large files the status did say that the store had
-"stopped sending data" to one node or another: early on 150 nodes, and in 19 of 110 samples on 900.
+"stopped sending data" to one node or another: early on 150 nodes, and in 19 of 110 samples on 900. Two stalled requests among moving ones
+[were enough for that](download-pacing.md#two-stalls-taken-for-a-silent-store). It is fixed, but has not been run on these machines.
 
 **`verify` failed once on good data.** Straight after the fault-free run of many files it could not verify 177 tables, and a
 second run passed all 64,000. We did not keep its rows. Its totals lacked about two shards' keys, and busy nodes were briefly losing

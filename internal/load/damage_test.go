@@ -24,6 +24,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -234,6 +235,41 @@ func TestStoreTroubleEndsByItself(t *testing.T) {
 			expectTrouble(w.node(1), s, cause.Error(), func() { w.setFault(nil) })
 		})
 	}
+}
+
+// Large files keep every request open for seconds, so none ends well between two that stall.
+func TestStalledRequestsAreTroubleOnlyWhileNoOtherMoves(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 1, 3, 200)
+	var stopped, cured atomic.Bool
+	w.setFault(func(ctx context.Context, name string, _ int, body []byte) (io.Reader, error) {
+		rest := bytes.NewReader(body)
+		return readerFunc(func(p []byte) (int, error) {
+			for parallel.Sleep(ctx, 5*time.Millisecond) {
+				if cured.Load() {
+					return rest.Read(p)
+				} else if name == fileName(100, 0) && !stopped.Load() {
+					return rest.Read(p[:1])
+				}
+			}
+			return 0, ctx.Err()
+		}), nil
+	})
+	n := w.node(1)
+	n.load(s)
+	eventually(t, "two requests stall", func() bool { return n.traffic().Hedged >= 2 })
+	n.locked(func() {
+		if got := n.jobs[testJob].trouble(time.Now().Add(troubleAfter)); got != "" {
+			t.Errorf("trouble while a file arrives: %s", got)
+		}
+	})
+	stopped.Store(true)
+	eventually(t, "the store is blamed", func() bool { return n.trouble() == errStalled.Error() })
+	stopped.Store(false)
+	eventually(t, "the trouble ends before any request does", func() bool { return n.trouble() == "" })
+	cured.Store(true)
+	n.seal(s)
 }
 
 func TestAMissingBackupIsTroubleNotDamage(t *testing.T) {

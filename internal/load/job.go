@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -47,6 +48,7 @@ type job struct {
 	served   int64
 	failures streak
 	lastSent time.Time
+	silence  time.Duration // spent waiting for the store since its last byte
 
 	throttle                 pace.Throttle
 	requestMeter, limitMeter pace.Meter
@@ -174,7 +176,9 @@ func (j *job) outageUntil() time.Time {
 
 // trouble says what has been stopping the job's work, if anything has.
 func (j *job) trouble(now time.Time) string {
-	if len(j.fetching) > 0 && j.failures.lasts(now) {
+	// Requests for large files end seconds apart, so stalls in a row do not show that the others stand still.
+	harmless := errors.Is(j.failures.last, errStalled) && j.silence < troubleAfter
+	if len(j.fetching) > 0 && j.failures.lasts(now) && !harmless {
 		return j.failures.last.Error()
 	}
 	for _, r := range j.queue {

@@ -124,10 +124,18 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 		s.Left += d.size - d.fetched.Load()
 		s.Backlog = s.Backlog || d.copy != nil && d.copy.sending.Load()
 	}
+	asking := false
 	for q := range l.requests {
 		if q.since.Load() == 0 {
 			s.Local += 1 / float64(len(l.requests))
+		} else if q.download.job == j {
+			asking = true
 		}
+	}
+	if s.Store > 0 {
+		j.silence = 0
+	} else if asking {
+		j.silence += min(dt, l.window.NextTick()) // a late tick is this node's doing
 	}
 	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
 		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
