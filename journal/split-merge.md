@@ -100,3 +100,21 @@ and served its keys as missing; that was found by reading.
 | **Leaders report their real end. No merge while it differs, and the record follows once no table or shard is in the way** | Chosen |
 
 It applies only to a catalog that has been rebuilt. `TestAMissedSplitHarmsNoNeighbour` broke all three replicas before the fix.
+
+## A merged shard that looked lost
+
+In [an independent check](independent-check.md#eighth-pass), after every process was killed and one node rolled back, all three replicas of a
+shard logged that they could not start, two because "another shard has taken over" their keys. The guess was a merge that the catalog had not yet
+recorded. `TestAShardThatWasAbsorbedBeforeARestartIsNotLost` restarts three nodes at that point and got the same pattern, so no
+rollback is needed. The merge deletes the right shard's replicas while its record still names them. After a restart the two founders
+found their keys taken, and the replica that had been moved in found itself missing.
+
+No pair was lost or kept from clients: the left shard has them all, repair leaves a merging shard alone, and the record goes once the left
+leader reports. But the three were reported broken, and by reading, that was more than noise. Until the merge was recorded, which waits for any absent member of the
+restarted left shard, `shards` and `tables` would say "has lost its majority; drop its tables and restore them again". A drop or rename would not have waited for its fence.
+
+| Option | Verdict |
+|---|---|
+| Only lower the log level | Leaves the false advice |
+| The coordinator never counts a shard as lost while it is being absorbed | No: if both shards really are lost, their tables could never be dropped |
+| **The node reports the replica as recovering while a sound left replica, at a later gen, holds its keys** | Chosen. It names the nodes that the left one waits for, and warns of nothing |

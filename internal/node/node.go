@@ -106,7 +106,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	for _, r := range stored {
 		g, err := n.host.Reopen(r.shard, r.id, r)
 		if errors.Is(err, replication.ErrAbsorbed) {
-			r.fail(errOutlived)
+			r.fault.CompareAndSwap(nil, &errOutlived) // a replayed merge or split is nothing to warn of
 			continue
 		} else if err != nil {
 			return nil, fmt.Errorf("reopen replica %d of shard %d: %w", r.id, r.shard, err)

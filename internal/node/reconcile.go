@@ -36,6 +36,11 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 	}
 
 	i := slices.IndexFunc(local, func(r *replica) bool { return r.id == me.Id })
+	if left := n.absorber(record); left != nil && (i < 0 || local[i].fault.Load() != nil) {
+		// Its pairs live on. Reported as broken, it would make the shard look lost.
+		n.report(record, &pb.ReplicaReport{Shard: id, Replica: me.Id, State: pb.ReplicaReport_RECOVERING, WaitingFor: left.status().WaitingFor})
+		return recheck
+	}
 	if i < 0 {
 		if n.create(record, me) {
 			n.work.kick(id)
@@ -48,6 +53,20 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 		return wait
 	}
 	return retry
+}
+
+// absorber returns the sound local replica that has absorbed record's shard before the catalog has heard, or nil.
+func (n *node) absorber(record *pb.Shard) *replica {
+	if record.Freeze == nil {
+		return nil
+	}
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	left := n.holders.of(record.Start)
+	if left == nil || left.shard != record.Freeze.Left || left.state.Load().Gen <= record.Gen || left.fault.Load() != nil {
+		return nil
+	}
+	return left
 }
 
 // create adds the replica that a sealed record names and the disk lacks: founded
@@ -77,7 +96,7 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) bool {
 	founder := !me.Joiner && me.Incarnation != 0
 	switch founders := foundersOf(record); {
 	case founder && parent != nil && parent.shard != r.shard:
-		err = errOutlived // merged here before the catalog has heard
+		err = errOutlived
 	case founder && founders != nil:
 		err = n.found(r, record, me, founders)
 	case founder || half || me.Incarnation == n.host.Incarnation():

@@ -284,6 +284,38 @@ func TestAMergeWithoutTheRightReplicaBreaksTheLeft(t *testing.T) {
 	c.agree(1, 5)
 }
 
+// Broken replicas would make the catalog call the shard lost, and advise dropping its tables.
+func TestAShardThatWasAbsorbedBeforeARestartIsNotLost(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 1)
+	c.move(2, "c", "c") // founders and joiners start in different ways
+	want := c.fill("t2", 5, "v")
+	c.freeze(1, 2)
+	c.orderAbsorb(1, 2)
+	c.await("the merge is done", func() bool {
+		return slices.ContainsFunc(c.shards[1].Replicas, func(r *pb.Replica) bool { return c.reports[r.Node][1].GetDoneGen() == c.shards[1].Gen })
+	})
+	c.agree(1, 0)
+
+	c.cut("a", "b", "c")
+	for _, name := range []string{"a", "b", "c"} {
+		c.start(name)
+		c.await(name+" reports on the absorbed shard", func() bool { return c.reports[name][2] != nil })
+		c.change(func() {
+			if report := c.reports[name][2]; report.State == pb.ReplicaReport_BROKEN {
+				t.Errorf("%s reports %v", name, report)
+			}
+		})
+		if name == "b" {
+			c.await("it waits for whom its keys wait for", func() bool { return slices.Equal(c.reports["b"][2].WaitingFor, []string{"c"}) })
+		}
+	}
+	c.expect("t2", want)
+	c.settle(1)
+	c.agree(1, 5)
+}
+
 func TestPowerCutsDuringSplitsAndMerges(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
