@@ -197,7 +197,9 @@ func TestAnOldDiskDoesNotUpholdADeposedLeader(t *testing.T) {
 	delete(c.cuts, [2]string{"b", "a"})
 	c.mu.Unlock()
 	c.eventually("b has its answers", func() (answered bool) {
-		c.process("a").host.peer("b", nil).beat(0)
+		b := c.process("a").host.peer("b", nil)
+		b.beat()
+		b.greet()
 		g := c.replica("b", 1).handle
 		g.call(func() { answered = g.replica.standing != asking })
 		return answered || !c.process("a").host.sleep(t.Context(), 1)

@@ -168,8 +168,9 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 	p.judgeLocked(lost || frame.Lost, restarted)
 }
 
-// beat counts silence and asks for a frame. It reports whether the peer is still of use.
-func (p *peer) beat(now int64) bool {
+// beat counts silence, and tells the peer at once if it is no longer heard. It reports whether the
+// peer is still of use.
+func (p *peer) beat() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.local() {
@@ -177,9 +178,14 @@ func (p *peer) beat(now int64) bool {
 		p.judgeLocked(false, false)
 		return true
 	}
+	wasHeard := p.silence.heard()
 	p.silence.beat()
 	if len(p.watchers) == 0 && !p.silence.heard() {
 		return false
+	}
+	if wasHeard && !p.silence.heard() {
+		p.beatDue = true
+		p.wake.Send()
 	}
 	p.judgeLocked(false, false)
 	if p.connectedLocked() {
@@ -191,11 +197,17 @@ func (p *peer) beat(now int64) bool {
 			p.cancelLink()
 		}
 	}
-	if now%frameEvery == 0 && (len(p.watchers) > 0 || p.wantsBeats) {
+	return true
+}
+
+// greet asks for a frame, if either host watches the other.
+func (p *peer) greet() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.local() && (len(p.watchers) > 0 || p.wantsBeats) {
 		p.beatDue = true
 		p.wake.Send()
 	}
-	return true
 }
 
 func (p *peer) dropQueueLocked() {
@@ -206,27 +218,51 @@ func (p *peer) dropQueueLocked() {
 	p.queue = nil
 }
 
-// beatLoop is the only timer of an idle host.
+// beatLoop holds the only timers of an idle host.
 func (h *Host) beatLoop() {
 	ticker := time.NewTicker(h.config.Beat)
 	defer ticker.Stop()
+	period := h.span(frameEvery)
+	frames := time.NewTimer(untilFrames(time.Now(), period))
+	defer frames.Stop()
 	for {
 		select {
 		case <-ticker.C:
 			h.beat()
+		case <-frames.C:
+			frames.Reset(untilFrames(time.Now(), period))
+			h.greet()
 		case <-h.ctx.Done():
 			return
 		}
 	}
 }
 
+// untilFrames returns how long it is until the wall clock shows a multiple of period. Hosts whose
+// clocks agree then send together, so each wakes once for all its peers' frames, and waking costs
+// more than a frame does. Whatever the clock says, the wait is at most period.
+func untilFrames(now time.Time, period time.Duration) time.Duration {
+	return period - now.Sub(now.Truncate(period))
+}
+
+func (h *Host) greet() {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for _, p := range h.peers {
+		p.greet()
+	}
+}
+
 func (h *Host) beat() {
-	now := h.beats.Add(1)
-	h.judgeDisk(now)
+	wasStalled := h.stalled.Load()
+	h.judgeDisk(h.beats.Add(1))
+	if h.stalled.Load() != wasStalled {
+		h.greet()
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for node, p := range h.peers {
-		if !p.beat(now) {
+		if !p.beat() {
 			p.cancel()
 			delete(h.peers, node)
 		}
