@@ -86,3 +86,72 @@ turned one write in `TestReadsAndWritesThroughAnyNode` into `outcome unknown`. T
 but those tests expect a machine that runs them. They are unchanged. CI now runs one package per eight cores, where it ran one
 per core.
 [The audit of replication](audit-raft.md) later took this up again.
+
+## Frames that arrive together
+
+`many-shards` gave 1.00 to 1.15% of a core for an idle node on one machine and 0.7% on another, against the goal of 1%. This is
+`perf` on eight idle nodes of a run that gave 0.59%, on a shared 32-core VM. Tracing makes context switches dearer.
+
+| Under | Share |
+|---|---|
+| Go's scheduler, parking and waking | 36% |
+| Go's monitor thread | 20% |
+| gRPC's writers, mostly the kernel's TCP | 16% |
+| gRPC's readers | 15% |
+| Taking and making frames | 7% |
+| Reports to the coordinator, a third of it reading the disk's free space | 3% |
+| Counting beats | 1% |
+| Garbage collection, the scavenger, Pebble's background work | No samples |
+
+A node sent its frames in one batch, but at a phase of its own, so it woke once for each peer's. Now hosts send when the wall
+clock shows a whole second. Silence is still counted in the host's own beats, at their own phase. Had beats been aligned too,
+every frame would arrive just after one, and a death would always take the longer 3 s to notice. A frame no longer follows every
+other beat, so news of a stalled disk or an unheard peer now gets a frame at once.
+
+Separate runs differ by more than the effect, so a throwaway build changed the hosts' offsets every 10 s within one idle cluster.
+Each row has four windows, from two runs.
+
+| Hosts' offsets | % of a core | Context switches a second |
+|---|---|---|
+| Spread over the second, as before (but with one more timer) | 0.65 to 0.84 | 147 to 155 |
+| Within 20 ms | 0.56 to 0.63 | 124 to 135 |
+| Within 2 ms | 0.39 to 0.45 | 69 to 71 |
+| None, as on one machine | 0.37 to 0.46 | 69 to 79 |
+
+So real machines get the whole saving only if their clocks and network delays agree within a few milliseconds.
+
+These are all the runs of `longshore lab bench many-shards --json`, in the order made. "Busy" means that other benchmarks ran too.
+
+| Frames | Replicas moved | Idle node, % of a core | Failover, s | Note |
+|---|---|---|---|---|
+| Old | 289 | 0.64 | 2.6 | |
+| Old | 0 | 0.59 | 3.6 | Profiled |
+| New | 0 | 0.41 | 3.3 | Profiled; without the frames for news |
+| Old | 0 | 0.48 | 3.6 | |
+| New | 2,389 | 0.59 | 3.0 | |
+| Old | 0 | 0.42 | **12.9** | Busy |
+| New | 663 | 0.55 | 2.8 | Busy |
+| Old | 9,500 | **1.44** | 4.2 | Busy |
+| New | 0 | 0.37 | 2.7 | |
+| Old | 0 | 0.58 | 3.2 | |
+| New | 0 | 0.41 | 3.3 | |
+| Old | 0 | 0.66 | 3.0 | |
+| New | 45,007 | **1.41** | 2.8 | Side by side with the next. **Failed P5:** a node led 993 shards, where 980 are allowed |
+| Old | Not known | Not reached | | Still settling after 4 minutes, and stopped |
+
+**Moves add partners.** With none, a node holds about 42 sockets, two for each partner. After 9,500, eight nodes held 141 to 245,
+and a node made 400 to 500 context switches a second. After 45,007, nodes held 317, which is every other node as a partner, and
+the goal is missed even with the new frames. Moves may be the cause of the earlier misses too; we did not look theirs up. We did not
+investigate the last two rows, for which 300 nodes shared the machine.
+
+All hosts of a rig now send in the same instant. That did not hurt `thousand`: 1.14 times the floor, and a slowest status call of
+0.03 s, in one run.
+
+| Not done | Why |
+|---|---|
+| Keeping moves within a cell | It would bound the partners, but gives a slow node's work fewer places to go |
+| Fewer gRPC keepalive pings | A link carries nothing back, so it is pinged every 10 s. The second with the pings costs 0.3 to 0.8% more, a tenth of that on average, but fewer would find a dead connection later |
+| Fewer frames or reports | They would lengthen failure detection |
+
+The wrong guesses were that garbage collection, Pebble's timers or work left from the restore would show, and that a node has
+149 peers: without moves it has about 20.
