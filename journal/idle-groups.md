@@ -136,13 +136,16 @@ These are all the runs of `longshore lab bench many-shards --json`, in the order
 | Old | 0 | 0.58 | 3.2 | |
 | New | 0 | 0.41 | 3.3 | |
 | Old | 0 | 0.66 | 3.0 | |
-| New | 45,007 | **1.41** | 2.8 | Side by side with the next. **Failed P5:** a node led 993 shards, where 980 are allowed |
-| Old | Not known | Not reached | | Still settling after 4 minutes, and stopped |
+| New | 45,007 | **1.41** | 2.8 | Side by side with the next. **Failed P5:** 2,994 replicas on a node where 2,940 are allowed, and 993 leaders where 980 are |
+| Old | Not known | Not reached | | **Stuck settling,** and stopped after 5 minutes |
 
 **Moves add partners.** With none, a node holds about 42 sockets, two for each partner. After 9,500, eight nodes held 141 to 245,
 and a node made 400 to 500 context switches a second. After 45,007, nodes held 317, which is every other node as a partner, and
-the goal is missed even with the new frames. Moves may be the cause of the earlier misses too; we did not look theirs up. We did not
-investigate the last two rows, for which 300 nodes shared the machine.
+the goal is missed even with the new frames. Moves may be the cause of the earlier misses too; we did not look theirs up.
+
+For the last two rows 300 nodes shared the machine, and neither failure is explained. The stuck job (seed 894960193) said "shard
+71559: copying to node-128" for over 3 minutes, most of them on a quiet machine. At the end `longshore shards` listed that shard as
+serving on three other nodes, with no note, and node-128 was copying nothing.
 
 All hosts of a rig now send in the same instant. That did not hurt `thousand`: 1.14 times the floor, and a slowest status call of
 0.03 s, in one run.
