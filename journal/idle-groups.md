@@ -143,9 +143,10 @@ These are all the runs of `longshore lab bench many-shards --json`, in the order
 and a node made 400 to 500 context switches a second. After 45,007, nodes held 317, which is every other node as a partner, and
 the goal is missed even with the new frames. Moves may be the cause of the earlier misses too; we did not look theirs up.
 
-For the last two rows 300 nodes shared the machine, and neither failure is explained. The stuck job (seed 894960193) said "shard
+For the last two rows 300 nodes shared the machine, and starved nodes were taken for absent. A job that names such nodes may end at
+1.25, while the benchmark, having injected no fault, asks for 1.05; that probably explains the failure, but its list of names was not kept. The stuck job (seed 894960193) said "shard
 71559: copying to node-128" for over 3 minutes, most of them on a quiet machine. At the end `longshore shards` listed that shard as
-serving on three other nodes, with no note, and node-128 was copying nothing.
+serving on three other nodes, with no note, and node-128 was copying nothing. [A slow census](census-and-the-lock.md#a-job-that-seemed-stuck) accounts for that.
 
 All hosts of a rig now send in the same instant. That did not hurt `thousand`: 1.14 times the floor, and a slowest status call of
 0.03 s, in one run.

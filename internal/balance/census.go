@@ -26,6 +26,8 @@ type member struct {
 	leads   int // shards that it should lead
 	leading int // shards that it does lead
 	bytes   int64
+
+	handoffs []*handoff // set while leaders are spread
 }
 
 // entry is one shard in a census.

@@ -12,12 +12,24 @@ import (
 // of shards that ends at one. When no such chain is left, no assignment is more even.
 func (c *census) spreadLeaders() {
 	b := c.wanted(leads)
+	outside := func(m *member) bool { return m.leads > b.most || b.under(m, m.leads) }
+	if !slices.ContainsFunc(c.members, outside) {
+		return
+	}
+	for i, e := range c.entries {
+		if e.lead != nil && e.Settled && !c.Busy(e.Shard) {
+			c.offer(e)
+		}
+		if i%pieceShards == pieceShards-1 {
+			c.yield()
+		}
+	}
 	changed := map[*entry]bool{}
 	order := slices.Clone(c.members)
 	for again := true; again && len(changed) < 2048; {
 		again = false
 		slices.SortStableFunc(order, func(a, b *member) int { return b.leads - a.leads })
-		if !slices.ContainsFunc(order, func(m *member) bool { return m.leads > b.most || b.under(m, m.leads) }) {
+		if !slices.ContainsFunc(order, outside) {
 			break
 		}
 		fewest := order[len(order)-1].leads
@@ -36,35 +48,60 @@ func (c *census) spreadLeaders() {
 	}
 }
 
+// handoff is the shards whose lead one member can pass to another, so that a search costs
+// what the nodes do and not what the shards do. Some may have changed leader since.
+type handoff struct {
+	to     *member
+	shards []*entry
+}
+
+// offer adds e to its leader's handoffs.
+func (c *census) offer(e *entry) {
+	from := e.lead
+	for _, r := range e.Replicas {
+		to := c.byName[r.Node]
+		if to == nil || to == from || !c.View.Runs(e.Shard, r) {
+			continue
+		}
+		i := slices.IndexFunc(from.handoffs, func(h *handoff) bool { return h.to == to })
+		if i < 0 {
+			i, from.handoffs = len(from.handoffs), append(from.handoffs, &handoff{to: to})
+		}
+		from.handoffs[i].shards = append(from.handoffs[i].shards, e)
+	}
+}
+
 // passLead searches breadth first for a node that should take one leader from
 // `from`, and shifts leadership along the way to it.
 func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed map[*entry]bool) bool {
 	via := map[*member]*entry{from: nil}
 	queue := []*member{from}
 	for i := 0; i < len(queue); i++ {
-		for _, e := range queue[i].shards {
-			if e.lead != queue[i] || c.Busy(e.Shard) || !e.Settled {
+		for _, h := range queue[i].handoffs {
+			to := h.to
+			if _, seen := via[to]; seen || dead[to] {
 				continue
 			}
-			for _, r := range e.Replicas {
-				to := c.byName[r.Node]
-				if _, seen := via[to]; seen || to == nil || dead[to] || !c.View.Runs(e.Shard, r) {
-					continue
-				}
-				via[to] = e
-				queue = append(queue, to)
-				if from.leads-to.leads < 2 || to.leads >= b.most || from.leads <= b.most && !b.under(to, to.leads) {
-					continue
-				}
-				from.leads--
-				to.leads++
-				for to != from {
-					e := via[to]
-					to, e.lead = e.lead, to
-					changed[e] = true
-				}
-				return true
+			for len(h.shards) > 0 && h.shards[0].lead != queue[i] {
+				h.shards = h.shards[1:]
 			}
+			if len(h.shards) == 0 {
+				continue
+			}
+			via[to] = h.shards[0]
+			queue = append(queue, to)
+			if from.leads-to.leads < 2 || to.leads >= b.most || from.leads <= b.most && !b.under(to, to.leads) {
+				continue
+			}
+			from.leads--
+			to.leads++
+			for to != from {
+				e := via[to]
+				to, e.lead = e.lead, to
+				changed[e] = true
+				c.offer(e)
+			}
+			return true
 		}
 	}
 	for _, m := range queue {

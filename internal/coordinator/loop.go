@@ -27,7 +27,7 @@ const (
 )
 
 // chore is work whose cost grows with the cluster. It is spaced out so that it
-// never takes more than a tenth of the time.
+// takes a tenth of the time at most, but one slow turn does not put the next off for long.
 type chore struct{ next time.Time }
 
 func (c *chore) run(rest time.Duration, work func()) {
@@ -36,8 +36,10 @@ func (c *chore) run(rest time.Duration, work func()) {
 		return
 	}
 	work()
-	c.next = time.Now().Add(max(rest, 9*time.Since(began)))
+	c.next = time.Now().Add(max(rest, restAfter(time.Since(began))))
 }
+
+func restAfter(took time.Duration) time.Duration { return min(9*took, idleCensus) }
 
 // schedule is the loop's own state.
 type schedule struct {

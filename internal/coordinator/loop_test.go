@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,5 +27,13 @@ func TestMuchDamageFitsInTheLog(t *testing.T) {
 	}
 	if !slices.Equal(slices.Concat(list...), commands) {
 		t.Error("the entries are not the commands in order")
+	}
+}
+
+func TestOneSlowChoreDoesNotPutTheNextOffForLong(t *testing.T) {
+	for took, want := range map[time.Duration]time.Duration{10 * time.Millisecond: 90 * time.Millisecond, 27 * time.Second: idleCensus} {
+		if got := restAfter(took); got != want {
+			t.Errorf("after %v of work, the rest is %v, want %v", took, got, want)
+		}
 	}
 }

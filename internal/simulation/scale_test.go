@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
@@ -135,4 +136,29 @@ func TestNodesThatStoodStillInATakeoverAreNotBlamed(t *testing.T) {
 		t.Errorf("the job names %v", job.ExemptNodes)
 	}
 	w.checkEven()
+}
+
+// TestManyLeadsAreSpread gives every shard to the first-named of its nodes, so that most leads must travel, many along chains.
+func TestManyLeadsAreSpread(t *testing.T) {
+	w := newWorld(t, 15, 30, 3)
+	w.tinyShards = true
+	w.finish(w.submit("a", slices.Repeat([]int64{1 << 10}, 2400)))
+	var commands []*pb.Command
+	for s := range w.catalog.ShardsFrom(nil) {
+		first := slices.MinFunc(s.Replicas, func(a, b *pb.Replica) int { return strings.Compare(a.Node, b.Node) })
+		commands = append(commands, &pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: s.Id, Replica: first.Id}}})
+	}
+	w.must(commands...)
+	w.step()
+	w.step()
+	skew := func() float64 { return balance.New().Even(balance.NewRound(w.view), nil).Balance.LeaderSkew }
+	before := skew()
+	w.history = nil
+	w.rest()
+	if after := skew(); before < 2 || after > 1.02 {
+		t.Errorf("the leaders' skew went from %.2f to %.2f", before, after)
+	}
+	if i := slices.IndexFunc(w.history, func(c *pb.Command) bool { return c.GetLead() == nil }); i >= 0 {
+		t.Errorf("more than leads had to move: %v", w.history[i])
+	}
 }
