@@ -166,27 +166,30 @@ func usedDisk(t *testing.T) (disk *vfs.MemFS, id uint64, data contents) {
 	return disk, e.DiskID(), data
 }
 
+// harmsTo returns, by name, the ways to harm one of original's files in a copy of it.
+func harmsTo(original vfs.FS, path string) map[string]func(vfs.FS) {
+	harms := map[string]func(vfs.FS){"removed": func(disk vfs.FS) { must(0, disk.Remove(path)) }}
+	if must(original.Stat(path)).Size() == 0 {
+		return harms
+	}
+	for _, share := range []float64{0, 0.3, 0.6, 0.8, 0.97} {
+		harms[fmt.Sprint("flipped at ", share)] = func(disk vfs.FS) { editFile(disk, path, flipAt(share)) }
+		harms[fmt.Sprint("cut at ", share)] = func(disk vfs.FS) {
+			editFile(disk, path, func(b []byte) []byte { return b[:int(share*float64(len(b)))] })
+		}
+	}
+	return harms
+}
+
 // Whichever file is harmed, the disk is whole, reports damage, or starts empty under a new identity.
 func TestNoHarmGoesUnnoticed(t *testing.T) {
 	t.Parallel()
 	original, id, data := usedDisk(t)
-	harms := map[string]func(vfs.FS, string){
-		"removed": func(disk vfs.FS, path string) { must(0, disk.Remove(path)) },
-	}
-	for _, share := range []float64{0, 0.3, 0.6, 0.8, 0.97} {
-		harms[fmt.Sprint("flipped at ", share)] = func(disk vfs.FS, path string) { editFile(disk, path, flipAt(share)) }
-		harms[fmt.Sprint("cut at ", share)] = func(disk vfs.FS, path string) {
-			editFile(disk, path, func(b []byte) []byte { return b[:int(share*float64(len(b)))] })
-		}
-	}
 	for _, path := range append(filesIn(original, dataDir, ""), filesIn(original, logDir, "")...) {
-		for name, harm := range harms {
-			if name != "removed" && must(original.Stat(path)).Size() == 0 {
-				continue
-			}
+		for name, harm := range harmsTo(original, path) {
 			t.Run(path+" "+name, func(t *testing.T) {
 				disk := original.CrashClone(vfs.CrashCloneCfg{})
-				harm(disk, path)
+				harm(disk)
 				e := open(t, testConfig(disk))
 				got, err := scanAll(must(e.Claim(keys.TablesSpan(1, 3))))
 				switch {

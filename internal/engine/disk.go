@@ -50,6 +50,7 @@ type Disk struct {
 	db   *pebble.DB
 	id   uint64
 
+	seals        sync.Map // the path of each seal, and of its journal
 	fullWarnings rate.Sometimes
 	broken       chan struct{}
 	markBroken   sync.Once
@@ -159,6 +160,14 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 			return err
 		}
 	}
+	d.seals.Clear()
+	for _, name := range []string{logDir, dataDir} {
+		if !fresh && slices.Contains(names, name) {
+			if err := d.checkSeals(d.path(name)); err != nil {
+				return fmt.Errorf("%s database: %w", name, err)
+			}
+		}
+	}
 	if d.db, err = d.openDB(logDir, d.logOptions(), fresh); err != nil {
 		return err
 	}
@@ -212,7 +221,7 @@ func (d *Disk) openDB(name string, options *pebble.Options, fresh bool) (db *peb
 	return pebble.Open(d.path(name), options)
 }
 
-func isWriteAheadLog(name string) bool { return strings.HasSuffix(name, ".log") }
+func isWriteAheadLog(name string) bool { return strings.HasSuffix(name, walSuffix) }
 
 // setAside moves the disk's contents into a new folder. The marker goes last, so a crash half-way
 // leads here again.

@@ -26,15 +26,27 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if strings.HasSuffix(name, ".sst") {
 		return f.FS.Create(name, category)
 	}
-	for {
-		file, err := f.FS.Create(name, category)
-		if err == nil {
-			return f.journal(name, file), nil
-		}
-		if !f.disk.waitForRoom(err) {
-			return nil, err
+	if err := f.disk.unseal(name); err != nil {
+		return nil, err
+	}
+	file, err := f.disk.createPatiently(name, category)
+	if err != nil {
+		return nil, err
+	}
+	// Pebble does not make these names durable before the marker that points to them.
+	if base := f.PathBase(name); strings.HasPrefix(base, manifestPrefix) || strings.HasPrefix(base, catalogPrefix) {
+		if err := SyncDir(f.FS, f.PathDir(name)); err != nil {
+			return nil, errors.Join(err, file.Close())
 		}
 	}
+	return f.journal(name, file), nil
+}
+
+func (f databaseFS) Remove(name string) error {
+	if err := f.disk.unseal(name); err != nil {
+		return err
+	}
+	return f.FS.Remove(name)
 }
 
 // Link is how a staged table is ingested.
@@ -47,6 +59,9 @@ func (f databaseFS) Link(oldName, newName string) error {
 }
 
 func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.disk.unseal(oldName); err != nil {
+		return nil, err
+	}
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)
 	if err != nil {
 		return nil, err
@@ -56,8 +71,8 @@ func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 
 func (f databaseFS) journal(path string, file vfs.File) vfs.File {
 	file = patientFile{file, f.disk}
-	if name := f.PathBase(path); f.noted && journalName.MatchString(name) {
-		return &notedFile{File: file, log: f.disk.db, note: journalNote{name: name}}
+	if name := f.PathBase(path); journalName.MatchString(name) {
+		return &journalFile{File: file, fs: f, dir: f.PathDir(path), written: journalNote{name: name}}
 	}
 	return file
 }
@@ -75,6 +90,14 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 		written += n
 		if !f.disk.waitForRoom(err) {
 			return written, err
+		}
+	}
+}
+
+func (d *Disk) createPatiently(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	for {
+		if file, err := d.fs.Create(path, category); !d.waitForRoom(err) {
+			return file, err
 		}
 	}
 }

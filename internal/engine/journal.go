@@ -20,6 +20,12 @@ import (
 // the log database. The note is not synced, but whatever is written there later, and relies on
 // the data, cannot outlive it.
 
+const (
+	walSuffix      = ".log"
+	manifestPrefix = "MANIFEST-"
+	catalogPrefix  = "REMOTE-OBJ-CATALOG-"
+)
+
 var journalName = regexp.MustCompile(`^(MANIFEST-)?(\d+)(\.log)?$`)
 
 // parseJournal returns a journal's kind, and its number, which rises.
@@ -47,37 +53,51 @@ func decodeJournalNote(b []byte) journalNote {
 	return journalNote{length: int64(binary.BigEndian.Uint64(b)), sum: binary.BigEndian.Uint32(b[8:]), name: string(b[12:])}
 }
 
-// notedFile is a journal being written. Pebble writes and syncs it from one goroutine at a time.
-type notedFile struct {
+// journalFile is a journal being written. Pebble writes and syncs it from one goroutine at a time.
+type journalFile struct {
 	vfs.File
-	log  *pebble.DB
-	note journalNote
+	fs              databaseFS
+	dir             string
+	written, synced journalNote
 }
 
-func (f *notedFile) Write(p []byte) (int, error) {
-	sum := crc32.Update(f.note.sum, castagnoli, p) // first, since Write may change p
+func (f *journalFile) Write(p []byte) (int, error) {
+	sum := crc32.Update(f.written.sum, castagnoli, p) // first, since Write may change p
 	n, err := f.File.Write(p)
 	if err == nil {
-		f.note.sum, f.note.length = sum, f.note.length+int64(n)
+		f.written.sum, f.written.length = sum, f.written.length+int64(n)
 	}
 	return n, err
 }
 
-func (f *notedFile) Sync() error     { return f.afterSync(f.File.Sync()) }
-func (f *notedFile) SyncData() error { return f.afterSync(f.File.SyncData()) }
+func (f *journalFile) Sync() error     { return f.afterSync(f.File.Sync()) }
+func (f *journalFile) SyncData() error { return f.afterSync(f.File.SyncData()) }
 
-func (f *notedFile) afterSync(err error) error {
+func (f *journalFile) afterSync(err error) error {
 	if err != nil {
 		return err
 	}
-	kind, _ := parseJournal(f.note.name)
-	return f.log.Set([]byte(journalPrefix+kind), f.note.encode(), pebble.NoSync)
+	f.synced = f.written
+	switch kind, _ := parseJournal(f.synced.name); {
+	case f.fs.noted:
+		return f.fs.disk.db.Set([]byte(journalPrefix+kind), f.synced.encode(), pebble.NoSync)
+	case kind == manifestPrefix:
+		return f.fs.disk.seal(f.dir, f.synced)
+	}
+	return nil
+}
+
+func (f *journalFile) Close() error {
+	if err := f.File.Close(); err != nil || !isWriteAheadLog(f.synced.name) {
+		return err
+	}
+	return f.fs.disk.seal(f.dir, f.synced)
 }
 
 // checkJournals fails if the data database's journals have lost anything that was noted. It then
 // drops the notes, because Pebble may use the name of a file that a crash cut short again.
 func (d *Disk) checkJournals() error {
-	for _, kind := range []string{".log", "MANIFEST-"} {
+	for _, kind := range []string{walSuffix, manifestPrefix} {
 		key := []byte(journalPrefix + kind)
 		value, closer, err := d.db.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
@@ -98,7 +118,8 @@ func (d *Disk) checkJournals() error {
 }
 
 func (d *Disk) checkJournal(note journalNote) error {
-	names, err := d.fs.List(d.path(dataDir))
+	dir := d.path(dataDir)
+	names, err := d.fs.List(dir)
 	if err != nil {
 		return err
 	}
@@ -114,7 +135,15 @@ func (d *Disk) checkJournal(note journalNote) error {
 		}
 		return nil
 	}
-	file, err := d.fs.Open(d.fs.PathJoin(d.path(dataDir), note.name))
+	if err := d.checkSynced(dir, note); err != nil || !isWriteAheadLog(note.name) {
+		return err
+	}
+	return d.seal(dir, note) // a crash leaves it with no seal, and the note is about to go
+}
+
+// checkSynced fails unless a file in dir is as note says.
+func (d *Disk) checkSynced(dir string, note journalNote) error {
+	file, err := d.fs.Open(d.fs.PathJoin(dir, note.name))
 	if err != nil {
 		return err
 	}
