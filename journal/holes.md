@@ -35,4 +35,16 @@ The price is two more syncs of a folder for each log, and a disk that is set asi
 The new test cuts the power around every change to a seal, and keeps a random half of the unsynced names. It failed in about a third of its runs, and
 we blamed the seals. But Pebble makes a new MANIFEST and the marker that points to it, and only then syncs the folder. If the marker alone
 survives, a sound disk counts as damaged, and a power cut to a whole cluster could set several aside. A file system that keeps a folder's
-changes in order cannot do that, but nothing obliges one to. The engine now syncs the folder after making a MANIFEST or a catalog of external files.
+changes in order cannot do that, but nothing obliges one to. The engine now syncs the folder after making a MANIFEST, a catalog of external files or a marker.
+
+## What a review then found
+
+Another model read the change against Pebble's source, and found a third hole. The note on the data database's MANIFEST was not synced, on the
+argument that whatever relies on the data is written to the log database later. But a flushed log could be reused first. After a kill and a flaw in
+the MANIFEST's last record, the disk kept its identity with 1 key of 11, the newest. The note is now synced before a log is removed or reused. Our first
+way of doing that panicked when a full disk was closed, which the existing test of passing errors caught.
+
+It also found that a start could replace a seal with an older note, and that the old marker's removal could outlast the new one's making. Both are fixed.
+
+A build from before the seals removes logs and leaves their seals behind, so a later build would then set the disk aside. No such build has been
+released, and we added no code for it.

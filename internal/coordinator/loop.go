@@ -26,8 +26,8 @@ const (
 	entryBytes = 1 << 20
 )
 
-// chore is work whose cost grows with the cluster. It is spaced out so that it
-// takes a tenth of the time at most, but one slow turn does not put the next off for long.
+// chore is work whose cost grows with the cluster. It is spaced out to take a tenth of
+// the time, except that a slow turn never puts the next off by more than idleCensus.
 type chore struct{ next time.Time }
 
 func (c *chore) run(rest time.Duration, work func()) {

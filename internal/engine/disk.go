@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,7 +51,11 @@ type Disk struct {
 	db   *pebble.DB
 	id   uint64
 
-	seals        sync.Map // the path of each seal, and of its journal
+	seals         sync.Map     // the path of each seal, and of its journal
+	manifestNotes atomic.Int64 // counts the notes on the data database's MANIFEST
+	noteSync      sync.Mutex
+	syncedNotes   int64 // how many of them are known to be durable
+
 	fullWarnings rate.Sometimes
 	broken       chan struct{}
 	markBroken   sync.Once

@@ -116,6 +116,9 @@ func (e *Engine) openData(fresh bool) error {
 	if err != nil {
 		return errors.Join(err, packs.Close())
 	}
+	if err := e.syncManifestNote(); err != nil { // checkJournals has dropped the last run's
+		return errors.Join(err, data.Close(), packs.Close())
+	}
 	e.data, e.packs = data, packs
 	e.tableOptions = options.MakeWriterOptions(bottomLevel, data.TableFormat())
 	e.readerOptions = options.MakeReaderOptions()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -10,6 +11,10 @@ import (
 )
 
 const fullDiskRetry = 250 * time.Millisecond
+
+// Pebble makes a MANIFEST or catalog, makes a marker that points to it and removes the old marker, all
+// before it syncs the folder. A power cut must not keep a later step alone, so these names are synced at once.
+var switchedName = regexp.MustCompile(`^(MANIFEST-|REMOTE-OBJ-CATALOG-|marker\.)`)
 
 // databaseFS adapts a file system for Pebble's journals: its write-ahead logs, MANIFEST and
 // catalog. Pebble treats a failed write to one as fatal, so on a full disk they wait for room
@@ -33,8 +38,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
-	// Pebble does not make these names durable before the marker that points to them.
-	if base := f.PathBase(name); strings.HasPrefix(base, manifestPrefix) || strings.HasPrefix(base, catalogPrefix) {
+	if switchedName.MatchString(f.PathBase(name)) {
 		if err := SyncDir(f.FS, f.PathDir(name)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
@@ -42,8 +46,19 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return f.journal(name, file), nil
 }
 
+// retire prepares for a file to be removed or reused.
+func (f databaseFS) retire(name string) error {
+	if f.noted && isWriteAheadLog(name) {
+		// From now on only the MANIFEST leads to this log's writes, so its note must last.
+		if err := f.disk.syncManifestNote(); err != nil {
+			return err
+		}
+	}
+	return f.disk.unseal(name)
+}
+
 func (f databaseFS) Remove(name string) error {
-	if err := f.disk.unseal(name); err != nil {
+	if err := f.retire(name); err != nil {
 		return err
 	}
 	return f.FS.Remove(name)
@@ -59,7 +74,7 @@ func (f databaseFS) Link(oldName, newName string) error {
 }
 
 func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.disk.unseal(oldName); err != nil {
+	if err := f.retire(oldName); err != nil {
 		return nil, err
 	}
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)

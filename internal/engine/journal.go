@@ -23,7 +23,6 @@ import (
 const (
 	walSuffix      = ".log"
 	manifestPrefix = "MANIFEST-"
-	catalogPrefix  = "REMOTE-OBJ-CATALOG-"
 )
 
 var journalName = regexp.MustCompile(`^(MANIFEST-)?(\d+)(\.log)?$`)
@@ -78,13 +77,17 @@ func (f *journalFile) afterSync(err error) error {
 		return err
 	}
 	f.synced = f.written
+	d := f.fs.disk
 	switch kind, _ := parseJournal(f.synced.name); {
 	case f.fs.noted:
-		return f.fs.disk.db.Set([]byte(journalPrefix+kind), f.synced.encode(), pebble.NoSync)
+		err = d.db.Set([]byte(journalPrefix+kind), f.synced.encode(), pebble.NoSync)
+		if kind == manifestPrefix {
+			d.manifestNotes.Add(1)
+		}
 	case kind == manifestPrefix:
-		return f.fs.disk.seal(f.dir, f.synced)
+		err = d.seal(f.dir, f.synced)
 	}
-	return nil
+	return err
 }
 
 func (f *journalFile) Close() error {
@@ -92,6 +95,26 @@ func (f *journalFile) Close() error {
 		return err
 	}
 	return f.fs.disk.seal(f.dir, f.synced)
+}
+
+// syncManifestNote makes the latest note on the MANIFEST durable.
+func (d *Disk) syncManifestNote() error {
+	d.noteSync.Lock()
+	defer d.noteSync.Unlock()
+	noted := d.manifestNotes.Load()
+	if noted == d.syncedNotes {
+		return nil
+	}
+	// A plain synced write would panic if a full disk were being closed.
+	batch := d.db.NewBatch()
+	if err := errors.Join(batch.LogData(nil, nil), d.db.ApplyNoSyncWait(batch, pebble.Sync)); err != nil {
+		return err
+	}
+	if err := errors.Join(batch.SyncWait(), batch.Close()); err != nil {
+		return err
+	}
+	d.syncedNotes = noted
+	return nil
 }
 
 // checkJournals fails if the data database's journals have lost anything that was noted. It then
@@ -135,7 +158,7 @@ func (d *Disk) checkJournal(note journalNote) error {
 		}
 		return nil
 	}
-	if err := d.checkSynced(dir, note); err != nil || !isWriteAheadLog(note.name) {
+	if err := d.checkSynced(dir, note); err != nil || !isWriteAheadLog(note.name) || d.sealed(d.fs.PathJoin(dir, note.name)) {
 		return err
 	}
 	return d.seal(dir, note) // a crash leaves it with no seal, and the note is about to go

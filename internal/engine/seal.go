@@ -32,6 +32,15 @@ func (d *Disk) seal(dir string, note journalNote) error {
 	return err
 }
 
+func (d *Disk) sealed(journal string) bool {
+	for _, of := range d.seals.Range {
+		if of == journal {
+			return true
+		}
+	}
+	return false
+}
+
 // unseal lets the file at path be removed or written again.
 func (d *Disk) unseal(path string) error {
 	removed, err := d.removeSeals(path, "")

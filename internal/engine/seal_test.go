@@ -79,6 +79,30 @@ func TestHarmToTheLogDatabaseLeavesNoHole(t *testing.T) {
 	}
 }
 
+// Nothing syncs the log database here, which holds the note on the MANIFEST.
+func TestHarmToTheRecordOfAFlushLeavesNoHole(t *testing.T) {
+	t.Parallel()
+	original := vfs.NewCrashableMem()
+	e := openSwept(t, original)
+	lease := must(e.Claim(everything))
+	const count = 24 // enough after the flush for its log to be reused
+	for i := range count {
+		check(t, errors.Join(lease.Put(keys.Encode(1, userKey(i)), make([]byte, 64<<10)), e.SyncData()))
+		if i == 1 {
+			check(t, e.data.Flush())
+		}
+	}
+	path := filesIn(original, dataDir, "MANIFEST-")[0]
+	for name, harm := range harmsTo(original, path) {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		harm(disk)
+		again := open(t, testConfig(disk))
+		if got := must(scanAll(must(again.Claim(everything)))); again.DiskID() == e.DiskID() && len(got) != count {
+			t.Errorf("with %s %s, the disk kept its identity with %d of %d pairs", path, name, len(got), count)
+		}
+	}
+}
+
 // lockedReuse keeps CrashClone out of ReuseForWrite, where a MemFS would deadlock.
 type lockedReuse struct {
 	vfs.FS
