@@ -48,3 +48,13 @@ It also found that a start could replace a seal with an older note, and that the
 
 A build from before the seals removes logs and leaves their seals behind, so a later build would then set the disk aside. No such build has been
 released, and we added no code for it.
+
+## Two damaged spans that waited for each other
+
+A hundred runs with only disk faults and kills, made to test the seals, found an older fault in seed 93049. One flipped byte left a node unable to take back
+three shards, so a job never ended. Before Pebble cuts a table at a span's edge, the engine checks that the table can be read there ([why](ingest.md)). It
+did so with an iterator over the whole database, and blamed any error on whichever table lay across the edge. Here that table was sound. The error came
+from a piece of the corrupt file far away, whose own removal was refused in the same way because of the first piece.
+
+Narrowing the iterator to leave the distant table out was rejected: a bound can keep it from the very block that Pebble's cut will read, and
+that would lose a neighbour's keys. After an error, the engine now opens each table that lies across the edge, and makes Pebble's seek itself.

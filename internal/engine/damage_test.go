@@ -374,3 +374,43 @@ func TestACrashInTheFirstOpenIsNoDamage(t *testing.T) {
 		}
 	}
 }
+
+// Two such spans could otherwise each wait for the other to be removed.
+func TestDamageBeyondASoundEdgeStopsNoRemoval(t *testing.T) {
+	t.Parallel()
+	disk, middle := vfs.NewMem(), contents{}
+	e := openSwept(t, disk)
+	for _, table := range []uint64{1, 5} {
+		pack, files := newPack(e, randomTables(table, table, 1, 10, 100), 1000)
+		check(t, must(e.Claim(keys.TableSpan(table))).AttachCopy(pack, files))
+	}
+	bad := filesIn(disk, dataDir, ".sst")
+	lease := must(e.Claim(keys.TablesSpan(2, 3)))
+	for table := range uint64(3) {
+		key := keys.Encode(2+table, userKey(0))
+		middle[string(key)] = "written"
+		check(t, lease.Put(key, []byte("written")))
+	}
+	check(t, errors.Join(e.data.Flush(), e.Close()))
+	for _, path := range bad {
+		editFile(disk, path, flipAt(0.1))
+	}
+
+	e = open(t, testConfig(disk))
+	var leases []*Lease
+	for table := range uint64(5) {
+		leases = append(leases, must(e.Claim(keys.TableSpan(1+table))))
+	}
+	check(t, errors.Join(e.Sweep(), leases[2].Release()))
+	again, err := e.Claim(keys.TableSpan(3))
+	check(t, err)
+	expect(t, again, contents{})
+	for _, i := range []int{1, 3} {
+		expect(t, leases[i], middle.within(leases[i].Span()))
+	}
+	for _, i := range []int{0, 4} {
+		if _, err := scanAll(leases[i]); !errors.Is(err, ErrDamaged) {
+			t.Errorf("table %d must stay damaged: %v", 1+i, err)
+		}
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/longshore-db/longshore/internal/keys"
 )
@@ -35,33 +37,72 @@ func (e *Engine) ingestOver(span keys.Span, local []string, external []pebble.Ex
 // checkEdges fails if a table that lies across an end of span may be unreadable just outside it.
 // Pebble seeks there to cut the table, takes an error for "no keys", and drops the neighbour's part.
 func (e *Engine) checkEdges(span keys.Span) error {
-	return errors.Join(
-		e.checkEdge(span.Start, &pebble.IterOptions{UpperBound: span.Start}, (*pebble.Iterator).Last),
-		e.checkEdge(span.End, &pebble.IterOptions{LowerBound: span.End}, (*pebble.Iterator).First),
-	)
+	return errors.Join(e.checkEdge(span.Start, true), e.checkEdge(span.End, false))
 }
 
-func (e *Engine) checkEdge(edge []byte, outside *pebble.IterOptions, seek func(*pebble.Iterator) bool) error {
+// checkEdge checks what lies just before edge, or else from edge on.
+func (e *Engine) checkEdge(edge []byte, before bool) error {
+	outside, seek := &pebble.IterOptions{LowerBound: edge}, (*pebble.Iterator).First
+	if before {
+		outside, seek = &pebble.IterOptions{UpperBound: edge}, (*pebble.Iterator).Last
+	}
 	iter, err := e.data.NewIter(outside)
 	if err != nil {
 		return err
 	}
 	seek(iter)
-	unreadable := iter.Close()
-	if unreadable == nil {
+	if iter.Close() == nil {
 		return nil
 	}
+	// The trouble may be in a table further off, which the cut leaves alone.
 	tables, err := e.tablesIn(keys.Span{Start: edge, End: successor(edge)})
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return bytes.Compare(t.Smallest.UserKey, edge) < 0 }) {
-		return nil // the trouble is wholly the neighbour's
+	for _, table := range tables {
+		if bytes.Compare(table.Smallest.UserKey, edge) >= 0 {
+			continue
+		}
+		path, err := e.seekIn(table, edge, before)
+		if isDamage(err) {
+			go e.reportDamage(keys.Span{Start: table.Smallest.UserKey, End: successor(table.Largest.UserKey)}, path, err)
+			return fmt.Errorf("%w beside it: %w", ErrDamaged, err)
+		} else if err != nil {
+			return err
+		}
 	}
-	if isDamage(unreadable) {
-		return fmt.Errorf("%w beside it: %w", ErrDamaged, unreadable)
+	return nil
+}
+
+// seekIn reads what Pebble must to cut a table at edge. It returns the name of the table's file.
+func (e *Engine) seekIn(table pebble.SSTableInfo, edge []byte, before bool) (path string, _ error) {
+	ctx, files := context.Background(), e.data.ObjProvider()
+	list := files.List()
+	i := slices.IndexFunc(list, func(file objstorage.ObjectMetadata) bool { return file.DiskFileNum == table.BackingSSTNum })
+	if i < 0 {
+		return "", nil // a compaction has read and replaced it
 	}
-	return unreadable
+	if path = files.Path(list[i]); list[i].IsExternal() {
+		edge = edge[keys.PrefixLen:]
+	}
+	file, err := files.OpenForReading(ctx, list[i].FileType, list[i].DiskFileNum, objstorage.OpenOptions{})
+	if err != nil {
+		return path, err
+	}
+	reader, err := sstable.NewReader(ctx, file, e.readerOptions)
+	if err != nil {
+		return path, errors.Join(err, file.Close())
+	}
+	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return path, errors.Join(err, reader.Close())
+	}
+	if before {
+		iter.SeekLT(edge, 0)
+	} else {
+		iter.SeekGE(edge, 0)
+	}
+	return path, errors.Join(iter.Error(), iter.Close(), reader.Close())
 }
 
 // tablesIn returns the current tables that overlap span. Its cost grows with all tables.
