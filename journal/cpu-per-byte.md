@@ -193,6 +193,15 @@ read. Larger writes save CPU, but hold four times the memory for each stream and
 on clients was not measured, so they were left. At full scale, timed only, the chosen design took 19.2, 30.6 and 45.2 s as the disk
 slowed from run to run: **0.52, 0.77 and 1.07 of rclone's time**, at 2.53 to 2.60 CPU-s/GB.
 
+### Why full runs lost to rclone on disk
+
+Full runs took 1.26 to 1.57 times rclone's time, where timed-only ones had taken 0.52 to 1.07. We guessed that the generated backup was still
+being written back, but it is synced. Sampling the disk showed the cause. This virtual disk takes about 26 GB at 2.5 to 5 GB/s, and then 0.6 GB/s, as a cache in
+its host would. The 12 GB backup had used half of that allowance just before the restore, while rclone, which runs after the checks, had all of it. Both then wrote at the same 0.6 GB/s.
+
+A real store is not on the nodes' disk. We left `uncapped/disk` as it was, since it had missed, and added `uncapped/own-disk` with the store's files in RAM. The first
+run of each, on a shared machine, took 35.2 s against rclone's 26.7, and 22.6 s against 21.8.
+
 ## Using the tables at once
 
 `after`, at full scale with data in `/dev/shm`, on the shared machine while others used it. All runs were verified, and had no client
