@@ -321,9 +321,64 @@ No run lost an acknowledged write, gave a wrong answer or showed part of a table
 Two operator's checks failed in the trial runs through the harness's fault, and were rewritten. One never filled its disk. The other waited on
 `shards_done`, and so crashed the cluster only after the job had ended.
 
+A further one-machine run at e8ba08b, with seed 7301, was void at first, because its data folder was deleted from outside mid-run. Its operator and
+balance parts had passed (517 checks). Its faults part, repeated with the same seed, passed: 59 faults, 130,980 operations and 1,037 histories.
+
 Once, after every process was killed and one node rolled back, all three replicas of a shard logged that they could not start, two because "another shard
 has taken over" their keys. That suggests a merge that the catalog had not yet recorded. No check failed, and the cause was not established.
 
 Not checked: `ui`, `demo`, the speeds, certificate renewal, more than ten nodes, backups above 400 MB, and torn blocks. P8 was checked only roughly: processes
 peaked at 230 MiB, and the catalog wrote 36 bytes a table for 2,000 tables and 37 for 10,000. Beside clients, P4 and P5 were judged only once the cluster
 was idle, not at each success. Three runs on separate machines say little about rare faults.
+
+## Ninth pass
+
+At 5bae17a, **no promise was found broken**. The eighth harness no longer existed, so another model wrote a third. It had written none of Longshore and
+read none of its Go source or tests: only the requirements, the manual, `--help`, the `go doc` of `client` and `backup`, `api/*.proto` and this page.
+No run on that commit was repeated.
+
+**Method.** One program records what clients and the operator send and get back, and another judges the record.
+
+- Fourteen clients, two of them on plain gRPC, work in bursts on 450 keys, with a Zipf peak that moves. A third of the keys are in a table that swells and
+  shrinks. Porcupine checks each key, and a refused write counts as not applied.
+- Two series of restores load new heavy-tailed data from `import`, with file sizes set from 7 kB to 24 MB. Jobs are paused, cancelled, submitted three times
+  or given one of six kinds of damage. Clients read, scan and write each table from before its submit until after its drop.
+- Three writers add numbered keys to six tables. Each backup is restored, and must be one cut from within its job's life.
+- On one machine, clusters of 3, 5 and 9 nodes each meet 20 kinds of fault: kills, pauses, cuts both ways and one way, and emptied or rolled-back disks, for
+  coordinators too. Meanwhile the store goes down, refuses, throttles, stalls, cuts bodies and flips bits.
+- With no faults, 4 to 12 nodes restore about 300 MB from a store limited to between 60 and 3,000 requests a second, with each `--source`. At success,
+  replicas, leaders and bytes must be within P5's bound for no faults, and a node named as slow fails the check.
+- 30 doctored records, such as a stale read, data before the report, a doubled job and leaders just past 1.05, must each fail the checker. All did.
+
+| What | One machine, seed 9417 | Thirteen machines, seeds 9418 and 9419 |
+|---|---|---|
+| Faults; faults of the store | 123; 65 | 37; 66 |
+| Reads, writes and deletes; writes among them of unknown outcome | 1,158,858; 3,300 | 876,859; 2,434 |
+| Key histories, all linearizable; those of 100 or more operations | 16,242; 990 | 9,235; 871 |
+| Whole scans, all exact | 22,574 | 14,870 |
+| Restores that succeeded; were cancelled | 217; 46 | 184; 45 |
+| Of those, with a damaged file | 57 | 44 |
+| Backups whose cut was checked; numbered writes | 151; 361,118 | 143; 220,170 |
+| Throttled restores within P5's bound, none moving a replica or naming a node | 12 of 12 | 4 of 4 |
+| Checks of refusals, exit codes and pauses, all passed | 16 | |
+
+In the throttled restores, the worst skew was 1.019 for replicas and 1.003 for bytes. For leaders it was 1.061, which was 13 at a mean of 12.25, and so within `ceil(mean)`.
+
+The one machine had load averages of up to 42 when sampled. The thirteen were virtual machines: three coordinators, nine nodes in three zones, and one for the store and the clients.
+
+| Fault on the thirteen, over two runs of 440 and 540 s | Count |
+|---|---|
+| Power cuts that drop unsynced writes, of one machine up to all twelve; after one, a node and a coordinator had old disks | 14 |
+| Partitions both ways; one way; pauses | 6; 5; 6 |
+| A machine destroyed and replaced: two nodes, one of them after 200 s, and a coordinator | 3 |
+| Delay with loss and reordering; a slow disk; a zone's clocks an hour ahead | 3 |
+
+One node, just as its slow disk recovered, warned that "background work on the database failed". The cause given was a compaction that Pebble had
+cancelled and would retry, so the warning needs no action. The eighth pass's "another shard has taken over" was not seen on one machine.
+
+Trial runs on 1435db0 showed two faults in the harness, both fixed before these runs. A space in a backup's name kept the checker from finding its job in the list,
+and one doctored record's bytes were not uneven enough to break P5.
+
+Not checked: `ui`, `demo`, the speeds and failover times, certificates, full disks, corrupt local files, torn blocks, `node drain`, `node remove`, `recover`, the order of `--first`,
+more than twelve nodes, and backups above 350 MB. P8 was only observed: on one machine, processes peaked at 245 MiB. Beside clients and faults, P4 and P5 were judged
+only once the cluster was idle, not at each success. The logs of the destroyed machines were lost with them. These few runs say little about rare faults.
