@@ -325,7 +325,8 @@ A further one-machine run at e8ba08b, with seed 7301, was void at first, because
 balance parts had passed (517 checks). Its faults part, repeated with the same seed, passed: 59 faults, 130,980 operations and 1,037 histories.
 
 Once, after every process was killed and one node rolled back, all three replicas of a shard logged that they could not start, two because "another shard
-has taken over" their keys. That suggests a merge that the catalog had not yet recorded. No check failed, and the cause was not established.
+has taken over" their keys. That suggests a merge that the catalog had not yet recorded. No check failed, and the cause was not established then
+(see [a merged shard that looked lost](split-merge.md#a-merged-shard-that-looked-lost)).
 
 Not checked: `ui`, `demo`, the speeds, certificate renewal, more than ten nodes, backups above 400 MB, and torn blocks. P8 was checked only roughly: processes
 peaked at 230 MiB, and the catalog wrote 36 bytes a table for 2,000 tables and 37 for 10,000. Beside clients, P4 and P5 were judged only once the cluster
@@ -382,3 +383,44 @@ and one doctored record's bytes were not uneven enough to break P5.
 Not checked: `ui`, `demo`, the speeds and failover times, certificates, full disks, corrupt local files, torn blocks, `node drain`, `node remove`, `recover`, the order of `--first`,
 more than twelve nodes, and backups above 350 MB. P8 was only observed: on one machine, processes peaked at 245 MiB. Beside clients and faults, P4 and P5 were judged
 only once the cluster was idle, not at each success. The logs of the destroyed machines were lost with them. These few runs say little about rare faults.
+
+## Tenth pass
+
+At da395f8, after changes to how the engine syncs its files and notices damage, **no promise was found broken**. Another model, which had written none of
+Longshore and read none of its Go source or tests, ran the ninth harness with new seeds on virtual machines. The harness's list of promises still matches the
+requirements and the manual. The 30 doctored records all failed the checker again.
+
+**New: harm to one file.** Under the same load, in six clusters of 3 or 6 nodes, one fixed node or one fixed coordinator is killed. One of its files is
+deleted, truncated or has a byte flipped, and it is started again. The next round waits until `verify` agrees. To catch an older log that is still needed, the kill
+comes just as a newer one appears. In 84 rounds one peer had missed the last writes and the other was then cut off, so that an unnoticed loss could reach clients.
+
+| What | One machine, seed 10531 | Thirteen machines, seeds 10532, 10533 and 10535 | Harmed files, seeds 10534 and 10536 |
+|---|---|---|---|
+| Faults; faults of the store | 114; 68 | 48; 65 | 186; 190 |
+| Reads, writes and deletes; writes among them of unknown outcome | 763,365; 2,918 | 865,244; 1,455 | 1,538,572; 3,000 |
+| Key histories, all linearizable; those of 100 or more operations | 15,541; 904 | 6,054; 917 | 8,646; 2,269 |
+| Whole scans, all exact | 21,500 | 12,738 | 22,580 |
+| Restores that succeeded; were cancelled; had a damaged file | 186; 37; 50 | 171; 43; 41 | 402; 97; 97 |
+| Backups whose cut was checked | 109 | 144 | 260 |
+| Throttled restores that passed | 11 of 12; see below | 2 of 2 | |
+
+| Fault on the thirteen | Count |
+|---|---|
+| Power cuts of all twelve servers; those within 3 s of the last restart; node starts cut short by them | 26; 12; 41 |
+| Power cuts of one machine or zone | 5 |
+| Partitions both ways; one way; pauses | 5; 2; 5 |
+| A machine destroyed and replaced: a node and a coordinator | 2 |
+| Slow disks, twice; delay with loss and reordering | 3 |
+
+The harmed files were 35 older logs, 32 newest logs, 40 MANIFESTs, 22 tables, 17 packs and 40 others, such as seals and markers. Of these, 96 were deleted, 48 truncated
+and 42 flipped, and 44 were the coordinator's. The harmed process set its disk aside 128 times. No process exited by itself, and the longest round took 27 s.
+No other process, in any run, logged a damaged disk. None had a `damaged-*` folder, on the thirteen or beside the harmed ones.
+
+**One run failed through the harness's fault.** Its data made 127 shards for 12 nodes, or 31.75 replicas each, and P5's 1.05 applies from 32. The checker called
+it incomplete, although its worst skew was 1.039. Its replacement had the same seed, data, store and limits on 11 nodes, and passed. No other run was repeated.
+
+The ninth pass's needless warning, "background work on the database failed" for a compaction that Pebble will retry, appeared three times on unharmed nodes.
+
+Not checked: harm to several files or processes at once, or together with a power cut; `damaged-*` folders in the one-machine run, where only the logs were searched;
+and the ninth pass's list, except corrupt local files. Only four older logs were a coordinator's, and some harmed files may already have been obsolete. The destroyed node's log
+was lost with it: a search just before was too broad to tell a damaged disk from a damaged backup. These few runs say little about rare faults.
