@@ -110,6 +110,21 @@ One later run of three still failed P5 there. The fault was older than that cure
 same machine, with 1,323 moves. A node that had fetched all it knew of, and was waiting for the coordinator to list more, did not say that it was
 waiting. It does since 1435db0, and the next three runs moved nothing.
 
+## The seconds after a store stops throttling
+
+All three full runs of `tallowmere` at da395f8 named healthy nodes, one, one and four of them, and the last broke P5 by one leader (seed 413508039). We had
+checked the changes above on `request-bound` and `many-shards`, but not on this row. Six runs at scale 0.27 logged each verdict, and two had one. Both came in the
+job's last six seconds, 7 s after the store last throttled. The node had about 1.4 MB left, had not waited, and loaded at 0.29 or 0.35 of the median.
+
+Its 340 to 370 kB/s is about 65 files a second, which had been one node's share of the store. So it seems to have been reading alone at the pace that it had learned while
+throttled, where the median counts three times as many bytes, since replicas share downloads. We did not trace why it had not yet sped up.
+
+| Option | Verdict |
+|---|---|
+| Make a node speed up sooner | Not built. It might also save 5 s of the 125, but pacing would have to be measured again on every row |
+| Name nobody behind a throttling store | No, as before: S3 often throttles, and a slow link would then set the time |
+| **Ask for 15 s of slowness and of delay, not 3, if the store has throttled in the last 30 s** | Chosen. A really slow node there costs up to 12 s more |
+
 ## What remains
 
 A node under 0.4 of the median counts as a fault whatever the cause, a neighbour that takes its core included. One between 0.4 and 1

@@ -22,6 +22,9 @@ const (
 	// firstVerdict is how long a node with a clean record must have been slow, and how late it must
 	// look. The verdict loosens P5 for the whole job, which a second or two is not worth.
 	firstVerdict = 3 * time.Second
+	// throttledVerdict takes its place if the store has lately throttled. A node needs some seconds
+	// to speed up afterwards, and reading alone it gets a third of what nodes that share do.
+	throttledVerdict = 15 * time.Second
 	// Work comes in lumps. So a node must also have been slow for as long as its peers take over
 	// lumpShards shards, and over pileTimes what it has fetched and not finished.
 	lumpShards = 2
@@ -69,11 +72,15 @@ func measure(v *health.View) pace {
 		return job.Request.Source == api.Source_SOURCE_STORE && inflow*pb.Seconds(job.PlannedMs, v.Now.UnixMilli()) > slack*fetched
 	})
 	p.left = health.Median(etas)
+	verdict := firstVerdict
+	if slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool { return v.Now.Sub(v.Flow(job.Number).Throttled) < health.Memory }) {
+		verdict = throttledVerdict
+	}
 	for _, n := range nodes {
 		status := v.Status(n.Name)
 		span, late := duration(evidence*p.left), 2*margin
 		if !named(jobs, n.Name) {
-			span, late = max(span, firstVerdict), firstVerdict.Seconds()
+			span, late = max(span, verdict), verdict.Seconds()
 		}
 		// A node that has been slow before cannot plead waiting for ever.
 		if speed, known := status.Speed(health.Memory); known && speed < slowShare*p.median && status.Waiting() && named(jobs, n.Name) {

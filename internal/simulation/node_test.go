@@ -10,13 +10,14 @@ import (
 
 // node is a model of one node: it follows the catalog's records at its own pace.
 type node struct {
-	record   *pb.NodeRecord
-	up       bool
-	full     bool   // its disk has no room for a snapshot
-	trouble  string // with its store
-	waiting  bool   // for the store or its leaders
-	speed    int64  // bytes a step
-	received int64
+	record    *pb.NodeRecord
+	up        bool
+	full      bool   // its disk has no room for a snapshot
+	trouble   string // with its store
+	waiting   bool   // for the store or its leaders
+	speed     int64  // bytes a step
+	received  int64
+	throttled int64 // requests
 	// A node with one core downloads until pileUp replicas are fetched, and then only reads those
 	// back, each for as long as it took to fetch. Zero makes reading back free.
 	pileUp   int
@@ -71,7 +72,7 @@ func (w *world) work(n *node) *pb.Report {
 	}
 	for _, job := range w.catalog.Running() {
 		report.Jobs = append(report.Jobs, &pb.JobReport{
-			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received},
+			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received, Throttled: n.throttled},
 			Trouble: n.trouble, Waiting: n.waiting || job.Held || n.trouble != "", // as under a rate limit, or with shared downloads
 		})
 	}

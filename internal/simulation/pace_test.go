@@ -154,3 +154,27 @@ func TestANodeThatSlowsDownLateGetsNoWorkBack(t *testing.T) {
 		return job.State != pb.JobRecord_RUNNING
 	})
 }
+
+// Once a store stops throttling, a node that reads alone is slow for some seconds, through no fault of its own.
+func TestAThrottlingStoreDelaysAVerdict(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		throttled bool
+		slowdown  int64
+		want      []string
+	}{{false, 4, []string{"node-1"}}, {true, 4, nil}, {true, 100, []string{"node-1"}}} {
+		w := newWorld(t, 5, 18, 1)
+		job := w.submit("a", slices.Repeat([]int64{300 << 20}, 6))
+		n := w.nodes["node-1"]
+		w.until("its last seconds of work", func() bool {
+			if c.throttled {
+				n.throttled++
+			}
+			return job.BytesSealed > 0 && w.view.Status("node-1").Backlog() < 8*n.speed
+		})
+		n.speed /= c.slowdown
+		if w.finish(job); !slices.Equal(job.ExemptNodes, c.want) {
+			t.Errorf("%+v: named %v", c, job.ExemptNodes)
+		}
+	}
+}
