@@ -424,3 +424,32 @@ The ninth pass's needless warning, "background work on the database failed" for 
 Not checked: harm to several files or processes at once, or together with a power cut; `damaged-*` folders in the one-machine run, where only the logs were searched;
 and the ninth pass's list, except corrupt local files. Only four older logs were a coordinator's, and some harmed files may already have been obsolete. The destroyed node's log
 was lost with it: a search just before was too broad to tell a damaged disk from a damaged backup. These few runs say little about rare faults.
+
+## Eleventh pass
+
+At f42dcfe, which waits 15 s to call a node slow after the store has throttled, **no promise was found broken**. Another model, which had written none of
+Longshore and read none of its Go source or tests, ran the same harness, unchanged, with new seeds on virtual machines. No run was repeated, and the 30 doctored
+records all failed the checker again.
+
+| What | One machine, seed 11641 | Thirteen machines, seeds 11642 and 11643 |
+|---|---|---|
+| Faults; faults of the store | 109; 67 | 15; 26 |
+| Reads, writes and deletes; writes among them of unknown outcome | 557,580; 2,536 | 305,736; 1,045 |
+| Key histories, all linearizable; those of 100 or more operations | 15,796; 849 | 4,314; 342 |
+| Whole scans, all exact | 21,027 | 6,041 |
+| Restores that succeeded; were cancelled; had a damaged file | 168; 34; 45 | 56; 13; 13 |
+| Backups whose cut was checked | 85 | 40 |
+| Throttled restores within P5's bound, none moving a replica or naming a node | 12 of 12 | 3 of 3 |
+
+In 370 s of load, the thirteen met four power cuts of all twelve servers, three of one machine or zone, two partitions both ways, two one way and three pauses.
+One node was destroyed and replaced. None of the twelve exited by itself or logged a damaged disk.
+
+**New: a slow node behind a throttling store.** In one more restore, outside the table, one of nine nodes had its disk capped at 1 MiB/s. The job succeeded in 19.7 s,
+against 18.1 s without the cap. It named only that node and moved its 46 replicas, and all 3,000 tables were exact. The checker has no rules for this case, and failed it
+on three that assume no faults: balance, named nodes and zones. The model therefore judged those by the promises. The most replicas on a node were 1.239 times the mean, and
+leaders 1.174. Bytes reached 1.254, but are bounded only with no faults. 24 shards doubled up in a zone, as is allowed, since the slow node's two zone mates were at P5's maximum of 57.
+
+The needless warning about a compaction that Pebble will retry appeared once.
+
+Not checked: the 15 s wait itself, since neither the record nor the logs say when or why the capped node's replicas moved; its refilling afterwards; harm to single files;
+a destroyed coordinator's machine; and the rest of the ninth pass's list. The destroyed node's log was lost with it, but showed no error just before. These few runs say little about rare faults.
