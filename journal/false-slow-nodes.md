@@ -125,6 +125,8 @@ throttled, where the median counts three times as many bytes, since replicas sha
 | Name nobody behind a throttling store | No, as before: S3 often throttles, and a slow link would then set the time |
 | **Ask for 15 s of slowness and of delay, not 3, if the store has throttled in the last 30 s** | Chosen. A really slow node there costs up to 12 s more |
 
+Afterwards no node was named in 18 runs at scale 0.27, the six earlier seeds among them, or in three at full scale, one with the seed that had failed.
+
 ## What remains
 
 A node under 0.4 of the median counts as a fault whatever the cause, a neighbour that takes its core included. One between 0.4 and 1

@@ -1,17 +1,35 @@
 # Measuring it all again
 
-Every one-machine benchmark was run again after the audit. The code changed once more on the way (c4b968c, which counts bytes as they
-arrive; see [the time left](expected-time.md)), and not every row was repeated after that.
+The benchmarks were run again after the audit, and each round found something to fix. These are the commits of the manual's figures.
 
 | Code | Rows in the manual |
 |---|---|
-| 6fe6db0 | `classic` on 30 nodes, except `busy` |
-| c7adcff to 4d64a92, which differ in the product only by debug logging | `even` beside the baseline, `uncapped`, `many-shards`, `thousand`, `busy`, `backup/busy`, `tallowmere`, `many-tables`, `plan`, `first`, `limit`, `eight-jobs` |
-| c4b968c | `store-bound`, `request-bound`, `slow-node`, `dead-node`, `flaky-store`, `backup/even`, `after`, `memory`, `takeover` |
+| f42dcfe, the final code | `request-bound`, `tallowmere`, `thousand`, `many-tables`, `plan`, `uncapped/disk` |
+| da395f8, which differs only where the store throttles | The other rows of 30 nodes, `after`, `first`, `limit`, `eight-jobs`, `memory`, `many-shards` |
+| 5bae17a, before [the seals](holes.md) | `even` beside the baseline, and `uncapped/ram`. At da395f8, beside other benchmarks, `even` took 41.2 to 42.0 s |
+| 06f38d3 | `classic` on 30 nodes except `busy`, on a machine that also ran `many-shards`; `uncapped/own-disk` |
+| c7adcff to c4b968c, a round earlier | The single runs of `takeover`, `backup/busy`, and `classic` in `busy` and `tallowmere` |
 
-`even` took 41.4 to 41.7 s at c4b968c. `lab chaos` passed seeds 60000 to 60199 before that change, and 70000 to 70199 after it.
+The last round's fault tests, in order:
 
-## A run that failed its check, not yet explained
+| Code | `lab chaos` | Result |
+|---|---|---|
+| 5bae17a | Seeds 92000 to 92199 | 92111 failed P1: [a lost log](holes.md) |
+| e58f3fe | The same; and 93000 to 93099 with only `corrupt`, `power cut`, `kill` and `fill` | 93049 never finished: [two damaged spans](holes.md#two-damaged-spans-that-waited-for-each-other) |
+| da395f8 | Both sets again | All passed |
+| f42dcfe | 94000 to 94203 | All passed |
+
+At e58f3fe, beside 15 chaos runs, the test suite failed once in `TestReadsAndWritesThroughAnyNode`, whose nodes were starved for over 3 s, [as before](idle-groups.md#slow-is-not-stalled).
+At da395f8, `tallowmere` took 123.0 to 128.8 s and [failed P5 once](false-slow-nodes.md#the-seconds-after-a-store-stops-throttling).
+
+`busy` and `many-shards` first ran on a machine whose vCPUs waited 217 to 758 s for their host in each run, against 4 to 37 s on a quiet one. Three of those six runs missed a goal. We ran
+both rows again elsewhere for that reason, and the manual gives both sets.
+
+`first` with a small table missed 1.5 in two runs of six, by 0.1 to 0.2 s. They ran five at a time, beside others' set-up; a round earlier the same rows gave 1.25 to 1.39. We did not repeat them alone.
+
+## A run that failed its check
+
+This was [explained and fixed later](false-slow-nodes.md#waiting-taken-for-slowness). At the time we wrote:
 
 `request-bound` with seed 52829106, beside three other benchmarks, took 1.12 x the floor and read every key back right. But it moved 17
 replicas, and ended with a node at 44 replicas where 43 are allowed with no faults, and one at 15 leaders where 14 are. The five other runs of
