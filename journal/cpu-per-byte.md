@@ -202,6 +202,9 @@ its host would. The 12 GB backup had used half of that allowance just before the
 A real store is not on the nodes' disk. We left `uncapped/disk` as it was, since it had missed, and added `uncapped/own-disk` with the store's files in RAM. The first
 run of each, on a shared machine, took 35.2 s against rclone's 26.7, and 22.6 s against 21.8.
 
+Three later runs of `uncapped/disk`, alone, took 25.6, 12.8 and 27.9 s, against rclone's 25.3, 25.8 and 21.4. The disk's burst varies more than the two programs do, so the goal
+is neither met nor clearly out of reach. In RAM, three runs gave 2.33, 2.39 and 2.45 GB/s, at 0.91 to 0.93 of rclone's time; nothing more was tried after the second round's profile.
+
 ## Using the tables at once
 
 `after`, at full scale with data in `/dev/shm`, on the shared machine while others used it. All runs were verified, and had no client

@@ -47,7 +47,7 @@ way of doing that panicked when a full disk was closed, which the existing test 
 It also found that a start could replace a seal with an older note, and that the old marker's removal could outlast the new one's making. Both are fixed.
 
 A build from before the seals removes logs and leaves their seals behind, so a later build would then set the disk aside. No such build has been
-released, and we added no code for it.
+released, and we added no code for it. The saved cluster in the test data also predates the seals: it shows that such a disk still opens, and no saved disk has any.
 
 ## Two damaged spans that waited for each other
 
