@@ -125,7 +125,7 @@ func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlJobRequest_Action.Descriptor instead.
 func (ControlJobRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type ChangeTableRequest_Action int32
@@ -177,7 +177,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -226,7 +226,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type RestoreRequest struct {
@@ -759,12 +759,14 @@ func (x *Balance) GetByteSkew() float64 {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Tables        []string               `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	RateLimit     int64                  `protobuf:"varint,4,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
-	Token         uint64                 `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Url       string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Tables    []string               `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	RateLimit int64                  `protobuf:"varint,4,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	Token     uint64                 `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
+	// Succeed even if a selected table has no data to back up, because its restore has failed or not finished.
+	AllowPartial  bool `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +836,67 @@ func (x *BackupRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *BackupRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+// MissingTables lists the tables that a partial backup was asked for and does not hold.
+type MissingTables struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The first 100 of them, by name.
+	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingTables) Reset() {
+	*x = MissingTables{}
+	mi := &file_api_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingTables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingTables) ProtoMessage() {}
+
+func (x *MissingTables) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingTables.ProtoReflect.Descriptor instead.
+func (*MissingTables) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MissingTables) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *MissingTables) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -879,13 +942,15 @@ type Job struct {
 	StartedUnixMs int64  `protobuf:"varint,28,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// For a backup: selected tables that it lacks, because they were not restored yet.
 	TablesLeftOut int64 `protobuf:"varint,40,opt,name=tables_left_out,json=tablesLeftOut,proto3" json:"tables_left_out,omitempty"`
+	// Set if the backup that the job writes or restores is partial.
+	BackupLacks   *MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +962,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +975,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Job) GetId() string {
@@ -1116,6 +1181,13 @@ func (x *Job) GetTablesLeftOut() int64 {
 	return 0
 }
 
+func (x *Job) GetBackupLacks() *MissingTables {
+	if x != nil {
+		return x.BackupLacks
+	}
+	return nil
+}
+
 type Phase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1126,7 +1198,7 @@ type Phase struct {
 
 func (x *Phase) Reset() {
 	*x = Phase{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1210,7 @@ func (x *Phase) String() string {
 func (*Phase) ProtoMessage() {}
 
 func (x *Phase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1223,7 @@ func (x *Phase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Phase.ProtoReflect.Descriptor instead.
 func (*Phase) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Phase) GetName() string {
@@ -1183,7 +1255,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1267,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1280,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Traffic) GetStoreBytes() int64 {
@@ -1263,7 +1335,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1347,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1360,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1317,7 +1389,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1401,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1414,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListJobsRequest) GetFrom() uint64 {
@@ -1363,7 +1435,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1447,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1460,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1417,7 +1489,7 @@ type ControlJobRequest struct {
 
 func (x *ControlJobRequest) Reset() {
 	*x = ControlJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1501,7 @@ func (x *ControlJobRequest) String() string {
 func (*ControlJobRequest) ProtoMessage() {}
 
 func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1514,7 @@ func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJobRequest.ProtoReflect.Descriptor instead.
 func (*ControlJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControlJobRequest) GetId() string {
@@ -1481,7 +1553,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1565,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1578,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ListShardsResponse struct {
@@ -1518,7 +1590,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1602,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1615,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -1571,7 +1643,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1655,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1668,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1656,7 +1728,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1740,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1753,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type ListNodesResponse struct {
@@ -1697,7 +1769,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1781,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1794,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -1771,7 +1843,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1855,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1868,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Node) GetName() string {
@@ -1906,7 +1978,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1990,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2003,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -1977,7 +2049,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2061,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2074,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ChangeNodeRequest struct {
@@ -2015,7 +2087,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2099,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2112,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -2067,7 +2139,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2151,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2164,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -2114,7 +2186,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2198,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2211,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -2166,7 +2238,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2250,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2263,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -2210,7 +2282,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2294,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2307,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -2256,7 +2328,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2340,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2353,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -2314,7 +2386,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2398,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2411,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -2442,14 +2514,18 @@ const file_api_admin_proto_rawDesc = "" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
 	"leaderSkew\x12\x1b\n" +
-	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"~\n" +
+	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xa3\x01\n" +
 	"\rBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tables\x18\x03 \x03(\tR\x06tables\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x04 \x01(\x03R\trateLimit\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\x06R\x05token\"\xed\x06\n" +
+	"\x05token\x18\x05 \x01(\x06R\x05token\x12#\n" +
+	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
+	"\rMissingTables\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xad\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -2486,7 +2562,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rkeys_verified\x18\x1a \x01(\x04R\fkeysVerified\x12\x1a\n" +
 	"\bchecksum\x18\x1b \x01(\x06R\bchecksum\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\x12&\n" +
-	"\x0ftables_left_out\x18( \x01(\x03R\rtablesLeftOut\"5\n" +
+	"\x0ftables_left_out\x18( \x01(\x03R\rtablesLeftOut\x12>\n" +
+	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\"5\n" +
 	"\x05Phase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xb5\x01\n" +
@@ -2623,7 +2700,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_admin_proto_goTypes = []any{
 	(Source)(0),                    // 0: longshore.v1.Source
 	(ControlJobRequest_Action)(0),  // 1: longshore.v1.ControlJobRequest.Action
@@ -2635,72 +2712,74 @@ var file_api_admin_proto_goTypes = []any{
 	(*Plan)(nil),                   // 7: longshore.v1.Plan
 	(*Balance)(nil),                // 8: longshore.v1.Balance
 	(*BackupRequest)(nil),          // 9: longshore.v1.BackupRequest
-	(*Job)(nil),                    // 10: longshore.v1.Job
-	(*Phase)(nil),                  // 11: longshore.v1.Phase
-	(*Traffic)(nil),                // 12: longshore.v1.Traffic
-	(*GetJobRequest)(nil),          // 13: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),        // 14: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 15: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),      // 16: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),      // 17: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 18: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                  // 19: longshore.v1.Shard
-	(*ListNodesRequest)(nil),       // 20: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 21: longshore.v1.ListNodesResponse
-	(*Node)(nil),                   // 22: longshore.v1.Node
-	(*ChangeTableRequest)(nil),     // 23: longshore.v1.ChangeTableRequest
-	(*ChangeTableResponse)(nil),    // 24: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),      // 25: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),     // 26: longshore.v1.ChangeNodeResponse
-	(*RecoverRequest)(nil),         // 27: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 28: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),          // 29: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 30: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),          // 31: longshore.v1.VerifiedTable
+	(*MissingTables)(nil),          // 10: longshore.v1.MissingTables
+	(*Job)(nil),                    // 11: longshore.v1.Job
+	(*Phase)(nil),                  // 12: longshore.v1.Phase
+	(*Traffic)(nil),                // 13: longshore.v1.Traffic
+	(*GetJobRequest)(nil),          // 14: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),        // 15: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),       // 16: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),      // 17: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),      // 18: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),     // 19: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                  // 20: longshore.v1.Shard
+	(*ListNodesRequest)(nil),       // 21: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 22: longshore.v1.ListNodesResponse
+	(*Node)(nil),                   // 23: longshore.v1.Node
+	(*ChangeTableRequest)(nil),     // 24: longshore.v1.ChangeTableRequest
+	(*ChangeTableResponse)(nil),    // 25: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),      // 26: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),     // 27: longshore.v1.ChangeNodeResponse
+	(*RecoverRequest)(nil),         // 28: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 29: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),          // 30: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 31: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),          // 32: longshore.v1.VerifiedTable
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
 	5,  // 1: longshore.v1.RestoreRequest.policy:type_name -> longshore.v1.Policy
-	10, // 2: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
+	11, // 2: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
 	7,  // 3: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
 	8,  // 4: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
-	11, // 5: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	12, // 6: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	12, // 5: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	13, // 6: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
 	8,  // 7: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	10, // 8: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	1,  // 9: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	19, // 10: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	22, // 11: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	2,  // 12: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	3,  // 13: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	31, // 14: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	4,  // 15: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	9,  // 16: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	13, // 17: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	14, // 18: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	16, // 19: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	17, // 20: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	20, // 21: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	23, // 22: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	25, // 23: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	27, // 24: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	29, // 25: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	6,  // 26: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	10, // 27: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	10, // 28: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	15, // 29: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	10, // 30: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	18, // 31: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	21, // 32: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	24, // 33: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	26, // 34: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	28, // 35: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	30, // 36: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 8: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	11, // 9: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	1,  // 10: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	20, // 11: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	23, // 12: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	2,  // 13: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	3,  // 14: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	32, // 15: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	4,  // 16: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	9,  // 17: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	14, // 18: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	15, // 19: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	17, // 20: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	18, // 21: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	21, // 22: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	24, // 23: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	26, // 24: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	28, // 25: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	30, // 26: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	6,  // 27: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	11, // 28: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	11, // 29: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	16, // 30: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	11, // 31: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	19, // 32: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	22, // 33: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	25, // 34: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	27, // 35: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	29, // 36: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	31, // 37: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	27, // [27:38] is the sub-list for method output_type
+	16, // [16:27] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2714,7 +2793,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

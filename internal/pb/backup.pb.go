@@ -155,9 +155,11 @@ type BackupRecord struct {
 	// Why a job that has ended leaves objects in the store for good.
 	Left string `protobuf:"bytes,12,opt,name=left,proto3" json:"left,omitempty"`
 	// Selected tables that were not restored yet when the cut was taken.
-	NotRestored   int64 `protobuf:"varint,13,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NotRestored int64 `protobuf:"varint,13,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
+	// The first few of those, by name.
+	NotRestoredNames []string `protobuf:"bytes,14,rep,name=not_restored_names,json=notRestoredNames,proto3" json:"not_restored_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupRecord) Reset() {
@@ -279,6 +281,13 @@ func (x *BackupRecord) GetNotRestored() int64 {
 		return x.NotRestored
 	}
 	return 0
+}
+
+func (x *BackupRecord) GetNotRestoredNames() []string {
+	if x != nil {
+		return x.NotRestoredNames
+	}
+	return nil
 }
 
 // StepBackup moves a backup on, if it is still at the given attempt.
@@ -1160,10 +1169,11 @@ type StepBackup_Taken struct {
 	Shards int64                  `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	Pieces int64                  `protobuf:"varint,3,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	// An estimate.
-	Bytes         int64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	NotRestored   int64 `protobuf:"varint,5,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bytes            int64    `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	NotRestored      int64    `protobuf:"varint,5,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
+	NotRestoredNames []string `protobuf:"bytes,6,rep,name=not_restored_names,json=notRestoredNames,proto3" json:"not_restored_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StepBackup_Taken) Reset() {
@@ -1229,6 +1239,13 @@ func (x *StepBackup_Taken) GetNotRestored() int64 {
 		return x.NotRestored
 	}
 	return 0
+}
+
+func (x *StepBackup_Taken) GetNotRestoredNames() []string {
+	if x != nil {
+		return x.NotRestoredNames
+	}
+	return nil
 }
 
 type StepBackup_Commit struct {
@@ -1319,7 +1336,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xcd\x03\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xfb\x03\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -1334,13 +1351,14 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	" \x01(\tR\afailure\x12\x1a\n" +
 	"\brestarts\x18\v \x01(\x03R\brestarts\x12\x12\n" +
 	"\x04left\x18\f \x01(\tR\x04left\x12!\n" +
-	"\fnot_restored\x18\r \x01(\x03R\vnotRestored\";\n" +
+	"\fnot_restored\x18\r \x01(\x03R\vnotRestored\x12,\n" +
+	"\x12not_restored_names\x18\x0e \x03(\tR\x10notRestoredNames\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xa6\x05\n" +
+	"COMMITTING\x10\x03\"\xd4\x05\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1353,13 +1371,14 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\asucceed\x18\b \x01(\bH\x00R\asucceed\x12\x14\n" +
 	"\x04fail\x18\t \x01(\tH\x00R\x04fail\x12\x16\n" +
 	"\x05leave\x18\n" +
-	" \x01(\tH\x00R\x05leave\x1a\x88\x01\n" +
+	" \x01(\tH\x00R\x05leave\x1a\xb6\x01\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\x03R\x06pieces\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12!\n" +
-	"\fnot_restored\x18\x05 \x01(\x03R\vnotRestored\x1a\xc3\x01\n" +
+	"\fnot_restored\x18\x05 \x01(\x03R\vnotRestored\x12,\n" +
+	"\x12not_restored_names\x18\x06 \x03(\tR\x10notRestoredNames\x1a\xc3\x01\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +

@@ -839,6 +839,8 @@ type JobRecord struct {
 	Backup *BackupRecord `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Orders the jobs that have ended, for forgetting the oldest.
 	EndedRevision uint64 `protobuf:"varint,51,opt,name=ended_revision,json=endedRevision,proto3" json:"ended_revision,omitempty"`
+	// Set for a restore of a partial backup.
+	BackupLacks   *api.MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1111,13 @@ func (x *JobRecord) GetEndedRevision() uint64 {
 		return x.EndedRevision
 	}
 	return 0
+}
+
+func (x *JobRecord) GetBackupLacks() *api.MissingTables {
+	if x != nil {
+		return x.BackupLacks
+	}
+	return nil
 }
 
 // Outcome is what the leading coordinator saw when a job ended.
@@ -3157,7 +3166,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xc8\t\n" +
+	"\bRENAMING\x10\x05\"\x88\n" +
+	"\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -3198,7 +3208,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bended_ms\x18\x1e \x01(\x03R\aendedMs\x125\n" +
 	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\x128\n" +
 	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\x12%\n" +
-	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\">\n" +
+	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\x12>\n" +
+	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\">\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tSUCCEEDED\x10\x01\x12\n" +
@@ -3404,12 +3415,13 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Totals)(nil),                    // 38: longshore.internal.Totals
 	(*api.Traffic)(nil),               // 39: longshore.v1.Traffic
 	(*BackupRecord)(nil),              // 40: longshore.internal.BackupRecord
-	(*api.Balance)(nil),               // 41: longshore.v1.Balance
-	(*StepBackup)(nil),                // 42: longshore.internal.StepBackup
-	(*Content)(nil),                   // 43: longshore.internal.Content
-	(*Replica)(nil),                   // 44: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 45: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 46: longshore.v1.ChangeTableRequest
+	(*api.MissingTables)(nil),         // 41: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 42: longshore.v1.Balance
+	(*StepBackup)(nil),                // 43: longshore.internal.StepBackup
+	(*Content)(nil),                   // 44: longshore.internal.Content
+	(*Replica)(nil),                   // 45: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 46: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 47: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -3426,62 +3438,63 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	39, // 11: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
 	9,  // 12: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
 	40, // 13: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	39, // 14: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	41, // 15: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	11, // 16: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	6,  // 17: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	14, // 18: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15, // 19: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	16, // 20: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	17, // 21: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	19, // 22: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	20, // 23: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	21, // 24: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	22, // 25: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	23, // 26: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	24, // 27: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	25, // 28: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	26, // 29: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	27, // 30: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	28, // 31: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	30, // 32: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	31, // 33: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	32, // 34: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	33, // 35: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	12, // 36: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	12, // 37: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	12, // 38: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	29, // 39: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	13, // 40: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	34, // 41: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 42: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	42, // 43: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	12, // 44: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 45: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	8,  // 46: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	7,  // 47: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	18, // 48: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	43, // 49: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	44, // 50: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	38, // 51: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	39, // 52: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	35, // 53: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	12, // 54: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	12, // 55: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	45, // 56: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	9,  // 57: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	12, // 58: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	12, // 59: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	12, // 60: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	12, // 61: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	12, // 62: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	12, // 63: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	46, // 64: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	41, // 14: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	39, // 15: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	42, // 16: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	11, // 17: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	6,  // 18: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	14, // 19: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15, // 20: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	16, // 21: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	17, // 22: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	19, // 23: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	20, // 24: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	21, // 25: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	22, // 26: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	23, // 27: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	24, // 28: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	25, // 29: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	26, // 30: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	27, // 31: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	28, // 32: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	30, // 33: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	31, // 34: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	32, // 35: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	33, // 36: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	12, // 37: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	12, // 38: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	12, // 39: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	29, // 40: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	13, // 41: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	34, // 42: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 43: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	43, // 44: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	12, // 45: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 46: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	8,  // 47: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	7,  // 48: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	18, // 49: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	44, // 50: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	45, // 51: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	38, // 52: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	39, // 53: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	35, // 54: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	12, // 55: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	12, // 56: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	46, // 57: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	9,  // 58: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	12, // 59: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	12, // 60: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	12, // 61: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	12, // 62: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	12, // 63: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	12, // 64: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	47, // 65: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
