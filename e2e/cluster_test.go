@@ -249,14 +249,11 @@ func (o *operator) shape() (shape rig.Shape) {
 	return shape
 }
 
-// faults says that the cluster has met trouble, so P5's looser bound applies.
-var faults = rig.Trouble{Any: true}
-
 // inShape checks that every shard serves from three live nodes, and P4 and P5.
-func (o *operator) inShape(trouble rig.Trouble) error {
+func (o *operator) inShape(exempt ...string) error {
 	o.Helper()
 	shape := o.shape()
-	if err := shape.CheckBalanced(trouble); err != nil {
+	if err := shape.CheckBalanced(exempt...); err != nil {
 		return err
 	}
 	return shape.CheckCompact(int64(len(o.tables())))
@@ -266,21 +263,17 @@ func (o *operator) inShape(trouble rig.Trouble) error {
 // that is slow on a busy machine may be, must get its share afterwards.
 func (o *operator) checkShape() {
 	o.Helper()
-	o.checkShapeAfter(rig.Trouble{})
-}
-
-func (o *operator) checkShapeAfter(trouble rig.Trouble) {
-	o.Helper()
-	trouble.Any, trouble.Exempt, o.exempt = trouble.Any || len(o.exempt) > 0, o.exempt, nil
-	o.must(o.inShape(trouble))
-	if len(trouble.Exempt) > 0 {
+	exempt := o.exempt
+	o.exempt = nil
+	o.must(o.inShape(exempt...))
+	if len(exempt) > 0 {
 		o.awaitShape()
 	}
 }
 
 func (o *operator) awaitShape() {
 	o.Helper()
-	o.eventually(func() error { return o.inShape(faults) })
+	o.eventually(func() error { return o.inShape() })
 }
 
 // files returns the size of each file that a process keeps, by path.
@@ -296,4 +289,12 @@ func (o *operator) files(name string) map[string]int64 {
 		return nil
 	})
 	return sizes
+}
+
+// faults and checkShapeAfter date from when a fault loosened the balance bound. Use checkShape.
+var faults struct{}
+
+func (o *operator) checkShapeAfter(struct{}) {
+	o.Helper()
+	o.checkShape()
 }

@@ -92,6 +92,6 @@ func TestKillWhileThePlanIsWritten(t *testing.T) {
 	}
 	o.kill(leader)
 	o.succeeds(restore)
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkTotals(want)
 }

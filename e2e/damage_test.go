@@ -61,7 +61,7 @@ func TestDamagedFiles(t *testing.T) {
 		repair()
 		o.run("job", "resume", c.id)
 		o.wait(c.id)
-		o.checkShapeAfter(faults)
+		o.checkShape()
 	}
 	o.checkData(want)
 }

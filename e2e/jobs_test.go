@@ -26,7 +26,7 @@ func TestPauseAndResume(t *testing.T) {
 	o.succeeds(restore)
 	o.fail("job", "pause", "j").says("succeeded")
 	o.fail("job", "cancel", "j").says("succeeded")
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(s.add("", tiny))
 }
 
@@ -59,7 +59,7 @@ func TestCancelKeepsOnlyReportedTables(t *testing.T) {
 		rest = append(rest, "--exclude", name)
 	}
 	o.restore(s.url, rest...)
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(s.contents)
 }
 
@@ -100,7 +100,7 @@ func TestANinthJobWaitsItsTurn(t *testing.T) {
 	for i := range 8 {
 		o.wait(fmt.Sprint("job", i))
 	}
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(want)
 }
 

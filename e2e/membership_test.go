@@ -52,7 +52,7 @@ func (o *operator) awaitWhole() {
 				return fmt.Errorf("%s is not live", m.Name)
 			}
 		}
-		return o.inShape(faults)
+		return o.inShape()
 	})
 }
 
@@ -64,7 +64,7 @@ func TestADeadNodesWorkGoesToOthers(t *testing.T) {
 	o.kill("node-2")
 	o.finishHeld()
 	o.succeeds(restore)
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(s.contents)
 
 	o.overwrite(s, "while it was away")
@@ -84,7 +84,7 @@ func TestAJobWaitsForAThirdNode(t *testing.T) {
 	o.wipe("node-3")
 	o.up(3)
 	o.succeeds(restore)
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(s.contents)
 }
 
@@ -114,7 +114,7 @@ func TestRestoreIntoABusyClusterThatHasJustGrown(t *testing.T) {
 	more := o.generate("more", small)
 	o.up(6)
 	o.restore(more.url, "--prefix", "more/")
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	stop()
 	o.checkData(s.add("more/", more.contents))
 }

@@ -118,7 +118,7 @@ func TestAnOversizedFileIsSplitAfterItsRestore(t *testing.T) {
 	for _, s := range o.shards() {
 		o.must(unless(s.StoredBytes <= 3*mib, "%+v is too large", s))
 	}
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(want)
 }
 
@@ -133,7 +133,7 @@ func TestAHundredTinyRestores(t *testing.T) {
 	names := want.names()
 	for _, name := range names[:10] {
 		o.restore(s.url, "--tables", name)
-		o.checkShapeAfter(faults)
+		o.checkShape()
 	}
 	// Together, the rest take less time and are no easier.
 	for batch := range 9 {
@@ -145,7 +145,7 @@ func TestAHundredTinyRestores(t *testing.T) {
 			o.succeeds(restore)
 		}
 	}
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(want)
 	o.awaitDisk(3*o.storedBytes(s, names...)*3/2, nodeNames(5)...)
 }
@@ -191,6 +191,6 @@ func TestDroppingEverythingFreesTheDisk(t *testing.T) {
 	o.awaitDisk(0, nodeNames(3)...)
 	o.awaitShape()
 	o.restore(s.url)
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(s.contents)
 }

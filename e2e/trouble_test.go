@@ -23,7 +23,7 @@ func TestAnUnreliableStore(t *testing.T) {
 			if stats := o.store.Stats(); stats.Faults == 0 {
 				t.Errorf("no fault was met: %+v", stats)
 			}
-			o.checkShapeAfter(faults)
+			o.checkShape()
 			o.checkData(s.contents)
 			o.awaitDisk(3*j.Bytes, nodeNames(4)...)
 		})

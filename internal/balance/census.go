@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// tightMean is the mean replica count from which P5's tighter bound applies.
-	tightMean = 32
+	// evenSkew is the factor over the mean that the balancer works towards while no job waits, as far as zones allow.
+	evenSkew = 1.02
 	// pieceShards is how many shards a census counts before it yields.
 	pieceShards = 2048
 )
@@ -50,8 +50,6 @@ type census struct {
 	byName  map[string]*member
 	// settling means that a job waits for the bounds, so only moves that they need are made.
 	settling bool
-	// faults means that each such job has named a node, so that P5's looser bound applies.
-	faults bool
 	// moving means that an earlier order that changes the counts is still being carried out.
 	moving bool
 	// splitsDue means that some entry has splitDue set.
@@ -61,7 +59,6 @@ type census struct {
 func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	v := r.View
 	c := &census{Round: r, yield: yield, byName: map[string]*member{}, settling: len(settling) > 0}
-	c.faults = c.settling && !slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return len(job.ExemptNodes) == 0 })
 	for _, t := range r.Targets {
 		c.byName[t.Name] = &member{Target: t, exempt: c.settling && exempt(settling, t.Name)}
 		c.members = append(c.members, c.byName[t.Name])
@@ -126,7 +123,7 @@ func leading(m *member) int  { return m.leading }
 // required returns the bounds that P5 sets on a count.
 func (c *census) required(count func(*member) int) bounds {
 	mean := c.mean(count)
-	return bounds{int(mean / 2), Most(mean, factor(c.mean(replicas), c.faults))}
+	return bounds{int(mean / 2), Most(mean, MaxSkew)}
 }
 
 // wanted returns the bounds to work towards now.
@@ -135,7 +132,7 @@ func (c *census) wanted(count func(*member) int) bounds {
 		return c.required(count)
 	}
 	mean := c.mean(count)
-	return bounds{int(min(math.Ceil(mean*0.98), mean)), Most(mean, 1.02)}
+	return bounds{int(min(math.Ceil(mean*(2-evenSkew)), mean)), Most(mean, evenSkew)}
 }
 
 func (c *census) within(count func(*member) int) bool {

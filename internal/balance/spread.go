@@ -89,10 +89,11 @@ func abs(n int64) int64 { return max(n, -n) }
 // spreadBytes swaps a large replica for a small one between a heavy and a
 // light node, which leaves the counts as they are.
 func (c *census) spreadBytes() {
+	const manyReplicas = 32 // from this many a node, one replica is a small enough step for bytes to come within a twentieth
 	order := slices.SortedFunc(slices.Values(c.members), func(a, b *member) int { return cmp.Compare(b.bytes, a.bytes) })
 	mean := int64(c.mean(func(m *member) int { return int(m.bytes) }))
 	limit := mean + mean/4
-	if c.mean(replicas) >= tightMean {
+	if c.mean(replicas) >= manyReplicas {
 		limit = mean + mean/20
 	}
 	used := map[*member]bool{}

@@ -13,16 +13,11 @@ import (
 // maxFilling bounds the snapshots on their way to one node.
 const maxFilling = 8
 
-// Most returns the largest count that P5 allows a node, given its factor over the mean.
-func Most(mean, factor float64) int { return int(max(mean*factor+1e-9, math.Ceil(mean-1e-9))) }
+// MaxSkew is the factor over the mean that no node's count of replicas or leaders passes when a job succeeds.
+const MaxSkew = 1.25
 
-// factor returns P5's factor over the mean, given the mean count of replicas.
-func factor(mean float64, faults bool) float64 {
-	if mean >= tightMean && !faults {
-		return 1.05
-	}
-	return 1.25
-}
+// Most returns the largest count that is within a factor of the mean. The mean rounded up is always allowed.
+func Most(mean, factor float64) int { return int(max(mean*factor+1e-9, math.Ceil(mean-1e-9))) }
 
 // Target is a node that can take replicas, with what it holds and has been given in this round.
 type Target struct {
@@ -41,8 +36,7 @@ type Round struct {
 	Commands []*pb.Command
 
 	mean, meanBytes float64 // of a node
-	most, tight     int     // replicas that P5 allows one node, with faults and without
-	loose           bool    // the running jobs have named a usable node, and so may end at the looser bound
+	most            int     // replicas that MaxSkew allows one node
 	busy            map[uint64]bool
 	speeds          map[string]float64 // how fast nodes load; Repair sets it while a job runs
 }
@@ -59,12 +53,7 @@ func NewRound(v *health.View) *Round {
 	}
 	nodes := float64(max(1, len(r.Targets)))
 	r.mean, r.meanBytes = float64(catalog.Copies*v.ShardCount())/nodes, r.meanBytes/nodes
-	jobs := v.Running()
-	r.loose = len(jobs) > 0 && slices.ContainsFunc(r.Targets, func(t *Target) bool { return exempt(jobs, t.Name) })
-	r.most, r.tight = Most(r.mean, 1.25), Most(r.mean, 1.05)
-	if r.loose {
-		r.tight = r.most
-	}
+	r.most = Most(r.mean, MaxSkew)
 	return r
 }
 
@@ -112,11 +101,9 @@ func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
 // Lacks reports whether t holds fewer replicas than the mean.
 func (r *Round) Lacks(t *Target) bool { return t.Replicas < int(r.mean) }
 
-// StaysEven reports whether P5 holds for both nodes, with no allowance for any further
-// fault, once a replica of so many bytes has gone from one to the other.
+// StaysEven reports whether both nodes are within the balance bounds once a replica of so many bytes has gone from one to the other.
 func (r *Round) StaysEven(from, to *Target, bytes int64) bool {
-	factor := factor(r.mean, r.loose)
-	return from.Replicas > int(r.mean/2) && to.Replicas < Most(r.mean, factor) && float64(to.Bytes+bytes) <= factor*r.meanBytes
+	return from.Replicas > int(r.mean/2) && to.Replicas < r.most && float64(to.Bytes+bytes) <= MaxSkew*r.meanBytes
 }
 
 // Move orders one of s's replicas to t.
@@ -178,9 +165,6 @@ func (r *Round) BestOf(targets []*Target, s *pb.Shard, from *pb.Replica, cost fu
 		}
 		if r.Crowded(t) && t.Name != from.Node {
 			rank += 5
-		}
-		if rank *= 2; t.Replicas >= r.tight && t.Name != from.Node {
-			rank++ // a few moves need not cost P5's tighter bound
 		}
 		if best == nil || rank < bestRank || rank == bestRank && c < bestCost {
 			best, bestRank, bestCost = t, rank, c

@@ -14,7 +14,7 @@ func (c *census) spreadZones() {
 		return
 	}
 	most := c.required(replicas).most
-	least := c.wanted(replicas).least - 1
+	least := c.required(replicas).least
 	order := slices.SortedStableFunc(slices.Values(c.members), func(a, b *member) int { return a.count - b.count })
 	swaps := 4 * len(order) // searches for a swap, which are slow where zones are simply uneven
 	for _, e := range c.entries {

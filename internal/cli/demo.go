@@ -75,7 +75,7 @@ func (env *environment) demo(ctx context.Context, r *rig.Rig) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(shape.CheckCompact(b.Tables), shape.CheckBalanced(rig.Trouble{}), r.ReadBack(ctx, b, "")); err != nil {
+	if err := errors.Join(shape.CheckCompact(b.Tables), shape.CheckBalanced(), r.ReadBack(ctx, b, "")); err != nil {
 		return fmt.Errorf("the restored cluster is wrong: %w", err)
 	}
 	return env.result(map[string]any{"verified": true, "tables": b.Tables, "keys": b.Keys},

@@ -88,7 +88,7 @@ type cluster struct {
 	zones int
 	room  []int // by node: how many shards of mean size its disk takes
 
-	// P5's most replicas and leaders on a node, once this job is placed.
+	// The most replicas and leaders that a node may have once this job is placed: 1.25 times the mean.
 	limit, leadLimit int
 }
 
@@ -117,11 +117,7 @@ func newCluster(nodes []Node, shards []Shard) *cluster {
 			c.room[i] = int(float64(max(n.Free, 0)) / float64(max(stored, 1)) * float64(len(shards)))
 		}
 	}
-	percent := 125
-	if replicas >= replicasPerNode*len(nodes) {
-		percent = 105
-	}
-	most := func(n int) int { return max(ceilDiv(n, len(nodes)), n*percent/(100*len(nodes))) }
+	most := func(n int) int { return max(ceilDiv(n, len(nodes)), 5*n/(4*len(nodes))) }
 	c.limit, c.leadLimit = most(replicas), most(leaders)
 	return c
 }

@@ -75,14 +75,9 @@ func partnersOf(n Node) int { return len(n.Partners) }
 
 func checkP5(t rapid.TB, nodes []Node) {
 	t.Helper()
-	_, _, replicas := spread(nodes, replicasOf)
-	ratio := 1.25
-	if replicas >= 32 {
-		ratio = 1.05
-	}
 	for name, of := range map[string]func(Node) int{"replicas": replicasOf, "leaders": leadersOf} {
 		least, most, mean := spread(nodes, of)
-		if float64(most) > ratio*mean+1e-9 && float64(most-1) >= mean || least < int(mean/2) {
+		if float64(most) > 1.25*mean+1e-9 && float64(most-1) >= mean || least < int(mean/2) {
 			t.Fatalf("%s range from %d to %d about a mean of %.2f", name, least, most, mean)
 		}
 	}
@@ -158,11 +153,11 @@ func TestDoublesUpOnlyAsMuchAsNeeded(t *testing.T) {
 		shards, doubledUp, oneZone int
 	}{
 		{zones: []int{4, 3, 3}, shards: 60},                             // 20 a node in the small zones is within 1.25 of 18
-		{zones: []int{4, 3, 3}, shards: 200, doubledUp: 22},             // they stop at 63, 1.05 of 60, so each lacks 11
+		{zones: []int{4, 3, 3}, shards: 200},                            // and so is 67 of 60
+		{zones: []int{5, 2, 3}, shards: 200, doubledUp: 50},             // the smallest zone's nodes stop at 75, 1.25 of 60
 		{zones: []int{3, 3}, shards: 100, doubledUp: 100},               // two zones, three copies
 		{zones: []int{334, 333, 333}, shards: 11_400},                   // one spare node
-		{zones: []int{334, 333, 333}, shards: 11_000, doubledUp: 2},     // all lead 11, so a cell of 31 needs 341 of a zone that has 340
-		{zones: []int{9, 1}, shards: 200, doubledUp: 200, oneZone: 137}, // the lone node stops at 63
+		{zones: []int{9, 1}, shards: 200, doubledUp: 200, oneZone: 125}, // the lone node stops at 75
 	} {
 		p := place(t, equalShards(c.shards), zonesOfSizes(c.zones...))
 		if p.DoubledUp != c.doubledUp || p.OneZone != c.oneZone {

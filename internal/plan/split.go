@@ -7,7 +7,7 @@ import (
 
 const (
 	// replicasPerNode is what the automatic size aims at: from here on, one
-	// replica more or less stays within P5's 1.05.
+	// replica more or less is about 3% of a node's work.
 	replicasPerNode = 32
 	// evenLeaders is the number of shards per node from which any count meets
 	// P5's 1.25 for leaders. An explicit size shrinks only that far.

@@ -118,13 +118,10 @@ func (w *world) checkEven(exempt ...string) {
 	}
 	usable := w.view.Usable()
 	for copies, counts := range map[int]map[string]int{catalog.Copies: replicas, 1: leaders} {
-		mean, factor := float64(copies*w.catalog.ShardCount())/float64(len(usable)), 1.25
-		if len(exempt) == 0 && catalog.Copies*w.catalog.ShardCount() >= 32*len(usable) {
-			factor = 1.05
-		}
+		mean := float64(copies*w.catalog.ShardCount()) / float64(len(usable))
 	nodes:
 		for _, n := range usable {
-			if float64(counts[n.Name]) > max(factor*mean+1e-9, math.Ceil(mean)) {
+			if float64(counts[n.Name]) > max(1.25*mean+1e-9, math.Ceil(mean)) {
 				w.t.Fatalf("%s is over P5's maximum: %v", n.Name, counts)
 			}
 			for _, name := range exempt {

@@ -42,14 +42,14 @@ func TestBusyAndUnequalNodesAreNotSlow(t *testing.T) {
 			w.oneCore()
 			job := w.submit("a", slices.Repeat([]int64{300 << 20}, 6))
 			named := ""
-			steps := w.until("the job end", func() bool { // success checks P5's tighter bound on counts
+			steps := w.until("the job end", func() bool {
 				if says := w.progress(job).Bottleneck; strings.Contains(says, "of its peers") {
 					named = says
 				}
 				return job.State != pb.JobRecord_RUNNING
 			})
 			t.Logf("%d steps, %d moves, %v", steps, job.Moved, job.Outcome.Balance)
-			if named != "" || len(job.ExemptNodes) > 0 || job.Outcome.Balance.ByteSkew > 1.05 || w.doubledUp() > 0 {
+			if named != "" || len(job.ExemptNodes) > 0 || job.Outcome.Balance.ByteSkew > balance.MaxSkew || w.doubledUp() > 0 {
 				t.Errorf("said %q, named %v, doubled up %d shards and ended at %v", named, job.ExemptNodes, w.doubledUp(), job.Outcome.Balance)
 			}
 			if job.Moved == 0 {
@@ -80,7 +80,7 @@ func TestAnUnfairStoreNamesNobody(t *testing.T) {
 		w := newWorld(t, 2, 12, 3)
 		job := w.submit("a", slices.Repeat([]int64{200 << 20}, 6))
 		job.Request.Source = api.Source_SOURCE_STORE
-		w.until("the job end", func() bool { // success checks P5's tighter bound on counts
+		w.until("the job end", func() bool {
 			weights, total := map[string]int64{}, int64(1)
 			for i, name := range w.names {
 				if w.view.Status(name).Backlog() > 0 {
@@ -96,7 +96,7 @@ func TestAnUnfairStoreNamesNobody(t *testing.T) {
 			}
 			return job.State != pb.JobRecord_RUNNING
 		})
-		if want := map[bool][]string{true: {"node-2"}}[slow]; !slices.Equal(job.ExemptNodes, want) || !slow && job.Outcome.Balance.ByteSkew > 1.05 {
+		if want := map[bool][]string{true: {"node-2"}}[slow]; !slices.Equal(job.ExemptNodes, want) || !slow && job.Outcome.Balance.ByteSkew > balance.MaxSkew {
 			t.Errorf("slow=%v: named %v, and ended at %v", slow, job.ExemptNodes, job.Outcome.Balance)
 		}
 	}

@@ -182,8 +182,8 @@ func (r *run) strike(ctx context.Context, kind EventKind) error {
 		return err
 	case SlowNode, DestroyNode:
 	}
-	name := r.victims[len(r.trouble.Exempt)]
-	r.trouble.Exempt = append(r.trouble.Exempt, name)
+	name := r.victims[len(r.exempt)]
+	r.exempt = append(r.exempt, name)
 	if kind == DestroyNode {
 		r.Network.Isolate(r.Host(name))
 		return r.kill(name)

@@ -68,7 +68,7 @@ type run struct {
 	options  Options
 	backup   rig.Backup
 	victims  []string // the nodes, in the order in which faults choose them
-	trouble  rig.Trouble
+	exempt   []string // nodes that the scenario has slowed or stopped
 	usage    usage
 	timed    map[string]time.Duration // figures that events measure, while the restore runs
 	degraded bool                     // a node was killed after the restore, so some replicas cannot answer
@@ -86,7 +86,7 @@ func Run(ctx context.Context, s Scenario, o Options) (_ Result, err error) {
 	s = s.Scaled(o.Scale)
 	s.Data.Seed, s.Store.Seed = o.Seed, o.Seed
 	request := restoreRequest(s, o)
-	r := &run{ctx: ctx, scenario: s, options: o, timed: map[string]time.Duration{}, usage: usage{costs: map[string]cost{}}, trouble: rig.Trouble{Any: s.faulty()}, Result: Result{
+	r := &run{ctx: ctx, scenario: s, options: o, timed: map[string]time.Duration{}, usage: usage{costs: map[string]cost{}}, Result: Result{
 		Scenario: s.Name, Policy: policyName(o, request), Seed: o.Seed, Scale: o.Scale, Nodes: s.Nodes, Figures: map[string]float64{},
 	}}
 	if s.PlanOnly {
@@ -226,7 +226,7 @@ func (r *run) checkShape() error {
 		}
 		r.note(shape.CheckCompact(tables))
 	}
-	r.note(shape.CheckBalanced(r.trouble))
+	r.note(shape.CheckBalanced(r.exempt...))
 	held, led, bytes := shape.Loads()
 	r.set("shards", float64(len(shape.Shards)))
 	r.set(smallShards, float64(shape.Small()))

@@ -84,9 +84,6 @@ func (s Scenario) Scaled(factor float64) Scenario {
 	return s
 }
 
-// faulty reports whether anything goes wrong in the scenario.
-func (s Scenario) faulty() bool { return len(s.Events) > 0 || s.Store.Faults != emulator.Faults{} }
-
 // copies is how many times the stored bytes must cross the nodes' links.
 func (s Scenario) copies() float64 {
 	if s.Backup {

@@ -18,8 +18,6 @@ const (
 	smallShard     = 1 << 20
 	tablesPerSmall = 50
 	maxSkew        = 1.25
-	tightSkew      = 1.05
-	tightFrom      = 32 // replicas per node
 )
 
 // Shape is where a cluster's shards are.
@@ -113,15 +111,9 @@ func (s Shape) Loads() (held, led, bytes Loads) {
 	return held, led, bytes
 }
 
-// Trouble says what went wrong during a job, which decides how much P5 promises.
-type Trouble struct {
-	Any    bool     // there was a fault of some kind
-	Exempt []string // nodes that were slow, absent or added
-}
-
 // CheckBalanced checks that every shard serves from three live nodes, and P5's bounds on the counts of
-// replicas and leaders.
-func (s Shape) CheckBalanced(trouble Trouble) error {
+// replicas and leaders. The exempt nodes, which were slow, absent or added, may be under the minimum.
+func (s Shape) CheckBalanced(exempt ...string) error {
 	held, led, _ := s.Loads()
 	for _, shard := range s.Shards {
 		live := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(shard.Replicas))), func(name string) bool { return held[name] == 0 })
@@ -129,16 +121,12 @@ func (s Shape) CheckBalanced(trouble Trouble) error {
 			return fmt.Errorf("shard %d is %s on %v with the leader %q, and must serve from three live nodes", shard.Id, shard.State, shard.Replicas, shard.Leader)
 		}
 	}
-	skew := maxSkew
-	if !trouble.Any && held.mean() >= tightFrom {
-		skew = tightSkew
-	}
-	return errors.Join(held.check("replicas", skew, trouble.Exempt), led.check("leaders", skew, trouble.Exempt))
+	return errors.Join(held.check("replicas", exempt), led.check("leaders", exempt))
 }
 
-func (l Loads) check(what string, skew float64, exempt []string) error {
+func (l Loads) check(what string, exempt []string) error {
 	mean := l.mean()
-	least, most := math.Floor(mean/2), max(skew*mean, math.Ceil(mean))
+	least, most := math.Floor(mean/2), max(maxSkew*mean, math.Ceil(mean))
 	for _, name := range slices.Sorted(maps.Keys(l)) {
 		if n := float64(l[name]); n > most || n < least && !slices.Contains(exempt, name) {
 			return fmt.Errorf("P5: %s holds %d %s, and a mean of %.1f allows %.0f to %.0f", name, l[name], what, mean, least, math.Floor(most))

@@ -32,24 +32,22 @@ func TestCheckBalanced(t *testing.T) {
 	}
 	addNode := func(s *Shape) { s.Live = append(s.Live, "new") }
 	for name, c := range map[string]struct {
-		change  func(*Shape)
-		trouble Trouble
-		want    string
+		change func(*Shape)
+		exempt []string
+		want   string
 	}{
-		"at the tight bound":   {change: shiftLeaders(1)},
-		"past the tight bound": {change: shiftLeaders(2), want: "n1 holds 22 leaders"},
-		"at the loose bound":   {change: shiftLeaders(5), trouble: Trouble{Any: true}},
-		"past the loose bound": {change: shiftLeaders(6), trouble: Trouble{Any: true, Exempt: []string{"n1"}}, want: "n1 holds 26 leaders"},
-		"an empty node":        {change: addNode, trouble: Trouble{Any: true}, want: "new holds 0 replicas"},
-		"an exempt node":       {change: addNode, trouble: Trouble{Any: true, Exempt: []string{"new"}}},
-		"a dead node":          {change: func(s *Shape) { s.Live = s.Live[1:] }, want: "three live nodes"},
-		"no leader":            {change: func(s *Shape) { s.Shards[3].Leader = "" }, want: "shard 3"},
-		"a node twice":         {change: func(s *Shape) { s.Shards[0].Replicas[1] = "n0" }, want: "shard 0"},
-		"not serving":          {change: func(s *Shape) { s.Shards[5].State = "electing" }, want: "electing"},
+		"at the bound":   {change: shiftLeaders(5)},
+		"past the bound": {change: shiftLeaders(6), exempt: []string{"n1"}, want: "n1 holds 26 leaders"},
+		"an empty node":  {change: addNode, want: "new holds 0 replicas"},
+		"an exempt node": {change: addNode, exempt: []string{"new"}},
+		"a dead node":    {change: func(s *Shape) { s.Live = s.Live[1:] }, want: "three live nodes"},
+		"no leader":      {change: func(s *Shape) { s.Shards[3].Leader = "" }, want: "shard 3"},
+		"a node twice":   {change: func(s *Shape) { s.Shards[0].Replicas[1] = "n0" }, want: "shard 0"},
+		"not serving":    {change: func(s *Shape) { s.Shards[5].State = "electing" }, want: "electing"},
 	} {
 		shape := ring(120)
 		c.change(&shape)
-		if err := shape.CheckBalanced(c.trouble); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+		if err := shape.CheckBalanced(c.exempt...); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", name, err, c.want)
 		}
 	}

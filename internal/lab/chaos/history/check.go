@@ -3,8 +3,6 @@ package history
 import (
 	"fmt"
 	"slices"
-
-	"github.com/longshore-db/longshore/internal/lab/rig"
 )
 
 // mostPerPromise keeps one bug from burying the others.
@@ -67,7 +65,7 @@ func Check(events []Event) []Violation {
 		if err := e.Shape.CheckCompact(e.Count); err != nil {
 			c.fail("P4", "%v", err)
 		}
-		if err := e.Shape.CheckBalanced(rig.Trouble{Any: true}); err != nil {
+		if err := e.Shape.CheckBalanced(); err != nil {
 			c.fail("P5", "%v", err)
 		}
 	}

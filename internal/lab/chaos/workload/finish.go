@@ -133,7 +133,7 @@ func (w *Workload) layOut(ctx context.Context) error {
 			return err
 		}
 		last = e
-		return cmp.Or(e.Shape.CheckCompact(e.Count), e.Shape.CheckBalanced(rig.Trouble{Any: true}))
+		return cmp.Or(e.Shape.CheckCompact(e.Count), e.Shape.CheckBalanced())
 	})
 	if last.Shape != nil {
 		w.record.Add(last)
