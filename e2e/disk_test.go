@@ -40,7 +40,7 @@ type crampedFS struct {
 }
 
 func (f crampedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: f.free(), TotalBytes: 1 << 30}, nil
+	return vfs.DiskUsage{AvailBytes: f.free(), UsedBytes: 1<<30 - f.free(), TotalBytes: 1 << 30}, nil
 }
 
 func runCrampedNode(description string) error {

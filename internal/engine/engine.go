@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // Errors that a caller can act on.
@@ -173,6 +174,18 @@ func (e *Engine) Compact(ctx context.Context) error {
 	}
 	defer e.leave()
 	return e.data.Compact(ctx, everything.Start, everything.End, true)
+}
+
+// Usage measures the file system. One with no size, such as one in memory, has plenty of room.
+func (d *Disk) Usage() (space.Usage, error) {
+	usage, err := d.fs.GetDiskUsage(d.dir)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return space.Usage{Total: math.MaxInt64 >> 16}, nil
+	}
+	if err != nil {
+		return space.Usage{}, fmt.Errorf("measure free space in %s: %w", d.dir, err)
+	}
+	return space.Usage{Total: int64(usage.UsedBytes + usage.AvailBytes), Used: int64(usage.UsedBytes)}, nil
 }
 
 // FreeDisk returns the bytes that packs and snapshots may still take. It leaves out a reserve for

@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/probe"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // clusterKey is where the log database holds the id of the catalog that the disk follows.
@@ -82,11 +83,15 @@ func (n *node) Hello() *pb.Hello {
 
 // Vitals implements session.Node.
 func (n *node) Vitals() *pb.Report {
-	free, err := n.engine.FreeDisk()
+	usage, err := n.engine.Usage()
 	if err != nil {
 		n.log.Debug("cannot read the disk's free space", "error", err)
 	}
-	return &pb.Report{FreeBytes: free, Jobs: n.loader.JobReports()}
+	disk := &pb.DiskReport{Total: usage.Total, Used: usage.Used}
+	if usage.Above(space.Writes) {
+		disk.State = pb.DiskReport_FULL
+	}
+	return &pb.Report{FreeBytes: usage.Room(space.Loads), Disk: disk, Jobs: n.loader.JobReports()}
 }
 
 // Probe implements session.Node.

@@ -22,6 +22,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DiskReport_State int32
+
+const (
+	DiskReport_OK DiskReport_State = 0
+	// Too full for client writes. Reads, deletes, drops and copies to other nodes still work.
+	DiskReport_FULL DiskReport_State = 1
+	// A write or sync is waiting, and none has completed for a long time.
+	DiskReport_FROZEN DiskReport_State = 2
+	// The file system refuses writes.
+	DiskReport_READ_ONLY DiskReport_State = 3
+)
+
+// Enum value maps for DiskReport_State.
+var (
+	DiskReport_State_name = map[int32]string{
+		0: "OK",
+		1: "FULL",
+		2: "FROZEN",
+		3: "READ_ONLY",
+	}
+	DiskReport_State_value = map[string]int32{
+		"OK":        0,
+		"FULL":      1,
+		"FROZEN":    2,
+		"READ_ONLY": 3,
+	}
+)
+
+func (x DiskReport_State) Enum() *DiskReport_State {
+	p := new(DiskReport_State)
+	*p = x
+	return p
+}
+
+func (x DiskReport_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskReport_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskReport_State) Type() protoreflect.EnumType {
+	return &file_internal_pb_cluster_proto_enumTypes[0]
+}
+
+func (x DiskReport_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskReport_State.Descriptor instead.
+func (DiskReport_State) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type ReplicaReport_State int32
 
 const (
@@ -69,11 +124,11 @@ func (x ReplicaReport_State) String() string {
 }
 
 func (ReplicaReport_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_pb_cluster_proto_enumTypes[0].Descriptor()
+	return file_internal_pb_cluster_proto_enumTypes[1].Descriptor()
 }
 
 func (ReplicaReport_State) Type() protoreflect.EnumType {
-	return &file_internal_pb_cluster_proto_enumTypes[0]
+	return &file_internal_pb_cluster_proto_enumTypes[1]
 }
 
 func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
@@ -82,7 +137,7 @@ func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaReport_State.Descriptor instead.
 func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Hello struct {
@@ -178,8 +233,11 @@ type Report struct {
 	Hello *Hello `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	// Each replaces the last report on its shard. A node reports on a shard
 	// only once it has this session's record for it.
-	Replicas  []*ReplicaReport `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	FreeBytes int64            `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Replicas []*ReplicaReport `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The bytes that restores and incoming copies may still take (space.Usage.Room of space.Loads).
+	FreeBytes int64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// In every report.
+	Disk *DiskReport `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	// All the jobs that the node has orders for, in each timed report.
 	Jobs          []*JobReport   `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Probes        []*ProbeResult `protobuf:"bytes,5,rep,name=probes,proto3" json:"probes,omitempty"`
@@ -238,6 +296,13 @@ func (x *Report) GetFreeBytes() int64 {
 	return 0
 }
 
+func (x *Report) GetDisk() *DiskReport {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 func (x *Report) GetJobs() []*JobReport {
 	if x != nil {
 		return x.Jobs
@@ -250,6 +315,68 @@ func (x *Report) GetProbes() []*ProbeResult {
 		return x.Probes
 	}
 	return nil
+}
+
+// DiskReport describes the file system that holds a node's data folder.
+type DiskReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In bytes, as df counts them. Both are zero until the disk has been measured.
+	Total         int64            `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	Used          int64            `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	State         DiskReport_State `protobuf:"varint,3,opt,name=state,proto3,enum=longshore.internal.DiskReport_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiskReport) GetTotal() int64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *DiskReport) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *DiskReport) GetState() DiskReport_State {
+	if x != nil {
+		return x.State
+	}
+	return DiskReport_OK
 }
 
 type ReplicaReport struct {
@@ -292,7 +419,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[2]
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +431,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[2]
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +444,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaReport) GetShard() uint64 {
@@ -450,7 +577,7 @@ type Sizes struct {
 
 func (x *Sizes) Reset() {
 	*x = Sizes{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +589,7 @@ func (x *Sizes) String() string {
 func (*Sizes) ProtoMessage() {}
 
 func (x *Sizes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +602,7 @@ func (x *Sizes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sizes.ProtoReflect.Descriptor instead.
 func (*Sizes) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Sizes) GetStored() int64 {
@@ -510,7 +637,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +649,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +662,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Damage) GetTable() uint64 {
@@ -571,7 +698,7 @@ type JobReport struct {
 
 func (x *JobReport) Reset() {
 	*x = JobReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +710,7 @@ func (x *JobReport) String() string {
 func (*JobReport) ProtoMessage() {}
 
 func (x *JobReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +723,7 @@ func (x *JobReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReport.ProtoReflect.Descriptor instead.
 func (*JobReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobReport) GetJob() uint64 {
@@ -658,7 +785,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +797,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +810,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Orders) GetRevision() uint64 {
@@ -762,7 +889,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +901,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +914,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Peer) GetName() string {
@@ -832,14 +959,16 @@ type JobOrder struct {
 	ReadBack bool `protobuf:"varint,7,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
 	// Tables that are wanted first are still being read from the store. Nodes that
 	// share downloads leave the store to those.
-	FirstPending  bool `protobuf:"varint,8,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
+	FirstPending bool `protobuf:"varint,8,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
+	// The job's replicas may fill the disk to space.Emergency, not only to space.Loads.
+	Emergency     bool `protobuf:"varint,30,opt,name=emergency,proto3" json:"emergency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobOrder) Reset() {
 	*x = JobOrder{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +980,7 @@ func (x *JobOrder) String() string {
 func (*JobOrder) ProtoMessage() {}
 
 func (x *JobOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +993,7 @@ func (x *JobOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOrder.ProtoReflect.Descriptor instead.
 func (*JobOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobOrder) GetJob() uint64 {
@@ -923,6 +1052,13 @@ func (x *JobOrder) GetFirstPending() bool {
 	return false
 }
 
+func (x *JobOrder) GetEmergency() bool {
+	if x != nil {
+		return x.Emergency
+	}
+	return false
+}
+
 // Probe asks a node to read a backup's root and check its digest.
 type Probe struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -938,7 +1074,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1086,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1099,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1012,7 +1148,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1160,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1173,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileRange) GetFile() string {
@@ -1073,7 +1209,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1221,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1234,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -1132,7 +1268,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1280,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1293,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -1185,7 +1321,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1333,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1346,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -1234,7 +1370,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1382,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1395,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -1296,7 +1432,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1444,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1457,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *File) GetName() string {
@@ -1372,7 +1508,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1520,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1533,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -1430,7 +1566,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1578,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1591,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -1478,7 +1614,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1626,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1639,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -1538,14 +1674,26 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04disk\x18\x04 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acluster\x18\x06 \x01(\x06R\acluster\"\x83\x02\n" +
+	"\acluster\x18\x06 \x01(\x06R\acluster\"\xb7\x02\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x121\n" +
+	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x122\n" +
+	"\x04disk\x18\x1e \x01(\v2\x1e.longshore.internal.DiskReportR\x04disk\x121\n" +
 	"\x04jobs\x18\x04 \x03(\v2\x1d.longshore.internal.JobReportR\x04jobs\x127\n" +
-	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\"\x89\x05\n" +
+	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\"\xa8\x01\n" +
+	"\n" +
+	"DiskReport\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x03R\x04used\x12:\n" +
+	"\x05state\x18\x03 \x01(\x0e2$.longshore.internal.DiskReport.StateR\x05state\"4\n" +
+	"\x05State\x12\x06\n" +
+	"\x02OK\x10\x00\x12\b\n" +
+	"\x04FULL\x10\x01\x12\n" +
+	"\n" +
+	"\x06FROZEN\x10\x02\x12\r\n" +
+	"\tREAD_ONLY\x10\x03\"\x89\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -1605,7 +1753,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"\x83\x02\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\"\xa1\x02\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -1615,7 +1763,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06source\x18\x05 \x01(\x0e2\x14.longshore.v1.SourceR\x06source\x12,\n" +
 	"\x06policy\x18\x06 \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x1b\n" +
 	"\tread_back\x18\a \x01(\bR\breadBack\x12#\n" +
-	"\rfirst_pending\x18\b \x01(\bR\ffirstPending\"\x97\x01\n" +
+	"\rfirst_pending\x18\b \x01(\bR\ffirstPending\x12\x1c\n" +
+	"\temergency\x18\x1e \x01(\bR\temergency\"\x97\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -1678,70 +1827,74 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_pb_cluster_proto_rawDescData
 }
 
-var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_pb_cluster_proto_goTypes = []any{
-	(ReplicaReport_State)(0), // 0: longshore.internal.ReplicaReport.State
-	(*Hello)(nil),            // 1: longshore.internal.Hello
-	(*Report)(nil),           // 2: longshore.internal.Report
-	(*ReplicaReport)(nil),    // 3: longshore.internal.ReplicaReport
-	(*Sizes)(nil),            // 4: longshore.internal.Sizes
-	(*Damage)(nil),           // 5: longshore.internal.Damage
-	(*JobReport)(nil),        // 6: longshore.internal.JobReport
-	(*Orders)(nil),           // 7: longshore.internal.Orders
-	(*Peer)(nil),             // 8: longshore.internal.Peer
-	(*JobOrder)(nil),         // 9: longshore.internal.JobOrder
-	(*Probe)(nil),            // 10: longshore.internal.Probe
-	(*FileRange)(nil),        // 11: longshore.internal.FileRange
-	(*ProbeResult)(nil),      // 12: longshore.internal.ProbeResult
-	(*ManifestRequest)(nil),  // 13: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),     // 14: longshore.internal.ManifestPart
-	(*TableFiles)(nil),       // 15: longshore.internal.TableFiles
-	(*File)(nil),             // 16: longshore.internal.File
-	(*ChecksumRequest)(nil),  // 17: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil), // 18: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),      // 19: longshore.internal.ReplicaSums
-	nil,                      // 20: longshore.internal.ReplicaSums.TablesEntry
-	(*Totals)(nil),           // 21: longshore.internal.Totals
-	(*api.Traffic)(nil),      // 22: longshore.v1.Traffic
-	(*Shard)(nil),            // 23: longshore.internal.Shard
-	(api.Source)(0),          // 24: longshore.v1.Source
-	(*api.Policy)(nil),       // 25: longshore.v1.Policy
+	(DiskReport_State)(0),    // 0: longshore.internal.DiskReport.State
+	(ReplicaReport_State)(0), // 1: longshore.internal.ReplicaReport.State
+	(*Hello)(nil),            // 2: longshore.internal.Hello
+	(*Report)(nil),           // 3: longshore.internal.Report
+	(*DiskReport)(nil),       // 4: longshore.internal.DiskReport
+	(*ReplicaReport)(nil),    // 5: longshore.internal.ReplicaReport
+	(*Sizes)(nil),            // 6: longshore.internal.Sizes
+	(*Damage)(nil),           // 7: longshore.internal.Damage
+	(*JobReport)(nil),        // 8: longshore.internal.JobReport
+	(*Orders)(nil),           // 9: longshore.internal.Orders
+	(*Peer)(nil),             // 10: longshore.internal.Peer
+	(*JobOrder)(nil),         // 11: longshore.internal.JobOrder
+	(*Probe)(nil),            // 12: longshore.internal.Probe
+	(*FileRange)(nil),        // 13: longshore.internal.FileRange
+	(*ProbeResult)(nil),      // 14: longshore.internal.ProbeResult
+	(*ManifestRequest)(nil),  // 15: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),     // 16: longshore.internal.ManifestPart
+	(*TableFiles)(nil),       // 17: longshore.internal.TableFiles
+	(*File)(nil),             // 18: longshore.internal.File
+	(*ChecksumRequest)(nil),  // 19: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil), // 20: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),      // 21: longshore.internal.ReplicaSums
+	nil,                      // 22: longshore.internal.ReplicaSums.TablesEntry
+	(*Totals)(nil),           // 23: longshore.internal.Totals
+	(*api.Traffic)(nil),      // 24: longshore.v1.Traffic
+	(*Shard)(nil),            // 25: longshore.internal.Shard
+	(api.Source)(0),          // 26: longshore.v1.Source
+	(*api.Policy)(nil),       // 27: longshore.v1.Policy
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	1,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	3,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
-	6,  // 2: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	12, // 3: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	0,  // 4: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	21, // 5: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	5,  // 6: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	4,  // 7: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	22, // 8: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	23, // 9: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	8,  // 10: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	9,  // 11: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	10, // 12: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	24, // 13: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	25, // 14: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	11, // 15: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	15, // 16: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	21, // 17: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	16, // 18: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	19, // 19: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	20, // 20: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	21, // 21: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	2,  // 22: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	13, // 23: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	17, // 24: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	7,  // 25: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	14, // 26: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	18, // 27: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	2,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
+	5,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	4,  // 2: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
+	8,  // 3: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	14, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	0,  // 5: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
+	1,  // 6: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
+	23, // 7: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	7,  // 8: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	6,  // 9: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	24, // 10: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	25, // 11: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	10, // 12: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	11, // 13: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	12, // 14: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	26, // 15: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	27, // 16: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	13, // 17: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	17, // 18: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	23, // 19: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	18, // 20: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	21, // 21: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	22, // 22: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	23, // 23: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	3,  // 24: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	15, // 25: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	19, // 26: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	9,  // 27: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	16, // 28: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	20, // 29: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	27, // [27:30] is the sub-list for method output_type
+	24, // [24:27] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -1755,8 +1908,8 @@ func file_internal_pb_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   20,
+			NumEnums:      2,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
