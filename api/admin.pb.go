@@ -125,7 +125,7 @@ func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlJobRequest_Action.Descriptor instead.
 func (ControlJobRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type ChangeTableRequest_Action int32
@@ -177,7 +177,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -226,7 +226,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type RestoreRequest struct {
@@ -940,6 +940,15 @@ type Job struct {
 	KeysVerified  uint64 `protobuf:"varint,26,opt,name=keys_verified,json=keysVerified,proto3" json:"keys_verified,omitempty"`
 	Checksum      uint64 `protobuf:"fixed64,27,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	StartedUnixMs int64  `protobuf:"varint,28,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// Zero until the job ends.
+	EndedUnixMs int64 `protobuf:"varint,64,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	// The SHA-256 of the backup's root, in hex, which identifies all of its content.
+	// A backup job has one once it has succeeded.
+	Digest string `protobuf:"bytes,61,opt,name=digest,proto3" json:"digest,omitempty"`
+	// For a restore: which of the backup's tables it was asked for.
+	Selection *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
+	// Only in the answer to Restore or Backup: the job had ended before this command, which did nothing.
+	Repeated bool `protobuf:"varint,63,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// For a backup: selected tables that it lacks, because they were not restored yet.
 	TablesLeftOut int64 `protobuf:"varint,40,opt,name=tables_left_out,json=tablesLeftOut,proto3" json:"tables_left_out,omitempty"`
 	// Set if the backup that the job writes or restores is partial.
@@ -1174,6 +1183,34 @@ func (x *Job) GetStartedUnixMs() int64 {
 	return 0
 }
 
+func (x *Job) GetEndedUnixMs() int64 {
+	if x != nil {
+		return x.EndedUnixMs
+	}
+	return 0
+}
+
+func (x *Job) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Job) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *Job) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
 func (x *Job) GetTablesLeftOut() int64 {
 	if x != nil {
 		return x.TablesLeftOut
@@ -1188,6 +1225,299 @@ func (x *Job) GetBackupLacks() *MissingTables {
 	return nil
 }
 
+// Selection says which tables of a backup a restore takes, and which it leaves out.
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the request.
+	Tables  []string `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Exclude []string `protobuf:"bytes,2,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	Prefix  string   `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// All the tables of the backup. Zero for a job of a release that did not record it.
+	BackupTables int64 `protobuf:"varint,4,opt,name=backup_tables,json=backupTables,proto3" json:"backup_tables,omitempty"`
+	// Tables that match none of `tables`.
+	NotSelected int64 `protobuf:"varint,5,opt,name=not_selected,json=notSelected,proto3" json:"not_selected,omitempty"`
+	// Other tables that match one of `exclude`, and the first 100 of their names.
+	Excluded      int64    `protobuf:"varint,6,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	ExcludedNames []string `protobuf:"bytes,7,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_api_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Selection) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Selection) GetExclude() []string {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *Selection) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Selection) GetBackupTables() int64 {
+	if x != nil {
+		return x.BackupTables
+	}
+	return 0
+}
+
+func (x *Selection) GetNotSelected() int64 {
+	if x != nil {
+		return x.NotSelected
+	}
+	return 0
+}
+
+func (x *Selection) GetExcluded() int64 {
+	if x != nil {
+		return x.Excluded
+	}
+	return 0
+}
+
+func (x *Selection) GetExcludedNames() []string {
+	if x != nil {
+		return x.ExcludedNames
+	}
+	return nil
+}
+
+type ListJobTablesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJobTablesRequest) Reset() {
+	*x = ListJobTablesRequest{}
+	mi := &file_api_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJobTablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJobTablesRequest) ProtoMessage() {}
+
+func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJobTablesRequest.ProtoReflect.Descriptor instead.
+func (*ListJobTablesRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListJobTablesRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type ListJobTablesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []*JobTable            `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJobTablesResponse) Reset() {
+	*x = ListJobTablesResponse{}
+	mi := &file_api_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJobTablesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJobTablesResponse) ProtoMessage() {}
+
+func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJobTablesResponse.ProtoReflect.Descriptor instead.
+func (*ListJobTablesResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListJobTablesResponse) GetTables() []*JobTable {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// JobTable is a table of a restore. Tables that were dropped since are not listed,
+// nor those that a cancel removed before they were restored or had failed.
+type JobTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the backup.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// restoring, restored or failed.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The table's present name. Empty for a failed table of a cancelled job.
+	ClusterName string `protobuf:"bytes,3,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	// From the backup. For a restored table, the data read back from the engine had the same.
+	Keys     uint64 `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	Bytes    uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// When the table became readable. Zero if it has not, or an earlier release restored it.
+	OpenedUnixMs int64 `protobuf:"varint,7,opt,name=opened_unix_ms,json=openedUnixMs,proto3" json:"opened_unix_ms,omitempty"`
+	// Why the table failed.
+	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobTable) Reset() {
+	*x = JobTable{}
+	mi := &file_api_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobTable) ProtoMessage() {}
+
+func (x *JobTable) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobTable.ProtoReflect.Descriptor instead.
+func (*JobTable) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *JobTable) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JobTable) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *JobTable) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
+func (x *JobTable) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *JobTable) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *JobTable) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *JobTable) GetOpenedUnixMs() int64 {
+	if x != nil {
+		return x.OpenedUnixMs
+	}
+	return 0
+}
+
+func (x *JobTable) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type Phase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1198,7 +1528,7 @@ type Phase struct {
 
 func (x *Phase) Reset() {
 	*x = Phase{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1540,7 @@ func (x *Phase) String() string {
 func (*Phase) ProtoMessage() {}
 
 func (x *Phase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1553,7 @@ func (x *Phase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Phase.ProtoReflect.Descriptor instead.
 func (*Phase) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Phase) GetName() string {
@@ -1255,7 +1585,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1597,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1610,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Traffic) GetStoreBytes() int64 {
@@ -1335,7 +1665,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1677,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1690,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1389,7 +1719,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1731,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1744,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListJobsRequest) GetFrom() uint64 {
@@ -1435,7 +1765,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1777,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1790,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1483,13 +1813,14 @@ type ControlJobRequest struct {
 	Action        ControlJobRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=longshore.v1.ControlJobRequest_Action" json:"action,omitempty"`
 	RateLimit     int64                    `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	First         []string                 `protobuf:"bytes,4,rep,name=first,proto3" json:"first,omitempty"`
+	Token         uint64                   `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlJobRequest) Reset() {
 	*x = ControlJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1832,7 @@ func (x *ControlJobRequest) String() string {
 func (*ControlJobRequest) ProtoMessage() {}
 
 func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1845,7 @@ func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJobRequest.ProtoReflect.Descriptor instead.
 func (*ControlJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControlJobRequest) GetId() string {
@@ -1545,6 +1876,13 @@ func (x *ControlJobRequest) GetFirst() []string {
 	return nil
 }
 
+func (x *ControlJobRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 type ListShardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1553,7 +1891,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1903,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1916,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type ListShardsResponse struct {
@@ -1590,7 +1928,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1940,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1953,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -1643,7 +1981,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1993,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +2006,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1728,7 +2066,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +2078,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +2091,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ListNodesResponse struct {
@@ -1769,7 +2107,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2119,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2132,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -1843,7 +2181,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2193,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2206,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Node) GetName() string {
@@ -1978,7 +2316,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2328,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2341,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -2049,7 +2387,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2399,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,20 +2412,21 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type ChangeNodeRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Action        ChangeNodeRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=longshore.v1.ChangeNodeRequest_Action" json:"action,omitempty"`
 	Name          string                   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Token         uint64                   `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2438,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2451,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -2129,6 +2468,13 @@ func (x *ChangeNodeRequest) GetName() string {
 	return ""
 }
 
+func (x *ChangeNodeRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 type ChangeNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replicas still on the node. A drain is complete at zero; repeat the call until then.
@@ -2139,7 +2485,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2497,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2510,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -2186,7 +2532,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2544,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2557,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -2238,7 +2584,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2596,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2609,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -2282,7 +2628,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2640,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2653,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -2328,7 +2674,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2686,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2699,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -2386,7 +2732,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2744,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2757,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -2525,7 +2871,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xad\a\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xbc\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -2561,9 +2907,34 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fexempt_nodes\x18\x19 \x03(\tR\vexemptNodes\x12#\n" +
 	"\rkeys_verified\x18\x1a \x01(\x04R\fkeysVerified\x12\x1a\n" +
 	"\bchecksum\x18\x1b \x01(\x06R\bchecksum\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\x12\"\n" +
+	"\rended_unix_ms\x18@ \x01(\x03R\vendedUnixMs\x12\x16\n" +
+	"\x06digest\x18= \x01(\tR\x06digest\x125\n" +
+	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x1a\n" +
+	"\brepeated\x18? \x01(\bR\brepeated\x12&\n" +
 	"\x0ftables_left_out\x18( \x01(\x03R\rtablesLeftOut\x12>\n" +
-	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\"5\n" +
+	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\"\xe0\x01\n" +
+	"\tSelection\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
+	"\aexclude\x18\x02 \x03(\tR\aexclude\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12#\n" +
+	"\rbackup_tables\x18\x04 \x01(\x03R\fbackupTables\x12!\n" +
+	"\fnot_selected\x18\x05 \x01(\x03R\vnotSelected\x12\x1a\n" +
+	"\bexcluded\x18\x06 \x01(\x03R\bexcluded\x12%\n" +
+	"\x0eexcluded_names\x18\a \x03(\tR\rexcludedNames\"&\n" +
+	"\x14ListJobTablesRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"G\n" +
+	"\x15ListJobTablesResponse\x12.\n" +
+	"\x06tables\x18\x01 \x03(\v2\x16.longshore.v1.JobTableR\x06tables\"\xdb\x01\n" +
+	"\bJobTable\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12!\n" +
+	"\fcluster_name\x18\x03 \x01(\tR\vclusterName\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\x04R\x04keys\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x12$\n" +
+	"\x0eopened_unix_ms\x18\a \x01(\x03R\fopenedUnixMs\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\"5\n" +
 	"\x05Phase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xb5\x01\n" +
@@ -2583,13 +2954,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\"M\n" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x96\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xac\x02\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12\x14\n" +
-	"\x05first\x18\x04 \x03(\tR\x05first\"|\n" +
+	"\x05first\x18\x04 \x03(\tR\x05first\x12\x14\n" +
+	"\x05token\x18\n" +
+	" \x01(\x06R\x05token\"|\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
@@ -2640,10 +3013,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rACTION_CREATE\x10\x01\x12\x0f\n" +
 	"\vACTION_DROP\x10\x02\x12\x11\n" +
 	"\rACTION_RENAME\x10\x03\"\x15\n" +
-	"\x13ChangeTableResponse\"\xae\x01\n" +
+	"\x13ChangeTableResponse\"\xc4\x01\n" +
 	"\x11ChangeNodeRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.longshore.v1.ChangeNodeRequest.ActionR\x06action\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"E\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\n" +
+	" \x01(\x06R\x05token\"E\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
@@ -2670,11 +3045,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\xa5\x06\n" +
+	"\fSOURCE_PEERS\x10\x022\x81\a\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
-	"\x06GetJob\x12\x1b.longshore.v1.GetJobRequest\x1a\x11.longshore.v1.Job\x12I\n" +
+	"\x06GetJob\x12\x1b.longshore.v1.GetJobRequest\x1a\x11.longshore.v1.Job\x12Z\n" +
+	"\rListJobTables\x12\".longshore.v1.ListJobTablesRequest\x1a#.longshore.v1.ListJobTablesResponse0\x01\x12I\n" +
 	"\bListJobs\x12\x1d.longshore.v1.ListJobsRequest\x1a\x1e.longshore.v1.ListJobsResponse\x12@\n" +
 	"\n" +
 	"ControlJob\x12\x1f.longshore.v1.ControlJobRequest\x1a\x11.longshore.v1.Job\x12Q\n" +
@@ -2700,7 +3076,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_admin_proto_goTypes = []any{
 	(Source)(0),                    // 0: longshore.v1.Source
 	(ControlJobRequest_Action)(0),  // 1: longshore.v1.ControlJobRequest.Action
@@ -2714,27 +3090,31 @@ var file_api_admin_proto_goTypes = []any{
 	(*BackupRequest)(nil),          // 9: longshore.v1.BackupRequest
 	(*MissingTables)(nil),          // 10: longshore.v1.MissingTables
 	(*Job)(nil),                    // 11: longshore.v1.Job
-	(*Phase)(nil),                  // 12: longshore.v1.Phase
-	(*Traffic)(nil),                // 13: longshore.v1.Traffic
-	(*GetJobRequest)(nil),          // 14: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),        // 15: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 16: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),      // 17: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),      // 18: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 19: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                  // 20: longshore.v1.Shard
-	(*ListNodesRequest)(nil),       // 21: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 22: longshore.v1.ListNodesResponse
-	(*Node)(nil),                   // 23: longshore.v1.Node
-	(*ChangeTableRequest)(nil),     // 24: longshore.v1.ChangeTableRequest
-	(*ChangeTableResponse)(nil),    // 25: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),      // 26: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),     // 27: longshore.v1.ChangeNodeResponse
-	(*RecoverRequest)(nil),         // 28: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 29: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),          // 30: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 31: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),          // 32: longshore.v1.VerifiedTable
+	(*Selection)(nil),              // 12: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),   // 13: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),  // 14: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),               // 15: longshore.v1.JobTable
+	(*Phase)(nil),                  // 16: longshore.v1.Phase
+	(*Traffic)(nil),                // 17: longshore.v1.Traffic
+	(*GetJobRequest)(nil),          // 18: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),        // 19: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),       // 20: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),      // 21: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),      // 22: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),     // 23: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                  // 24: longshore.v1.Shard
+	(*ListNodesRequest)(nil),       // 25: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 26: longshore.v1.ListNodesResponse
+	(*Node)(nil),                   // 27: longshore.v1.Node
+	(*ChangeTableRequest)(nil),     // 28: longshore.v1.ChangeTableRequest
+	(*ChangeTableResponse)(nil),    // 29: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),      // 30: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),     // 31: longshore.v1.ChangeNodeResponse
+	(*RecoverRequest)(nil),         // 32: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 33: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),          // 34: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 35: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),          // 36: longshore.v1.VerifiedTable
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -2742,44 +3122,48 @@ var file_api_admin_proto_depIdxs = []int32{
 	11, // 2: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
 	7,  // 3: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
 	8,  // 4: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
-	12, // 5: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	13, // 6: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	16, // 5: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	17, // 6: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
 	8,  // 7: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	10, // 8: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	11, // 9: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	1,  // 10: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	20, // 11: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	23, // 12: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	2,  // 13: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	3,  // 14: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	32, // 15: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	4,  // 16: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	9,  // 17: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	14, // 18: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	15, // 19: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	17, // 20: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	18, // 21: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	21, // 22: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	24, // 23: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	26, // 24: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	28, // 25: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	30, // 26: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	6,  // 27: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	11, // 28: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	11, // 29: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	16, // 30: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	11, // 31: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	19, // 32: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	22, // 33: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	25, // 34: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	27, // 35: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	29, // 36: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	31, // 37: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	27, // [27:38] is the sub-list for method output_type
-	16, // [16:27] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 8: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	10, // 9: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	15, // 10: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	11, // 11: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	1,  // 12: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	24, // 13: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	27, // 14: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	2,  // 15: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	3,  // 16: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	36, // 17: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	4,  // 18: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	9,  // 19: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	18, // 20: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	13, // 21: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	19, // 22: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	21, // 23: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	22, // 24: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	25, // 25: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	28, // 26: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	30, // 27: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	32, // 28: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	34, // 29: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	6,  // 30: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	11, // 31: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	11, // 32: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	14, // 33: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	20, // 34: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	11, // 35: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	23, // 36: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	26, // 37: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	29, // 38: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	31, // 39: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	33, // 40: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	35, // 41: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2793,7 +3177,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

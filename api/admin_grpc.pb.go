@@ -19,17 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Restore_FullMethodName     = "/longshore.v1.Admin/Restore"
-	Admin_Backup_FullMethodName      = "/longshore.v1.Admin/Backup"
-	Admin_GetJob_FullMethodName      = "/longshore.v1.Admin/GetJob"
-	Admin_ListJobs_FullMethodName    = "/longshore.v1.Admin/ListJobs"
-	Admin_ControlJob_FullMethodName  = "/longshore.v1.Admin/ControlJob"
-	Admin_ListShards_FullMethodName  = "/longshore.v1.Admin/ListShards"
-	Admin_ListNodes_FullMethodName   = "/longshore.v1.Admin/ListNodes"
-	Admin_ChangeTable_FullMethodName = "/longshore.v1.Admin/ChangeTable"
-	Admin_ChangeNode_FullMethodName  = "/longshore.v1.Admin/ChangeNode"
-	Admin_Recover_FullMethodName     = "/longshore.v1.Admin/Recover"
-	Admin_Verify_FullMethodName      = "/longshore.v1.Admin/Verify"
+	Admin_Restore_FullMethodName       = "/longshore.v1.Admin/Restore"
+	Admin_Backup_FullMethodName        = "/longshore.v1.Admin/Backup"
+	Admin_GetJob_FullMethodName        = "/longshore.v1.Admin/GetJob"
+	Admin_ListJobTables_FullMethodName = "/longshore.v1.Admin/ListJobTables"
+	Admin_ListJobs_FullMethodName      = "/longshore.v1.Admin/ListJobs"
+	Admin_ControlJob_FullMethodName    = "/longshore.v1.Admin/ControlJob"
+	Admin_ListShards_FullMethodName    = "/longshore.v1.Admin/ListShards"
+	Admin_ListNodes_FullMethodName     = "/longshore.v1.Admin/ListNodes"
+	Admin_ChangeTable_FullMethodName   = "/longshore.v1.Admin/ChangeTable"
+	Admin_ChangeNode_FullMethodName    = "/longshore.v1.Admin/ChangeNode"
+	Admin_Recover_FullMethodName       = "/longshore.v1.Admin/Recover"
+	Admin_Verify_FullMethodName        = "/longshore.v1.Admin/Verify"
 )
 
 // AdminClient is the client API for Admin service.
@@ -38,11 +39,18 @@ const (
 //
 // Admin runs jobs and manages the cluster. The leading coordinator serves it,
 // to operators only. Every call may be repeated after a lost answer.
+//
+// A call that changes something has a `token`, which is random for each command
+// and the same in its repeats. A command takes effect at most once. Once it has
+// been refused, it never does: earlier tries that are still under way are void,
+// and repeats get the same refusal. To try again after a refusal, use a new token.
 type AdminClient interface {
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*Job, error)
 	// GetJob waits up to `wait_ms` for the job to end, then describes it.
 	GetJob(ctx context.Context, in *GetJobRequest, opts ...grpc.CallOption) (*Job, error)
+	// ListJobTables lists a restore's tables, with the proof that each was restored or why it was not.
+	ListJobTables(ctx context.Context, in *ListJobTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListJobTablesResponse], error)
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
 	ControlJob(ctx context.Context, in *ControlJobRequest, opts ...grpc.CallOption) (*Job, error)
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListShardsResponse], error)
@@ -93,6 +101,25 @@ func (c *adminClient) GetJob(ctx context.Context, in *GetJobRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) ListJobTables(ctx context.Context, in *ListJobTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListJobTablesResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_ListJobTables_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListJobTablesRequest, ListJobTablesResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ListJobTablesClient = grpc.ServerStreamingClient[ListJobTablesResponse]
+
 func (c *adminClient) ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListJobsResponse)
@@ -115,7 +142,7 @@ func (c *adminClient) ControlJob(ctx context.Context, in *ControlJobRequest, opt
 
 func (c *adminClient) ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListShardsResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_ListShards_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[1], Admin_ListShards_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +201,7 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 
 func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[1], Admin_Verify_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_Verify_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -197,11 +224,18 @@ type Admin_VerifyClient = grpc.ServerStreamingClient[VerifyResponse]
 //
 // Admin runs jobs and manages the cluster. The leading coordinator serves it,
 // to operators only. Every call may be repeated after a lost answer.
+//
+// A call that changes something has a `token`, which is random for each command
+// and the same in its repeats. A command takes effect at most once. Once it has
+// been refused, it never does: earlier tries that are still under way are void,
+// and repeats get the same refusal. To try again after a refusal, use a new token.
 type AdminServer interface {
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
 	Backup(context.Context, *BackupRequest) (*Job, error)
 	// GetJob waits up to `wait_ms` for the job to end, then describes it.
 	GetJob(context.Context, *GetJobRequest) (*Job, error)
+	// ListJobTables lists a restore's tables, with the proof that each was restored or why it was not.
+	ListJobTables(*ListJobTablesRequest, grpc.ServerStreamingServer[ListJobTablesResponse]) error
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 	ControlJob(context.Context, *ControlJobRequest) (*Job, error)
 	ListShards(*ListShardsRequest, grpc.ServerStreamingServer[ListShardsResponse]) error
@@ -230,6 +264,9 @@ func (UnimplementedAdminServer) Backup(context.Context, *BackupRequest) (*Job, e
 }
 func (UnimplementedAdminServer) GetJob(context.Context, *GetJobRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetJob not implemented")
+}
+func (UnimplementedAdminServer) ListJobTables(*ListJobTablesRequest, grpc.ServerStreamingServer[ListJobTablesResponse]) error {
+	return status.Error(codes.Unimplemented, "method ListJobTables not implemented")
 }
 func (UnimplementedAdminServer) ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListJobs not implemented")
@@ -329,6 +366,17 @@ func _Admin_GetJob_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Admin_ListJobTables_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListJobTablesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).ListJobTables(m, &grpc.GenericServerStream[ListJobTablesRequest, ListJobTablesResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ListJobTablesServer = grpc.ServerStreamingServer[ListJobTablesResponse]
 
 func _Admin_ListJobs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListJobsRequest)
@@ -505,6 +553,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ListJobTables",
+			Handler:       _Admin_ListJobTables_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "ListShards",
 			Handler:       _Admin_ListShards_Handler,

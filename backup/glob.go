@@ -17,7 +17,8 @@ type Selection struct{ Include, Exclude []string }
 // Globs is a set of shell-style patterns for table names. "*" matches any text,
 // "/" included; "?" one character; "[a-z]" and "[!a-z]" one character in or out
 // of a class; and "\" makes the next character plain. A pattern also matches the
-// name that it spells, so every table can be named without escaping.
+// name that it spells. If it then matches another name too, it is ambiguous;
+// see [Globs.CheckUnambiguous].
 // The zero value matches nothing.
 type Globs struct {
 	patterns []string // sorted, without repeats
@@ -55,14 +56,56 @@ func CompileGlobs(patterns []string) (Globs, error) {
 
 // Match reports whether any of the patterns matches name.
 func (g Globs) Match(name string) bool {
-	if _, found := slices.BinarySearch(g.patterns, name); found {
-		return true
-	}
-	return slices.ContainsFunc(g.wild, func(w wildcard) bool { return w.match(name) })
+	return g.spells(name) || slices.ContainsFunc(g.wild, func(w wildcard) bool { return w.match(name) })
 }
 
-// CheckMatched returns an [ErrNoMatch] error if a pattern matches none of names.
+// spells reports whether name is itself one of the patterns.
+func (g Globs) spells(name string) bool {
+	_, found := slices.BinarySearch(g.patterns, name)
+	return found
+}
+
+// ErrAmbiguous marks a pattern that is one table's exact name and also matches another table.
+var ErrAmbiguous = errors.New("is ambiguous")
+
+// QuoteGlob returns a pattern that has no wildcards and matches name.
+func QuoteGlob(name string) string { return globQuoter.Replace(name) }
+
+var globQuoter = strings.NewReplacer(`*`, `\*`, `?`, `\?`, `[`, `\[`, `]`, `\]`, `\`, `\\`)
+
+// CheckUnambiguous returns an [ErrAmbiguous] error if a pattern is the exact name of one table and
+// also matches another, unless that other is named exactly too. Either reading could surprise the
+// user, so neither is chosen. exists reports whether a name is among names, which are read only
+// for a pattern that it accepts.
+func (g Globs) CheckUnambiguous(exists func(name string) bool, names iter.Seq[string]) error {
+	for _, w := range g.wild {
+		if !exists(w.pattern) {
+			continue
+		}
+		for name := range names {
+			if w.match(name) && !g.spells(name) {
+				return fmt.Errorf("the pattern %q %w (write %s for that table alone): it is a table's name, and also matches %q",
+					w.pattern, ErrAmbiguous, QuoteGlob(w.pattern), name)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckMatched returns an [ErrNoMatch] error if a pattern matches none of names, and an
+// [ErrAmbiguous] error if one is ambiguous among them. It may read names more than once.
 func (g Globs) CheckMatched(names iter.Seq[string]) error {
+	if len(g.wild) > 0 {
+		spelled := map[string]bool{}
+		for name := range names {
+			if g.spells(name) {
+				spelled[name] = true
+			}
+		}
+		if err := g.CheckUnambiguous(func(name string) bool { return spelled[name] }, names); err != nil {
+			return err
+		}
+	}
 	unmatched := make(map[string]bool, len(g.patterns))
 	for _, pattern := range g.patterns {
 		unmatched[pattern] = true

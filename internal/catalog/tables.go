@@ -58,7 +58,7 @@ func (c *Catalog) TablesIn(span keys.Span) iter.Seq[*pb.TableRecord] {
 
 // Changed returns the table that the change with this token applied to, if it has.
 func (c *Catalog) Changed(token uint64) (table uint64, ok bool) {
-	for _, change := range slices.Backward(c.header.Changes) {
+	for _, change := range slices.Backward(c.header.Answers) {
 		if change.Token == token {
 			return change.Table, true
 		}
@@ -136,8 +136,8 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 		return err
 	}
 	h := c.header
-	if h.Changes = append(h.Changes, &pb.TableChange{Token: r.Token, Table: id, Revision: h.Revision}); len(h.Changes) > keptChanges {
-		h.ForgottenRevision, h.Changes = h.Changes[0].Revision, h.Changes[1:]
+	if h.Answers = append(h.Answers, &pb.Answer{Token: r.Token, Table: id, Revision: h.Revision}); len(h.Answers) > keptChanges {
+		h.ForgottenRevision, h.Answers = h.Answers[0].Revision, h.Answers[1:]
 	}
 	return nil
 }

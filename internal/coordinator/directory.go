@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -80,11 +79,11 @@ func (c *coordinator) ListTables(r *api.ListTablesRequest, stream grpc.ServerStr
 }
 
 func (l *leader) listTables(r *api.ListTablesRequest, send func(*api.ListTablesResponse) error) error {
-	globs, err := backup.CompileGlobs(r.Patterns)
+	layout := l.layout()
+	globs, err := layout.Globs(r.Patterns)
 	if err != nil {
 		return invalid(err)
 	}
-	layout := l.layout()
 	if r.Naming != 0 && r.Naming != layout.Naming() {
 		return api.Errorf(api.Reason_REASON_REFUSED, "the listing broke off, and a table has been renamed since; list the tables again")
 	}

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/parallel"
@@ -40,7 +39,7 @@ type verification struct {
 
 // newVerification selects the tables that have data. Each pattern must match one.
 func newVerification(layout *catalog.Catalog, patterns []string) (*verification, error) {
-	globs, err := backup.CompileGlobs(patterns)
+	globs, err := layout.Globs(patterns)
 	if err != nil {
 		return nil, invalid(err)
 	}

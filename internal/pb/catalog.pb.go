@@ -69,7 +69,7 @@ func (x NodeRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeRecord_State.Descriptor instead.
 func (NodeRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type TableRecord_State int32
@@ -127,7 +127,7 @@ func (x TableRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableRecord_State.Descriptor instead.
 func (TableRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type JobRecord_State int32
@@ -179,7 +179,7 @@ func (x JobRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobRecord_State.Descriptor instead.
 func (JobRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Record is one entry of a catalog checkpoint. The header comes first, and
@@ -194,6 +194,7 @@ type Record struct {
 	//	*Record_Table
 	//	*Record_Shard
 	//	*Record_End
+	//	*Record_AbandonedTable
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -290,6 +291,15 @@ func (x *Record) GetEnd() bool {
 	return false
 }
 
+func (x *Record) GetAbandonedTable() *TableRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_AbandonedTable); ok {
+			return x.AbandonedTable
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -318,6 +328,11 @@ type Record_End struct {
 	End bool `protobuf:"varint,6,opt,name=end,proto3,oneof"`
 }
 
+type Record_AbandonedTable struct {
+	// A table that had failed when its job was cancelled. It holds no name.
+	AbandonedTable *TableRecord `protobuf:"bytes,10,opt,name=abandoned_table,json=abandonedTable,proto3,oneof"`
+}
+
 func (*Record_Header) isRecord_Kind() {}
 
 func (*Record_Node) isRecord_Kind() {}
@@ -329,6 +344,8 @@ func (*Record_Table) isRecord_Kind() {}
 func (*Record_Shard) isRecord_Kind() {}
 
 func (*Record_End) isRecord_Kind() {}
+
+func (*Record_AbandonedTable) isRecord_Kind() {}
 
 type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -346,11 +363,11 @@ type Header struct {
 	CreateEnd  uint64 `protobuf:"varint,8,opt,name=create_end,json=createEnd,proto3" json:"create_end,omitempty"`
 	// The revision at which a name was last claimed.
 	NamesRevision uint64 `protobuf:"varint,9,opt,name=names_revision,json=namesRevision,proto3" json:"names_revision,omitempty"`
-	// The latest table changes, oldest first, so that a repeat has no effect.
-	Changes []*TableChange `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The answers to the latest commands of operators, oldest first, so that a repeat has no effect.
+	Answers []*Answer `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Raised each time the catalog is rebuilt from one survivor.
 	Leap uint64 `protobuf:"varint,11,opt,name=leap,proto3" json:"leap,omitempty"`
-	// The revision of the newest change that has left `changes`.
+	// The revision of the newest answer that has left `answers`.
 	ForgottenRevision uint64 `protobuf:"varint,20,opt,name=forgotten_revision,json=forgottenRevision,proto3" json:"forgotten_revision,omitempty"`
 	// How many renames have finished.
 	Renames uint64 `protobuf:"varint,21,opt,name=renames,proto3" json:"renames,omitempty"`
@@ -453,9 +470,9 @@ func (x *Header) GetNamesRevision() uint64 {
 	return 0
 }
 
-func (x *Header) GetChanges() []*TableChange {
+func (x *Header) GetAnswers() []*Answer {
 	if x != nil {
-		return x.Changes
+		return x.Answers
 	}
 	return nil
 }
@@ -488,29 +505,33 @@ func (x *Header) GetLastRebuild() uint64 {
 	return 0
 }
 
-type TableChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	Table         uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+// Answer records that an operator's command was applied or refused.
+type Answer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	// For a table change, the table that it applied to.
+	Table    uint64 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Unset if the command was applied.
+	Refusal       *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TableChange) Reset() {
-	*x = TableChange{}
+func (x *Answer) Reset() {
+	*x = Answer{}
 	mi := &file_internal_pb_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TableChange) String() string {
+func (x *Answer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TableChange) ProtoMessage() {}
+func (*Answer) ProtoMessage() {}
 
-func (x *TableChange) ProtoReflect() protoreflect.Message {
+func (x *Answer) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -522,30 +543,89 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
-func (*TableChange) Descriptor() ([]byte, []int) {
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
 	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *TableChange) GetToken() uint64 {
+func (x *Answer) GetToken() uint64 {
 	if x != nil {
 		return x.Token
 	}
 	return 0
 }
 
-func (x *TableChange) GetTable() uint64 {
+func (x *Answer) GetTable() uint64 {
 	if x != nil {
 		return x.Table
 	}
 	return 0
 }
 
-func (x *TableChange) GetRevision() uint64 {
+func (x *Answer) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Answer) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+type Refusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        api.Reason             `protobuf:"varint,1,opt,name=reason,proto3,enum=longshore.v1.Reason" json:"reason,omitempty"`
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusal) Reset() {
+	*x = Refusal{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal) ProtoMessage() {}
+
+func (x *Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
+func (*Refusal) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Refusal) GetReason() api.Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return api.Reason(0)
+}
+
+func (x *Refusal) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
 }
 
 type NodeRecord struct {
@@ -562,7 +642,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	mi := &file_internal_pb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +654,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	mi := &file_internal_pb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +667,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -653,14 +733,18 @@ type TableRecord struct {
 	// While renaming. The table holds both names.
 	NewName string `protobuf:"bytes,14,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	// While dropping or renaming, the shards that have yet to commit the fence.
-	Fences        int64 `protobuf:"varint,15,opt,name=fences,proto3" json:"fences,omitempty"`
+	Fences int64 `protobuf:"varint,15,opt,name=fences,proto3" json:"fences,omitempty"`
+	// The Unix time at which a restored table became readable.
+	OpenedMs int64 `protobuf:"varint,20,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
+	// The name that a restored table had before its first rename.
+	RestoredName  string `protobuf:"bytes,21,opt,name=restored_name,json=restoredName,proto3" json:"restored_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[4]
+	mi := &file_internal_pb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +756,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[4]
+	mi := &file_internal_pb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +769,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableRecord) GetId() uint64 {
@@ -793,7 +877,21 @@ func (x *TableRecord) GetFences() int64 {
 	return 0
 }
 
-// JobRecord has a fixed size, whatever the size of the job.
+func (x *TableRecord) GetOpenedMs() int64 {
+	if x != nil {
+		return x.OpenedMs
+	}
+	return 0
+}
+
+func (x *TableRecord) GetRestoredName() string {
+	if x != nil {
+		return x.RestoredName
+	}
+	return ""
+}
+
+// Once its tables are written, a JobRecord has a fixed size, whatever the size of the job.
 type JobRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -829,12 +927,16 @@ type JobRecord struct {
 	// As of the last seal, for the next leader to count on from.
 	Traffic *api.Traffic `protobuf:"bytes,32,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Unix times, for display only.
-	SubmittedMs int64    `protobuf:"varint,26,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
-	OpenedMs    int64    `protobuf:"varint,27,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
-	PlannedMs   int64    `protobuf:"varint,28,opt,name=planned_ms,json=plannedMs,proto3" json:"planned_ms,omitempty"`
-	LoadedMs    int64    `protobuf:"varint,29,opt,name=loaded_ms,json=loadedMs,proto3" json:"loaded_ms,omitempty"`
-	EndedMs     int64    `protobuf:"varint,30,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	Outcome     *Outcome `protobuf:"bytes,31,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	SubmittedMs int64          `protobuf:"varint,26,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	OpenedMs    int64          `protobuf:"varint,27,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
+	PlannedMs   int64          `protobuf:"varint,28,opt,name=planned_ms,json=plannedMs,proto3" json:"planned_ms,omitempty"`
+	LoadedMs    int64          `protobuf:"varint,29,opt,name=loaded_ms,json=loadedMs,proto3" json:"loaded_ms,omitempty"`
+	EndedMs     int64          `protobuf:"varint,30,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Outcome     *Outcome       `protobuf:"bytes,31,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Selection   *api.Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
+	// Until all the tables are written: the sorted hashes of their names, which
+	// nothing else may take. A job without them holds every name until then.
+	Claims []uint64 `protobuf:"fixed64,61,rep,packed,name=claims,proto3" json:"claims,omitempty"`
 	// Set for a backup, which has no request and no plan.
 	Backup *BackupRecord `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Orders the jobs that have ended, for forgetting the oldest.
@@ -847,7 +949,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[5]
+	mi := &file_internal_pb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +961,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[5]
+	mi := &file_internal_pb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +974,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobRecord) GetNumber() uint64 {
@@ -1099,6 +1201,20 @@ func (x *JobRecord) GetOutcome() *Outcome {
 	return nil
 }
 
+func (x *JobRecord) GetSelection() *api.Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *JobRecord) GetClaims() []uint64 {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 func (x *JobRecord) GetBackup() *BackupRecord {
 	if x != nil {
 		return x.Backup
@@ -1132,7 +1248,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[6]
+	mi := &file_internal_pb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1260,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[6]
+	mi := &file_internal_pb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1273,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetTraffic() *api.Traffic {
@@ -1184,16 +1300,18 @@ func (x *Outcome) GetSmallShards() int64 {
 // Batch is one entry of the catalog's log. Each command is checked when it is
 // applied, and takes effect whole or not at all.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs   int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// If set, the batch is one try of an operator's command, and is skipped if that has been answered.
+	Token         uint64 `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[7]
+	mi := &file_internal_pb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1323,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[7]
+	mi := &file_internal_pb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1336,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetUnixMs() int64 {
@@ -1233,6 +1351,13 @@ func (x *Batch) GetCommands() []*Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Batch) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 type Command struct {
@@ -1267,6 +1392,7 @@ type Command struct {
 	//	*Command_Abandon
 	//	*Command_SetEnd
 	//	*Command_ChangeTable
+	//	*Command_Refuse
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -1276,7 +1402,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[8]
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1414,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[8]
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1427,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1563,6 +1689,15 @@ func (x *Command) GetChangeTable() *ChangeTable {
 	return nil
 }
 
+func (x *Command) GetRefuse() *Refusal {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Refuse); ok {
+			return x.Refuse
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetOpenBackup() *JobRecord {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_OpenBackup); ok {
@@ -1699,6 +1834,11 @@ type Command_ChangeTable struct {
 	ChangeTable *ChangeTable `protobuf:"bytes,40,opt,name=change_table,json=changeTable,proto3,oneof"`
 }
 
+type Command_Refuse struct {
+	// Answers the command with the batch's token.
+	Refuse *Refusal `protobuf:"bytes,41,opt,name=refuse,proto3,oneof"`
+}
+
 type Command_OpenBackup struct {
 	OpenBackup *JobRecord `protobuf:"bytes,50,opt,name=open_backup,json=openBackup,proto3,oneof"`
 }
@@ -1763,6 +1903,8 @@ func (*Command_SetEnd) isCommand_Kind() {}
 
 func (*Command_ChangeTable) isCommand_Kind() {}
 
+func (*Command_Refuse) isCommand_Kind() {}
+
 func (*Command_OpenBackup) isCommand_Kind() {}
 
 func (*Command_StepBackup) isCommand_Kind() {}
@@ -1778,7 +1920,7 @@ type ShardAt struct {
 
 func (x *ShardAt) Reset() {
 	*x = ShardAt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1932,7 @@ func (x *ShardAt) String() string {
 func (*ShardAt) ProtoMessage() {}
 
 func (x *ShardAt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1945,7 @@ func (x *ShardAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAt.ProtoReflect.Descriptor instead.
 func (*ShardAt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardAt) GetShard() uint64 {
@@ -1831,7 +1973,7 @@ type SetEnd struct {
 
 func (x *SetEnd) Reset() {
 	*x = SetEnd{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1985,7 @@ func (x *SetEnd) String() string {
 func (*SetEnd) ProtoMessage() {}
 
 func (x *SetEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1998,7 @@ func (x *SetEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEnd.ProtoReflect.Descriptor instead.
 func (*SetEnd) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetEnd) GetAt() *ShardAt {
@@ -1883,7 +2025,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2037,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2050,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -1936,7 +2078,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2090,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2103,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -1990,7 +2132,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2144,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2157,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -2050,7 +2192,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2204,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2217,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -2114,7 +2256,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2268,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2281,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -2199,7 +2341,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2353,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2366,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -2274,7 +2416,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2428,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2441,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -2333,7 +2475,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2487,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2500,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
@@ -2379,7 +2521,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2533,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2546,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -2433,7 +2575,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2587,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2600,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -2493,7 +2635,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2647,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2660,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -2552,7 +2694,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2706,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2719,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -2604,7 +2746,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2758,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2771,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -2655,7 +2797,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2809,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2822,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -2702,7 +2844,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2856,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2869,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -2763,7 +2905,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2917,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2930,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -2815,7 +2957,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2969,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2982,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -2869,7 +3011,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3023,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3036,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -2930,7 +3072,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3084,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3097,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -2996,7 +3138,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3150,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3163,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -3049,7 +3191,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3203,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3216,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -3095,15 +3237,17 @@ var File_internal_pb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x18internal/pb/backup.proto\x1a\x17internal/pb/shard.proto\"\xaf\x02\n" +
+	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\fapi/kv.proto\x1a\x18internal/pb/backup.proto\x1a\x17internal/pb/shard.proto\"\xfb\x02\n" +
 	"\x06Record\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.longshore.internal.HeaderH\x00R\x06header\x124\n" +
 	"\x04node\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\x04node\x121\n" +
 	"\x03job\x18\x03 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\x03job\x127\n" +
 	"\x05table\x18\x04 \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x05table\x121\n" +
 	"\x05shard\x18\x05 \x01(\v2\x19.longshore.internal.ShardH\x00R\x05shard\x12\x12\n" +
-	"\x03end\x18\x06 \x01(\bH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xdc\x03\n" +
+	"\x03end\x18\x06 \x01(\bH\x00R\x03end\x12J\n" +
+	"\x0fabandoned_table\x18\n" +
+	" \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x0eabandonedTableB\x06\n" +
+	"\x04kind\"\xd7\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -3117,17 +3261,21 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"createNext\x12\x1d\n" +
 	"\n" +
 	"create_end\x18\b \x01(\x04R\tcreateEnd\x12%\n" +
-	"\x0enames_revision\x18\t \x01(\x04R\rnamesRevision\x129\n" +
-	"\achanges\x18\n" +
-	" \x03(\v2\x1f.longshore.internal.TableChangeR\achanges\x12\x12\n" +
+	"\x0enames_revision\x18\t \x01(\x04R\rnamesRevision\x124\n" +
+	"\aanswers\x18\n" +
+	" \x03(\v2\x1a.longshore.internal.AnswerR\aanswers\x12\x12\n" +
 	"\x04leap\x18\v \x01(\x04R\x04leap\x12-\n" +
 	"\x12forgotten_revision\x18\x14 \x01(\x04R\x11forgottenRevision\x12\x18\n" +
 	"\arenames\x18\x15 \x01(\x04R\arenames\x12!\n" +
-	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\"U\n" +
-	"\vTableChange\x12\x14\n" +
+	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\"\x87\x01\n" +
+	"\x06Answer\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\xed\x01\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x125\n" +
+	"\arefusal\x18\x04 \x01(\v2\x1b.longshore.internal.RefusalR\arefusal\"Q\n" +
+	"\aRefusal\x12,\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xed\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3140,7 +3288,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\b\n" +
-	"\x04GONE\x10\x02\"\xff\x03\n" +
+	"\x04GONE\x10\x02\"\xc1\x04\n" +
 	"\vTableRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12;\n" +
@@ -3158,7 +3306,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fmin_revision\x18\f \x01(\x04R\vminRevision\x12\x16\n" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x12\x19\n" +
 	"\bnew_name\x18\x0e \x01(\tR\anewName\x12\x16\n" +
-	"\x06fences\x18\x0f \x01(\x03R\x06fences\"W\n" +
+	"\x06fences\x18\x0f \x01(\x03R\x06fences\x12\x1b\n" +
+	"\topened_ms\x18\x14 \x01(\x03R\bopenedMs\x12#\n" +
+	"\rrestored_name\x18\x15 \x01(\tR\frestoredName\"W\n" +
 	"\x05State\x12\r\n" +
 	"\tRESTORING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
@@ -3166,7 +3316,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\x88\n" +
+	"\bRENAMING\x10\x05\"\xd7\n" +
 	"\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
@@ -3206,7 +3356,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"planned_ms\x18\x1c \x01(\x03R\tplannedMs\x12\x1b\n" +
 	"\tloaded_ms\x18\x1d \x01(\x03R\bloadedMs\x12\x19\n" +
 	"\bended_ms\x18\x1e \x01(\x03R\aendedMs\x125\n" +
-	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\x128\n" +
+	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\x125\n" +
+	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x16\n" +
+	"\x06claims\x18= \x03(\x06R\x06claims\x128\n" +
 	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\x12%\n" +
 	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\x12>\n" +
 	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\">\n" +
@@ -3219,10 +3371,12 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aOutcome\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12/\n" +
 	"\abalance\x18\x02 \x01(\v2\x15.longshore.v1.BalanceR\abalance\x12!\n" +
-	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"Y\n" +
+	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"o\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\"\xb7\r\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
+	"\x05token\x18\n" +
+	" \x01(\x06R\x05token\"\xee\r\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -3261,7 +3415,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x127\n" +
 	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x125\n" +
 	"\aset_end\x18' \x01(\v2\x1a.longshore.internal.SetEndH\x00R\x06setEnd\x12D\n" +
-	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x12@\n" +
+	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x125\n" +
+	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
 	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
@@ -3372,129 +3527,137 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
 	(JobRecord_State)(0),              // 2: longshore.internal.JobRecord.State
 	(*Record)(nil),                    // 3: longshore.internal.Record
 	(*Header)(nil),                    // 4: longshore.internal.Header
-	(*TableChange)(nil),               // 5: longshore.internal.TableChange
-	(*NodeRecord)(nil),                // 6: longshore.internal.NodeRecord
-	(*TableRecord)(nil),               // 7: longshore.internal.TableRecord
-	(*JobRecord)(nil),                 // 8: longshore.internal.JobRecord
-	(*Outcome)(nil),                   // 9: longshore.internal.Outcome
-	(*Batch)(nil),                     // 10: longshore.internal.Batch
-	(*Command)(nil),                   // 11: longshore.internal.Command
-	(*ShardAt)(nil),                   // 12: longshore.internal.ShardAt
-	(*SetEnd)(nil),                    // 13: longshore.internal.SetEnd
-	(*SetNodeState)(nil),              // 14: longshore.internal.SetNodeState
-	(*OpenJob)(nil),                   // 15: longshore.internal.OpenJob
-	(*AddTables)(nil),                 // 16: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 17: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 18: longshore.internal.NewShard
-	(*Seal)(nil),                      // 19: longshore.internal.Seal
-	(*Exclude)(nil),                   // 20: longshore.internal.Exclude
-	(*Publish)(nil),                   // 21: longshore.internal.Publish
-	(*Rebuild)(nil),                   // 22: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 23: longshore.internal.Retry
-	(*ControlJob)(nil),                // 24: longshore.internal.ControlJob
-	(*FinishJob)(nil),                 // 25: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 26: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 27: longshore.internal.Prioritize
-	(*Move)(nil),                      // 28: longshore.internal.Move
-	(*Abandon)(nil),                   // 29: longshore.internal.Abandon
-	(*Lead)(nil),                      // 30: longshore.internal.Lead
-	(*Settle)(nil),                    // 31: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 32: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 33: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 34: longshore.internal.ChangeTable
-	nil,                               // 35: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 36: longshore.internal.Shard
-	(*api.RestoreRequest)(nil),        // 37: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 38: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 39: longshore.v1.Traffic
-	(*BackupRecord)(nil),              // 40: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 41: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 42: longshore.v1.Balance
-	(*StepBackup)(nil),                // 43: longshore.internal.StepBackup
-	(*Content)(nil),                   // 44: longshore.internal.Content
-	(*Replica)(nil),                   // 45: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 46: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 47: longshore.v1.ChangeTableRequest
+	(*Answer)(nil),                    // 5: longshore.internal.Answer
+	(*Refusal)(nil),                   // 6: longshore.internal.Refusal
+	(*NodeRecord)(nil),                // 7: longshore.internal.NodeRecord
+	(*TableRecord)(nil),               // 8: longshore.internal.TableRecord
+	(*JobRecord)(nil),                 // 9: longshore.internal.JobRecord
+	(*Outcome)(nil),                   // 10: longshore.internal.Outcome
+	(*Batch)(nil),                     // 11: longshore.internal.Batch
+	(*Command)(nil),                   // 12: longshore.internal.Command
+	(*ShardAt)(nil),                   // 13: longshore.internal.ShardAt
+	(*SetEnd)(nil),                    // 14: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 15: longshore.internal.SetNodeState
+	(*OpenJob)(nil),                   // 16: longshore.internal.OpenJob
+	(*AddTables)(nil),                 // 17: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 18: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 19: longshore.internal.NewShard
+	(*Seal)(nil),                      // 20: longshore.internal.Seal
+	(*Exclude)(nil),                   // 21: longshore.internal.Exclude
+	(*Publish)(nil),                   // 22: longshore.internal.Publish
+	(*Rebuild)(nil),                   // 23: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 24: longshore.internal.Retry
+	(*ControlJob)(nil),                // 25: longshore.internal.ControlJob
+	(*FinishJob)(nil),                 // 26: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 27: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 28: longshore.internal.Prioritize
+	(*Move)(nil),                      // 29: longshore.internal.Move
+	(*Abandon)(nil),                   // 30: longshore.internal.Abandon
+	(*Lead)(nil),                      // 31: longshore.internal.Lead
+	(*Settle)(nil),                    // 32: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 33: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 34: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 35: longshore.internal.ChangeTable
+	nil,                               // 36: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 37: longshore.internal.Shard
+	(api.Reason)(0),                   // 38: longshore.v1.Reason
+	(*api.RestoreRequest)(nil),        // 39: longshore.v1.RestoreRequest
+	(*Totals)(nil),                    // 40: longshore.internal.Totals
+	(*api.Traffic)(nil),               // 41: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 42: longshore.v1.Selection
+	(*BackupRecord)(nil),              // 43: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 44: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 45: longshore.v1.Balance
+	(*StepBackup)(nil),                // 46: longshore.internal.StepBackup
+	(*Content)(nil),                   // 47: longshore.internal.Content
+	(*Replica)(nil),                   // 48: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 49: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 50: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
-	6,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
-	8,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
-	7,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	36, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
-	5,  // 5: longshore.internal.Header.changes:type_name -> longshore.internal.TableChange
-	0,  // 6: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	1,  // 7: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 8: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	37, // 9: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	38, // 10: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	39, // 11: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	9,  // 12: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	40, // 13: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	41, // 14: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	39, // 15: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	42, // 16: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	11, // 17: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	6,  // 18: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	14, // 19: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15, // 20: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	16, // 21: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	17, // 22: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	19, // 23: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	20, // 24: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	21, // 25: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	22, // 26: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	23, // 27: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	24, // 28: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	25, // 29: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	26, // 30: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	27, // 31: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	28, // 32: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	30, // 33: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	31, // 34: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	32, // 35: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	33, // 36: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	12, // 37: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	12, // 38: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	12, // 39: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	29, // 40: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	13, // 41: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	34, // 42: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 43: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	43, // 44: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	12, // 45: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 46: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	8,  // 47: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	7,  // 48: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	18, // 49: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	44, // 50: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	45, // 51: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	38, // 52: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	39, // 53: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	35, // 54: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	12, // 55: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	12, // 56: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	46, // 57: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	9,  // 58: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	12, // 59: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	12, // 60: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	12, // 61: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	12, // 62: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	12, // 63: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	12, // 64: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	47, // 65: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	7,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
+	9,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
+	8,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
+	37, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	8,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
+	5,  // 6: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
+	6,  // 7: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	38, // 8: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,  // 9: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	1,  // 10: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 11: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	39, // 12: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	40, // 13: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	41, // 14: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	10, // 15: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	42, // 16: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	43, // 17: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	44, // 18: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	41, // 19: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	45, // 20: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	12, // 21: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	7,  // 22: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	15, // 23: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16, // 24: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	17, // 25: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	18, // 26: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	20, // 27: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	21, // 28: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	22, // 29: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	23, // 30: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	24, // 31: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	25, // 32: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	26, // 33: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	27, // 34: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	28, // 35: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	29, // 36: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	31, // 37: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	32, // 38: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	33, // 39: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	34, // 40: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	13, // 41: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	13, // 42: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	13, // 43: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	30, // 44: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	14, // 45: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	35, // 46: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	6,  // 47: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	9,  // 48: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	46, // 49: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	13, // 50: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 51: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	9,  // 52: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	8,  // 53: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	19, // 54: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	47, // 55: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	48, // 56: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	40, // 57: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	41, // 58: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	36, // 59: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	13, // 60: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	13, // 61: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	49, // 62: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	10, // 63: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	13, // 64: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	13, // 65: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	13, // 66: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	13, // 67: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	13, // 68: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	13, // 69: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	50, // 70: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -3511,8 +3674,9 @@ func file_internal_pb_catalog_proto_init() {
 		(*Record_Table)(nil),
 		(*Record_Shard)(nil),
 		(*Record_End)(nil),
+		(*Record_AbandonedTable)(nil),
 	}
-	file_internal_pb_catalog_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_pb_catalog_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_Found)(nil),
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
@@ -3541,6 +3705,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Abandon)(nil),
 		(*Command_SetEnd)(nil),
 		(*Command_ChangeTable)(nil),
+		(*Command_Refuse)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
 	}
@@ -3550,7 +3715,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
