@@ -40,17 +40,23 @@ func fractionDone(job *api.Job) float64 {
 }
 
 func describeProgress(job *api.Job) string {
-	return fmt.Sprintf("%3d%%  %s of %s, %s of %s", int(100*fractionDone(job)),
+	text := fmt.Sprintf("%3d%%  %s of %s, %s of %s", int(100*fractionDone(job)),
 		units.Size(job.BytesDone), units.Size(job.Bytes), units.Count(job.TablesDone), counted(job.Tables, "table"))
+	if job.TablesFailed > 0 {
+		text += fmt.Sprintf(" (%s failed)", units.Count(job.TablesFailed))
+	}
+	return text
 }
 
-// stoppage says why a job is not moving, or is empty.
+// stoppage says why a job is not moving or is bound to fail, or is empty.
 func stoppage(job *api.Job, outage bool) string {
 	switch {
 	case outage:
 		return "the cluster is unavailable; waiting for it, and the job goes on when it returns"
 	case job.State == api.JobPaused:
 		return "paused: " + printable(job.Reason)
+	case !job.Ended():
+		return printable(job.Reason)
 	}
 	return ""
 }

@@ -58,6 +58,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		p.Rate, p.SecondsLeft = currentRate(v, job), timeLeft(v, job)
 		p.Bottleneck = bottleneck(v, job)
 	}
+	if p.Reason == "" && len(job.Damage) > 0 {
+		p.Reason = "the backup is damaged, and the job will fail once the other tables are restored: " + job.Damage[0]
+	}
 	return p
 }
 
