@@ -15,7 +15,7 @@ func (env *environment) printPlan(plan *api.Plan) error {
 	fields := slices.DeleteFunc(objectOf(plan), func(m member) bool { return m.name == "balance" })
 	err := env.result(append(fields, objectOf(plan.Balance)...), "%s", summarizePlan(plan))
 	if err == nil && len(plan.Refusals) > 0 {
-		return fmt.Errorf("the restore would be refused:\n  %s", strings.Join(plan.Refusals, "\n  "))
+		return fmt.Errorf("the restore would be refused or fail:\n  %s", strings.Join(plan.Refusals, "\n  "))
 	}
 	return err
 }

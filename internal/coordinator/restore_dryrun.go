@@ -7,12 +7,13 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/probe"
 )
 
-// dryRun returns the plan with everything that would refuse it, and its expected time.
+// dryRun returns the plan with everything that would refuse or stop the restore, and its expected time.
 func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.Manifest) (*api.RestoreResponse, error) {
 	p, noRoom := l.scatter(r, m.Split.Shards)
 	if noRoom != nil && !errors.Is(noRoom, plan.ErrNoRoom) {
@@ -20,17 +21,17 @@ func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.
 	}
 	summary := manifest.Summary(m, p.nodes, p.placement)
 	_, taken := l.checkNames(r.Prefix, m.Tables)
-	for _, err := range []error{taken, noRoom} {
-		if err != nil {
-			summary.Refusals = append(summary.Refusals, err.Error())
+	unreadable := m.CheckStore(ctx, r.Url, objstore.Options{Dial: l.Dial})
+	if unreadable == nil && len(m.Sample.Pieces) > 0 {
+		var rates probe.Rates
+		order := &pb.Probe{Url: r.Url, Sample: m.Sample.Pieces, MostBytes: probe.Share(summary)}
+		if rates, unreadable = l.timeStore(ctx, order, p.nodes); unreadable == nil {
+			probe.Expect(summary, rates, r)
 		}
 	}
-	if len(m.Sample.Pieces) > 0 {
-		order := &pb.Probe{Url: r.Url, Sample: m.Sample.Pieces, MostBytes: probe.Share(summary)}
-		if rates, err := l.timeStore(ctx, order, p.nodes); err != nil {
-			summary.Notes = append(summary.Notes, "there is no expected time, because "+err.Error())
-		} else {
-			probe.Expect(summary, rates, r)
+	for _, err := range []error{taken, noRoom, unreadable} {
+		if err != nil {
+			summary.Refusals = append(summary.Refusals, err.Error())
 		}
 	}
 	return &api.RestoreResponse{Plan: summary}, ctx.Err()

@@ -170,9 +170,9 @@ func TestPassingFaultsAreNotDamage(t *testing.T) {
 	s := w.shard(1, 6, 2, 3)
 	w.setFault(func(ctx context.Context, name string, nth int, body []byte) (io.Reader, error) {
 		switch {
-		case name == fileName(100, 0) && nth <= convincing+1:
+		case name == fileName(100, 0) && nth <= damageConfirmations+1:
 			return bytes.NewReader(flipped(body, nth)), nil
-		case name == fileName(101, 0) && nth < convincing:
+		case name == fileName(101, 0) && nth < damageConfirmations:
 			return nil, os.ErrNotExist
 		case name == fileName(102, 0) && nth < 4:
 			return bytes.NewReader(body[:len(body)/2]), nil
@@ -186,7 +186,7 @@ func TestPassingFaultsAreNotDamage(t *testing.T) {
 	n := w.node(1)
 	n.load(s)
 	n.seal(s)
-	if got := n.traffic(); got.Throttled != 3 || got.Retries < 2*convincing+6 {
+	if got := n.traffic(); got.Throttled != 3 || got.Retries < 2*damageConfirmations+6 {
 		t.Errorf("traffic is %v", got)
 	}
 }

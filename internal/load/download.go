@@ -18,6 +18,7 @@ type download struct {
 	replica *replica
 	job     *job
 	ctx     context.Context
+	cancel  context.CancelFunc
 	pack    *pack
 	files   []file // one for each entry
 	cold    bool   // this node is not expected to read the pack back, or to send it to peers
@@ -30,6 +31,7 @@ type download struct {
 	ended    chan struct{}  // closed when left reaches zero
 	writers  sync.WaitGroup // goroutines that may write to the pack
 	fetched  atomic.Int64
+	deadline *time.Timer // set at the first damaged file
 
 	copy      *peerCopy // while it runs, unrequested files are left to it
 	refusedBy string    // a leader that has nothing more to give
@@ -69,12 +71,13 @@ type piece struct {
 	from, to int64
 }
 
-// fetch returns once each of c's files is checked or damaged. It reuses the files that the replica has.
+// fetch returns once each of c's files is checked, or soon after one has proved damaged. It reuses the
+// files that the replica has.
 func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*download, error) {
 	d := newDownload(c)
 	transfers, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d.replica, d.job, d.ctx = r, o.job, transfers
+	d.replica, d.job, d.ctx, d.cancel = r, o.job, transfers, cancel
 	if r.download != nil && !d.inherit(r.download) {
 		l.discard(r)
 	}
@@ -89,10 +92,10 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	})
 	select {
 	case <-d.ended:
-	case <-ctx.Done():
+	case <-transfers.Done():
 	}
 	l.locked(func() {
-		if ctx.Err() != nil {
+		if transfers.Err() != nil {
 			o.job.failures = streak{} // they may all have been this download's
 		}
 		o.job.fetching = slices.DeleteFunc(o.job.fetching, func(other *download) bool { return other == d })
@@ -140,6 +143,8 @@ func (d *download) inherit(old *download) bool {
 			d.fetched.Add(f.Size)
 			d.checked = append(d.checked, f)
 			d.left--
+		} else if was.damage == "" {
+			f.refusals, f.hashes = was.refusals, was.hashes
 		}
 	}
 	return true

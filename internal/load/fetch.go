@@ -8,57 +8,22 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	bufferSize = 128 << 10
-
-	// A file is damaged once the store has given the same wrong answer convincing times in a row,
-	// over convincingTime. Bits flipped on the way do not repeat themselves.
-	convincing     = 6
-	convincingTime = time.Second
-)
+const bufferSize = 128 << 10
 
 var (
 	buffers    = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 	errStalled = errors.New("the store has stopped sending data; check the store and the network")
 )
-
-// flaw is an answer from the store that does not fit a file's entry.
-type flaw string
-
-func (f flaw) Error() string { return string(f) }
-
-func wrongSize(f *file, size int64) flaw {
-	return flaw(fmt.Sprintf("%s has %d bytes, and the manifest says %d", f.Name, size, f.Size))
-}
-
-// evidence is a run of equal flaws.
-type evidence struct {
-	flaw   flaw
-	count  int
-	since  time.Time
-	varies bool // the last flaw differed from the one before
-}
-
-// add reports whether the run now proves damage.
-func (e *evidence) add(f flaw, now time.Time) bool {
-	if e.varies = e.count > 0 && f != e.flaw; f != e.flaw {
-		e.flaw, e.count, e.since = f, 0, now
-	}
-	e.count++
-	return e.count >= convincing && now.Sub(e.since) >= convincingTime
-}
 
 // watch lets the scheduler notice, and end, a transfer that has stopped moving.
 type watch struct {
@@ -95,7 +60,7 @@ type request struct {
 	piece
 	watch
 	download *download
-	url      string
+	order    *pb.JobOrder
 	hash     hash.Hash // nil unless the piece continues its file's hash
 	cost     pace.Cost
 	others   int // requests in flight when it was sent
@@ -105,7 +70,7 @@ type request struct {
 func (l *Loader) send(d *download, p piece, now time.Time) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	j, f, size := d.job, p.file, p.to-p.from
-	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, url: j.order.Url, others: l.window.InFlight()}
+	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, order: j.order, others: l.window.InFlight()}
 	if q.from == 0 {
 		f.hash, f.hashed = sha256.New(), 0
 	}
@@ -125,8 +90,8 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		if l.finish(q, n, err) {
-			l.check(d, f)
+		if l.finish(q, n, l.confirm(q, err)) {
+			l.check(q)
 		}
 	})
 }
@@ -143,7 +108,7 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	if err := l.prepare(d, q.piece); err != nil {
 		return 0, err
 	}
-	store, err := l.openStore(d.job, q.url)
+	store, err := l.openStore(d.job, q.order.Url)
 	if err != nil {
 		return 0, err
 	}
@@ -180,46 +145,6 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 	if (err == nil || throttled) && j.tokens() == 0 {
 		j.throttle.Answered(throttled)
 	}
-}
-
-// explain turns the store's refusal into a flaw if it is about the file.
-func explain(ctx context.Context, store objstore.Store, f *file, err error) error {
-	// Every range of a cut file must give the same flaw, on either side of the cut.
-	if errors.Is(err, objstore.ErrOutOfRange) {
-		object, err := store.Read(ctx, f.Name, 0, -1)
-		if err != nil {
-			return err
-		}
-		_ = object.Close()
-		if object.Size != f.Size {
-			return wrongSize(f, object.Size)
-		}
-	}
-	if errors.Is(err, objstore.ErrDenied) && deniesAbsence(ctx, store) {
-		return flaw(f.Name + " is missing, or access to it is denied (without s3:ListBucket, the store does not say which)")
-	}
-	if !errors.Is(err, fs.ErrNotExist) || errors.Is(err, objstore.ErrNoBucket) {
-		return err
-	}
-	// Without its root it is the whole backup that is away, as when a disk is not mounted.
-	if err := peek(ctx, store, backup.RootName); err != nil {
-		return fmt.Errorf("the backup cannot be reached; check that it is still at its URL: %w", err)
-	}
-	return flaw(f.Name + " is missing")
-}
-
-// deniesAbsence reports whether the store serves the backup, and yet denies access to what is merely not there.
-func deniesAbsence(ctx context.Context, store objstore.Store) bool {
-	return peek(ctx, store, backup.RootName) == nil && errors.Is(peek(ctx, store, "absent-"+backup.NewID()), objstore.ErrDenied)
-}
-
-// peek returns why an object cannot be read, if it cannot.
-func peek(ctx context.Context, store objstore.Store, name string) error {
-	object, err := store.Read(ctx, name, 0, 1)
-	if err == nil {
-		_ = object.Close()
-	}
-	return err
 }
 
 // write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
@@ -292,10 +217,11 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 }
 
 // check compares a complete file with its entry's hash.
-func (l *Loader) check(d *download, f *file) {
+func (l *Loader) check(q *request) {
+	d, f := q.download, q.file
 	sum, err := d.sum(f, f.hash, f.hashed)
 	if err == nil && !bytes.Equal(sum, f.Sha256) {
-		err = flaw(fmt.Sprintf("%s has the SHA-256 %x, and the manifest says %x", f.Name, sum, f.Sha256))
+		err = l.confirm(q, flaw(fmt.Sprintf("%s has the SHA-256 %x, and the manifest says %x", f.Name, sum, f.Sha256)))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -319,11 +245,9 @@ func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Tim
 	}
 	if wrong, isFlaw := errors.AsType[flaw](err); !isFlaw {
 		j.failures.add(now, err)
-	} else if e.add(wrong, now) {
-		f.damage, f.next = string(wrong), f.Size
-		d.again = slices.DeleteFunc(d.again, func(p piece) bool { return p.file == f })
+	} else if e.add(wrong, now, j.root.failed) {
 		j.failures = streak{}
-		d.settle(f)
+		d.condemn(f, wrong)
 		return
 	} else if e.varies {
 		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", err))

@@ -29,7 +29,10 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const testJob = 7
+const (
+	testJob  = 7
+	testRoot = "{}"
+)
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
@@ -74,7 +77,7 @@ type fault func(ctx context.Context, name string, nth int, body []byte) (io.Read
 
 func newWorld(t *testing.T) *world {
 	return &world{
-		t: t, grace: time.Hour, objects: map[string][]byte{backup.RootName: {'{'}}, reads: map[string]int{}, shards: map[uint64]*pb.Shard{},
+		t: t, grace: time.Hour, objects: map[string][]byte{backup.RootName: []byte(testRoot)}, reads: map[string]int{}, shards: map[uint64]*pb.Shard{},
 		tables: map[uint64][]*pb.TableFiles{}, pairs: map[uint64]map[string]string{}, addresses: map[string]string{},
 	}
 }
@@ -309,6 +312,8 @@ func (n *node) loadAs(order *pb.JobOrder, shards ...*pb.Shard) {
 	for _, s := range shards {
 		n.Want(s, n.id)
 	}
+	digest := sha256.Sum256([]byte(testRoot))
+	order.Digest = digest[:]
 	n.SetJob(order)
 }
 

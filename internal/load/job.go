@@ -35,6 +35,7 @@ type job struct {
 	id    uint64
 	order *pb.JobOrder // nil before SetJob
 	store lazyStore
+	root  rootCheck
 
 	// queue has the replicas with work left. Unless unsorted, it is in loading order.
 	queue    []*replica
@@ -113,7 +114,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 func (l *Loader) job(id uint64) *job {
 	j := l.jobs[id]
 	if j == nil {
-		j = &job{id: id, shunned: map[string]shun{}}
+		j = &job{id: id, root: rootCheck{running: make(slots, 1)}, shunned: map[string]shun{}}
 		l.jobs[id] = j
 	}
 	return j

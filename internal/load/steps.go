@@ -144,7 +144,7 @@ func (l *Loader) doubt(ctx context.Context, r *replica, cause error) error {
 	if err := l.unload(r); err != nil {
 		return err
 	}
-	if wrong, ok := errors.AsType[mismatch](cause); ok && doubts >= convincing {
+	if wrong, ok := errors.AsType[mismatch](cause); ok && doubts >= damageConfirmations {
 		l.blame(ctx, r, wrong)
 		return nil
 	}

@@ -172,14 +172,18 @@ func (d *download) plain(ctx context.Context, t table) bool {
 	return sum == t.expected.Keys
 }
 
-// inspectTable says what is wrong with a table's files, if anything.
+// inspectTable says what is wrong with those of a table's files that are checked or damaged, if anything.
 func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
 	var reasons []string
 	var totals backup.Totals
+	whole := true
 	for i := t.first; i < t.end && ctx.Err() == nil; i++ {
 		f := &d.files[i]
 		if f.damage != "" {
 			reasons = append(reasons, f.damage)
+		}
+		if !f.checked {
+			whole = false
 			continue
 		}
 		local := d.local(f)
@@ -195,7 +199,7 @@ func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
 			reasons = append(reasons, fmt.Sprintf("%s has the right hash but is not a valid data file: %v", f.Name, invalid))
 		}
 	}
-	if reasons == nil && totals != t.expected {
+	if whole && reasons == nil && totals != t.expected {
 		return d.describeMismatch(t, totals), ctx.Err()
 	}
 	return abridge(reasons, "; "), ctx.Err()

@@ -13,15 +13,22 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 )
 
 const parallelDeletes = 32
 
+var coldClasses = []types.ObjectStorageClass{
+	types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive, types.ObjectStorageClassIntelligentTiering,
+}
+
 // Entry is one object of a listing.
 type Entry struct {
 	Name string
 	Size int64
+	// Cold says that the object's storage class is one from which it may have to be thawed before a read.
+	Cold bool
 }
 
 // A lister is a Store that can list a folder, as all that Open returns can.
@@ -39,18 +46,43 @@ func (p PatientStore) List(ctx context.Context, folder string, each func(Entry))
 	if err := checkName(folder); err != nil {
 		return err
 	}
+	return pages(ctx, func(ctx context.Context, token string) ([]Entry, string, error) { return l.list(ctx, folder, token) },
+		func(e Entry) bool { each(e); return true })
+}
+
+// ListRange calls each for the objects whose names sort after the first and up to the last, so that
+// several callers can share a long listing. Only S3 lists in order: a directory fails with errors.ErrUnsupported.
+func (p PatientStore) ListRange(ctx context.Context, after, last string, each func(Entry)) error {
+	s, ok := p.store.(*s3Store)
+	if !ok {
+		return fmt.Errorf("list a range of names: %w", errors.ErrUnsupported)
+	}
+	return pages(ctx, func(ctx context.Context, token string) ([]Entry, string, error) {
+		return s.listAfter(ctx, "", after, token)
+	}, func(e Entry) bool {
+		if e.Name <= last {
+			each(e)
+		}
+		return e.Name < last
+	})
+}
+
+// pages calls each for the entries of one page after another, until it returns false.
+func pages(ctx context.Context, list func(ctx context.Context, token string) ([]Entry, string, error), each func(Entry) bool) error {
 	for token := ""; ; {
 		var page []Entry
 		var next string
 		err := retry(ctx, func(w *watchdog) (err error) {
-			page, next, err = l.list(w.ctx, folder, token)
+			page, next, err = list(w.ctx, token)
 			return err
 		})
 		if err != nil {
 			return err
 		}
 		for _, e := range page {
-			each(e)
+			if !each(e) {
+				return nil
+			}
 		}
 		if token = next; token == "" {
 			return nil
@@ -87,19 +119,26 @@ func (p PatientStore) DeleteAll(ctx context.Context, names []string) error {
 }
 
 func (s *s3Store) list(ctx context.Context, folder, token string) (page []Entry, next string, err error) {
-	prefix := s.key(folder) + "/"
-	request := &s3.ListObjectsV2Input{Bucket: &s.at.bucket, Prefix: &prefix}
+	return s.listAfter(ctx, folder+"/", "", token)
+}
+
+// listAfter returns one page of the objects whose names start with start and sort after after.
+func (s *s3Store) listAfter(ctx context.Context, start, after, token string) (page []Entry, next string, err error) {
+	base := strings.TrimPrefix(s.key("")+"/", "/")
+	request := &s3.ListObjectsV2Input{Bucket: &s.at.bucket, Prefix: new(base + start)}
 	if token != "" {
 		request.ContinuationToken = &token
+	} else if after != "" {
+		request.StartAfter = new(base + after)
 	}
 	reply, err := s.client.ListObjectsV2(ctx, request)
 	if err != nil {
-		return nil, "", s.fail("list", folder, sdkRefusal(err))
+		return nil, "", s.fail("list", start, sdkRefusal(err))
 	}
 	for _, o := range reply.Contents {
 		// Some stores list their own folders, with a slash at the end.
-		if rest, ok := strings.CutPrefix(aws.ToString(o.Key), prefix); ok && fs.ValidPath(rest) {
-			page = append(page, Entry{folder + "/" + rest, aws.ToInt64(o.Size)})
+		if name, ok := strings.CutPrefix(aws.ToString(o.Key), base); ok && strings.HasPrefix(name, start) && fs.ValidPath(name) {
+			page = append(page, Entry{name, aws.ToInt64(o.Size), slices.Contains(coldClasses, o.StorageClass)})
 		}
 	}
 	if aws.ToBool(reply.IsTruncated) {
@@ -113,7 +152,7 @@ func (d dirStore) list(_ context.Context, folder, _ string) (page []Entry, _ str
 		if err == nil && !entry.IsDir() {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
-				page = append(page, Entry{name, info.Size()})
+				page = append(page, Entry{Name: name, Size: info.Size()})
 			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {

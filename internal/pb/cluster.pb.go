@@ -960,6 +960,8 @@ type JobOrder struct {
 	// Tables that are wanted first are still being read from the store. Nodes that
 	// share downloads leave the store to those.
 	FirstPending bool `protobuf:"varint,8,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
+	// The SHA-256 of the backup's root. No file counts as damaged unless the store serves that root.
+	Digest []byte `protobuf:"bytes,12,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The job's replicas may fill the disk to space.Emergency, not only to space.Loads.
 	Emergency     bool `protobuf:"varint,30,opt,name=emergency,proto3" json:"emergency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1050,6 +1052,13 @@ func (x *JobOrder) GetFirstPending() bool {
 		return x.FirstPending
 	}
 	return false
+}
+
+func (x *JobOrder) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 func (x *JobOrder) GetEmergency() bool {
@@ -1753,7 +1762,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"\xa1\x02\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\"\xb9\x02\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -1763,7 +1772,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06source\x18\x05 \x01(\x0e2\x14.longshore.v1.SourceR\x06source\x12,\n" +
 	"\x06policy\x18\x06 \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x1b\n" +
 	"\tread_back\x18\a \x01(\bR\breadBack\x12#\n" +
-	"\rfirst_pending\x18\b \x01(\bR\ffirstPending\x12\x1c\n" +
+	"\rfirst_pending\x18\b \x01(\bR\ffirstPending\x12\x16\n" +
+	"\x06digest\x18\f \x01(\fR\x06digest\x12\x1c\n" +
 	"\temergency\x18\x1e \x01(\bR\temergency\"\x97\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
