@@ -69,25 +69,25 @@ const scanWindow = 128 << 10
 
 var scanWindows = sync.Pool{New: func() any { return new([scanWindow]byte) }}
 
-// scanReader is an extentReader that reads ahead, for one goroutine.
+// scanReader reads ahead in a file, for one goroutine.
 type scanReader struct {
-	extentReader
+	objstorage.Readable
 	buffer     *[scanWindow]byte
 	start, end int64 // what buffer holds
 }
 
-func newScanReader(store *packStore, x extent) *scanReader {
-	return &scanReader{extentReader: extentReader{store, x}, buffer: scanWindows.Get().(*[scanWindow]byte)}
+func newScanReader(file objstorage.Readable) *scanReader {
+	return &scanReader{Readable: file, buffer: scanWindows.Get().(*[scanWindow]byte)}
 }
 
 func (r *scanReader) ReadAt(ctx context.Context, p []byte, offset int64) error {
 	if end := offset + int64(len(p)); offset < r.start || end > r.end {
-		ahead := min(offset+scanWindow, r.size)
+		ahead := min(offset+scanWindow, r.Size())
 		if end >= ahead {
-			return r.extentReader.ReadAt(ctx, p, offset)
+			return r.Readable.ReadAt(ctx, p, offset)
 		}
 		r.start, r.end = 0, 0
-		if err := r.extentReader.ReadAt(ctx, r.buffer[:ahead-offset], offset); err != nil {
+		if err := r.Readable.ReadAt(ctx, r.buffer[:ahead-offset], offset); err != nil {
 			return err
 		}
 		r.start, r.end = offset, ahead
@@ -102,7 +102,7 @@ func (r *scanReader) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHan
 
 func (r *scanReader) Close() error {
 	scanWindows.Put(r.buffer)
-	return nil
+	return r.Readable.Close()
 }
 
 func (s *packStore) ReadObject(_ context.Context, name string) (remote.ObjectReader, int64, error) {

@@ -107,7 +107,7 @@ func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span ke
 	if span = span.Intersect(bounds); isEmpty(span) {
 		return nil
 	}
-	reader, err := sstable.NewReader(ctx, newScanReader(e.packs, parseExtent(file.ObjName)), e.readerOptions)
+	reader, err := sstable.NewReader(ctx, newScanReader(extentReader{e.packs, parseExtent(file.ObjName)}), e.readerOptions)
 	if err != nil {
 		return err
 	}
