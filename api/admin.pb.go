@@ -2173,8 +2173,10 @@ type Node struct {
 	StoredBytes int64  `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	FreeBytes   int64  `protobuf:"varint,11,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// Recent downloads, in bytes a second.
-	Rate          float64 `protobuf:"fixed64,12,opt,name=rate,proto3" json:"rate,omitempty"`
-	Note          string  `protobuf:"bytes,13,opt,name=note,proto3" json:"note,omitempty"`
+	Rate float64 `protobuf:"fixed64,12,opt,name=rate,proto3" json:"rate,omitempty"`
+	Note string  `protobuf:"bytes,13,opt,name=note,proto3" json:"note,omitempty"`
+	// `stored_bytes`, and what a restore has yet to load onto the node.
+	PlannedBytes  int64 `protobuf:"varint,20,opt,name=planned_bytes,json=plannedBytes,proto3" json:"planned_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2298,6 +2300,13 @@ func (x *Node) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *Node) GetPlannedBytes() int64 {
+	if x != nil {
+		return x.PlannedBytes
+	}
+	return 0
 }
 
 type ChangeTableRequest struct {
@@ -2525,7 +2534,11 @@ type RecoverRequest struct {
 	// The node or coordinator that will never return.
 	Gone string `protobuf:"bytes,1,opt,name=gone,proto3" json:"gone,omitempty"`
 	// Only say what may be lost.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// In place of `gone`: shards that have lost their majority, to rebuild from their last copies.
+	Shards []uint64 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The same for every such shard that has a whole copy on a live node.
+	AllShards     bool `protobuf:"varint,4,opt,name=all_shards,json=allShards,proto3" json:"all_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2574,10 +2587,26 @@ func (x *RecoverRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RecoverRequest) GetShards() []uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetAllShards() bool {
+	if x != nil {
+		return x.AllShards
+	}
+	return false
+}
+
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What may be lost, in words.
-	Risks         []string `protobuf:"bytes,1,rep,name=risks,proto3" json:"risks,omitempty"`
+	Risks []string `protobuf:"bytes,1,rep,name=risks,proto3" json:"risks,omitempty"`
+	// The shards that are being rebuilt, or in a dry run would be.
+	Shards        []uint64 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2615,6 +2644,13 @@ func (*RecoverResponse) Descriptor() ([]byte, []int) {
 func (x *RecoverResponse) GetRisks() []string {
 	if x != nil {
 		return x.Risks
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetShards() []uint64 {
+	if x != nil {
+		return x.Shards
 	}
 	return nil
 }
@@ -2726,6 +2762,8 @@ type VerifiedTable struct {
 	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The table still equals what was restored.
 	MatchesBackup bool `protobuf:"varint,6,opt,name=matches_backup,json=matchesBackup,proto3" json:"matches_backup,omitempty"`
+	// Damaged copies that were met on the way, in words. With no `problem`, they have been replaced.
+	Damage        []string `protobuf:"bytes,7,rep,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2798,6 +2836,226 @@ func (x *VerifiedTable) GetProblem() string {
 func (x *VerifiedTable) GetMatchesBackup() bool {
 	if x != nil {
 		return x.MatchesBackup
+	}
+	return false
+}
+
+func (x *VerifiedTable) GetDamage() []string {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+type StatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusRequest) Reset() {
+	*x = StatusRequest{}
+	mi := &file_api_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusRequest) ProtoMessage() {}
+
+func (x *StatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
+func (*StatusRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
+}
+
+type StatusResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that need an operator come first.
+	Problems []*Problem `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Coordinators and nodes, as ListNodes gives them.
+	Nodes  []*Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Tables int64   `protobuf:"varint,3,opt,name=tables,proto3" json:"tables,omitempty"`
+	Shards int64   `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Jobs that are running or paused.
+	Jobs []*Job `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The newest backup that succeeded and left no table out, if the cluster remembers one.
+	LastBackup    *Job `protobuf:"bytes,6,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusResponse) Reset() {
+	*x = StatusResponse{}
+	mi := &file_api_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusResponse) ProtoMessage() {}
+
+func (x *StatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
+func (*StatusResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *StatusResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetTables() int64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetShards() int64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetJobs() []*Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLastBackup() *Job {
+	if x != nil {
+		return x.LastBackup
+	}
+	return nil
+}
+
+// Problem is one kind of trouble, with everything that has it.
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A stable name, such as node_away. docs/status.md lists them.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// How many coordinators, nodes, shards or jobs have the problem.
+	Count int64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The names or ids of the first hundred of them.
+	Subjects []string `protobuf:"bytes,3,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	Summary  string   `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	NextStep string   `protobuf:"bytes,5,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// False if the cluster is dealing with it.
+	NeedsOperator bool `protobuf:"varint,6,opt,name=needs_operator,json=needsOperator,proto3" json:"needs_operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_api_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Problem) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Problem) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *Problem) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *Problem) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+func (x *Problem) GetNeedsOperator() bool {
+	if x != nil {
+		return x.NeedsOperator
 	}
 	return false
 }
@@ -2985,7 +3243,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11ListNodesResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +
 	"\rcatalog_bytes\x18\x02 \x01(\x03R\fcatalogBytes\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\xbe\x02\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xe3\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3001,7 +3259,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\v \x01(\x03R\tfreeBytes\x12\x12\n" +
 	"\x04rate\x18\f \x01(\x01R\x04rate\x12\x12\n" +
-	"\x04note\x18\r \x01(\tR\x04note\"\x89\x02\n" +
+	"\x04note\x18\r \x01(\tR\x04note\x12#\n" +
+	"\rplanned_bytes\x18\x14 \x01(\x03R\fplannedBytes\"\x89\x02\n" +
 	"\x12ChangeTableRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.longshore.v1.ChangeTableRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3024,28 +3283,49 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\"9\n" +
 	"\x12ChangeNodeResponse\x12#\n" +
-	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\"=\n" +
+	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\"t\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\tR\x04gone\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"'\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\x04R\x06shards\x12\x1d\n" +
+	"\n" +
+	"all_shards\x18\x04 \x01(\bR\tallShards\"?\n" +
 	"\x0fRecoverResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\"'\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\x04R\x06shards\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\"h\n" +
 	"\x0eVerifyResponse\x123\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1b.longshore.v1.VerifiedTableR\x06tables\x12!\n" +
-	"\fnot_restored\x18\x02 \x01(\x03R\vnotRestored\"\xaa\x01\n" +
+	"\fnot_restored\x18\x02 \x01(\x03R\vnotRestored\"\xc2\x01\n" +
 	"\rVerifiedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\x04R\x04keys\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12%\n" +
-	"\x0ematches_backup\x18\x06 \x01(\bR\rmatchesBackup*=\n" +
+	"\x0ematches_backup\x18\x06 \x01(\bR\rmatchesBackup\x12\x16\n" +
+	"\x06damage\x18\a \x03(\tR\x06damage\"\x0f\n" +
+	"\rStatusRequest\"\xf8\x01\n" +
+	"\x0eStatusResponse\x121\n" +
+	"\bproblems\x18\x01 \x03(\v2\x15.longshore.v1.ProblemR\bproblems\x12(\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12\x16\n" +
+	"\x06tables\x18\x03 \x01(\x03R\x06tables\x12\x16\n" +
+	"\x06shards\x18\x04 \x01(\x03R\x06shards\x12%\n" +
+	"\x04jobs\x18\x05 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x122\n" +
+	"\vlast_backup\x18\x06 \x01(\v2\x11.longshore.v1.JobR\n" +
+	"lastBackup\"\xad\x01\n" +
+	"\aProblem\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x1a\n" +
+	"\bsubjects\x18\x03 \x03(\tR\bsubjects\x12\x18\n" +
+	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1b\n" +
+	"\tnext_step\x18\x05 \x01(\tR\bnextStep\x12%\n" +
+	"\x0eneeds_operator\x18\x06 \x01(\bR\rneedsOperator*=\n" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\x81\a\n" +
+	"\fSOURCE_PEERS\x10\x022\xc6\a\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -3061,7 +3341,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"ChangeNode\x12\x1f.longshore.v1.ChangeNodeRequest\x1a .longshore.v1.ChangeNodeResponse\x12F\n" +
 	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12E\n" +
-	"\x06Verify\x12\x1b.longshore.v1.VerifyRequest\x1a\x1c.longshore.v1.VerifyResponse0\x01B'Z%github.com/longshore-db/longshore/apib\x06proto3"
+	"\x06Verify\x12\x1b.longshore.v1.VerifyRequest\x1a\x1c.longshore.v1.VerifyResponse0\x01\x12C\n" +
+	"\x06Status\x12\x1b.longshore.v1.StatusRequest\x1a\x1c.longshore.v1.StatusResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -3076,7 +3357,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_admin_proto_goTypes = []any{
 	(Source)(0),                    // 0: longshore.v1.Source
 	(ControlJobRequest_Action)(0),  // 1: longshore.v1.ControlJobRequest.Action
@@ -3115,6 +3396,9 @@ var file_api_admin_proto_goTypes = []any{
 	(*VerifyRequest)(nil),          // 34: longshore.v1.VerifyRequest
 	(*VerifyResponse)(nil),         // 35: longshore.v1.VerifyResponse
 	(*VerifiedTable)(nil),          // 36: longshore.v1.VerifiedTable
+	(*StatusRequest)(nil),          // 37: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),         // 38: longshore.v1.StatusResponse
+	(*Problem)(nil),                // 39: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	0,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -3135,35 +3419,41 @@ var file_api_admin_proto_depIdxs = []int32{
 	2,  // 15: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
 	3,  // 16: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
 	36, // 17: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	4,  // 18: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	9,  // 19: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	18, // 20: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	13, // 21: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	19, // 22: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	21, // 23: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	22, // 24: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	25, // 25: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	28, // 26: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	30, // 27: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	32, // 28: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	34, // 29: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	6,  // 30: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	11, // 31: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	11, // 32: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	14, // 33: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	20, // 34: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	11, // 35: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	23, // 36: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	26, // 37: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	29, // 38: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	31, // 39: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	33, // 40: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	35, // 41: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	39, // 18: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	27, // 19: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	11, // 20: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	11, // 21: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	4,  // 22: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	9,  // 23: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	18, // 24: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	13, // 25: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	19, // 26: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	21, // 27: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	22, // 28: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	25, // 29: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	28, // 30: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	30, // 31: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	32, // 32: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	34, // 33: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	37, // 34: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	6,  // 35: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	11, // 36: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	11, // 37: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	14, // 38: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	20, // 39: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	11, // 40: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	23, // 41: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	26, // 42: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	29, // 43: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	31, // 44: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	33, // 45: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	35, // 46: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	38, // 47: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3177,7 +3467,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -986,13 +986,15 @@ type Table struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// restoring, ready, failed or unavailable.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// As restored. Later writes do not change these.
+	// As in the backup. Later writes do not change these, and they are zero if `created` is set.
 	Keys     uint64 `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	Bytes    uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Why the table failed.
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	Id            uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Id     uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
+	// The table was made with `table create`, not restored.
+	Created       bool `protobuf:"varint,8,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1078,13 @@ func (x *Table) GetId() uint64 {
 	return 0
 }
 
+func (x *Table) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
 var File_api_kv_proto protoreflect.FileDescriptor
 
 const file_api_kv_proto_rawDesc = "" +
@@ -1137,7 +1146,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x06naming\x18\x03 \x01(\x04R\x06naming\"Y\n" +
 	"\x12ListTablesResponse\x12+\n" +
 	"\x06tables\x18\x01 \x03(\v2\x13.longshore.v1.TableR\x06tables\x12\x16\n" +
-	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\x9f\x01\n" +
+	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\xb9\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -1145,7 +1154,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x0e\n" +
-	"\x02id\x18\a \x01(\x04R\x02id*\x8f\x02\n" +
+	"\x02id\x18\a \x01(\x04R\x02id\x12\x18\n" +
+	"\acreated\x18\b \x01(\bR\acreated*\x8f\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +

@@ -1391,6 +1391,7 @@ type Command struct {
 	//	*Command_Waive
 	//	*Command_Abandon
 	//	*Command_SetEnd
+	//	*Command_Salvage
 	//	*Command_ChangeTable
 	//	*Command_Refuse
 	//	*Command_OpenBackup
@@ -1680,6 +1681,15 @@ func (x *Command) GetSetEnd() *SetEnd {
 	return nil
 }
 
+func (x *Command) GetSalvage() *Salvage {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChangeTable() *ChangeTable {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ChangeTable); ok {
@@ -1830,6 +1840,10 @@ type Command_SetEnd struct {
 	SetEnd *SetEnd `protobuf:"bytes,39,opt,name=set_end,json=setEnd,proto3,oneof"`
 }
 
+type Command_Salvage struct {
+	Salvage *Salvage `protobuf:"bytes,70,opt,name=salvage,proto3,oneof"`
+}
+
 type Command_ChangeTable struct {
 	ChangeTable *ChangeTable `protobuf:"bytes,40,opt,name=change_table,json=changeTable,proto3,oneof"`
 }
@@ -1900,6 +1914,8 @@ func (*Command_Waive) isCommand_Kind() {}
 func (*Command_Abandon) isCommand_Kind() {}
 
 func (*Command_SetEnd) isCommand_Kind() {}
+
+func (*Command_Salvage) isCommand_Kind() {}
 
 func (*Command_ChangeTable) isCommand_Kind() {}
 
@@ -2947,6 +2963,59 @@ func (x *Abandon) GetReplica() uint64 {
 	return 0
 }
 
+// Salvage makes one replica of a shard its only member, and gives up all the others.
+type Salvage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Replica       uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Salvage) Reset() {
+	*x = Salvage{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Salvage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Salvage) ProtoMessage() {}
+
+func (x *Salvage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
+func (*Salvage) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Salvage) GetAt() *ShardAt {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Salvage) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
 type Lead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2957,7 +3026,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3038,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3051,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -3011,7 +3080,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3092,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3105,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -3072,7 +3141,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3153,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3166,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -3138,7 +3207,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3219,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3232,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -3191,7 +3260,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3272,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3285,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -3376,7 +3445,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\x06R\x05token\"\xee\r\n" +
+	" \x01(\x06R\x05token\"\xa7\x0e\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -3414,7 +3483,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"abortMerge\x123\n" +
 	"\x05waive\x18% \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\x05waive\x127\n" +
 	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x125\n" +
-	"\aset_end\x18' \x01(\v2\x1a.longshore.internal.SetEndH\x00R\x06setEnd\x12D\n" +
+	"\aset_end\x18' \x01(\v2\x1a.longshore.internal.SetEndH\x00R\x06setEnd\x127\n" +
+	"\asalvage\x18F \x01(\v2\x1b.longshore.internal.SalvageH\x00R\asalvage\x12D\n" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x125\n" +
 	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
@@ -3492,6 +3562,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\tR\x02to\"P\n" +
 	"\aAbandon\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x04R\areplica\"P\n" +
+	"\aSalvage\x12+\n" +
+	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"6\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
@@ -3527,7 +3600,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -3560,49 +3633,50 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Prioritize)(nil),                // 28: longshore.internal.Prioritize
 	(*Move)(nil),                      // 29: longshore.internal.Move
 	(*Abandon)(nil),                   // 30: longshore.internal.Abandon
-	(*Lead)(nil),                      // 31: longshore.internal.Lead
-	(*Settle)(nil),                    // 32: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 33: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 34: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 35: longshore.internal.ChangeTable
-	nil,                               // 36: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 37: longshore.internal.Shard
-	(api.Reason)(0),                   // 38: longshore.v1.Reason
-	(*api.RestoreRequest)(nil),        // 39: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 40: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 41: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 42: longshore.v1.Selection
-	(*BackupRecord)(nil),              // 43: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 44: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 45: longshore.v1.Balance
-	(*StepBackup)(nil),                // 46: longshore.internal.StepBackup
-	(*Content)(nil),                   // 47: longshore.internal.Content
-	(*Replica)(nil),                   // 48: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 49: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 50: longshore.v1.ChangeTableRequest
+	(*Salvage)(nil),                   // 31: longshore.internal.Salvage
+	(*Lead)(nil),                      // 32: longshore.internal.Lead
+	(*Settle)(nil),                    // 33: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 34: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 35: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 36: longshore.internal.ChangeTable
+	nil,                               // 37: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 38: longshore.internal.Shard
+	(api.Reason)(0),                   // 39: longshore.v1.Reason
+	(*api.RestoreRequest)(nil),        // 40: longshore.v1.RestoreRequest
+	(*Totals)(nil),                    // 41: longshore.internal.Totals
+	(*api.Traffic)(nil),               // 42: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 43: longshore.v1.Selection
+	(*BackupRecord)(nil),              // 44: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 45: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 46: longshore.v1.Balance
+	(*StepBackup)(nil),                // 47: longshore.internal.StepBackup
+	(*Content)(nil),                   // 48: longshore.internal.Content
+	(*Replica)(nil),                   // 49: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 50: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 51: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	7,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	9,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	8,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	37, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	38, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	8,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	5,  // 6: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
 	6,  // 7: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	38, // 8: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	39, // 8: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,  // 9: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
 	1,  // 10: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
 	2,  // 11: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	39, // 12: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	40, // 13: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	41, // 14: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	40, // 12: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	41, // 13: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	42, // 14: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
 	10, // 15: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	42, // 16: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	43, // 17: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	44, // 18: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	41, // 19: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	45, // 20: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	43, // 16: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	44, // 17: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	45, // 18: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	42, // 19: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	46, // 20: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
 	12, // 21: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
 	7,  // 22: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
 	15, // 23: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
@@ -3619,45 +3693,47 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	27, // 34: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
 	28, // 35: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
 	29, // 36: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	31, // 37: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	32, // 38: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	33, // 39: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	34, // 40: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	32, // 37: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	33, // 38: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	34, // 39: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	35, // 40: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
 	13, // 41: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
 	13, // 42: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
 	13, // 43: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
 	30, // 44: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
 	14, // 45: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	35, // 46: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	6,  // 47: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	9,  // 48: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	46, // 49: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	13, // 50: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 51: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	9,  // 52: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	8,  // 53: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	19, // 54: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	47, // 55: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	48, // 56: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	40, // 57: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	41, // 58: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	36, // 59: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	13, // 60: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	13, // 61: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	49, // 62: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	10, // 63: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	13, // 64: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	13, // 65: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	13, // 66: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	13, // 67: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	13, // 68: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	13, // 69: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	50, // 70: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	31, // 46: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	36, // 47: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	6,  // 48: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	9,  // 49: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	47, // 50: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	13, // 51: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 52: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	9,  // 53: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	8,  // 54: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	19, // 55: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	48, // 56: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	49, // 57: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	41, // 58: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	42, // 59: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	37, // 60: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	13, // 61: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	13, // 62: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	50, // 63: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	10, // 64: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	13, // 65: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	13, // 66: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	13, // 67: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	13, // 68: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	13, // 69: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	13, // 70: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	13, // 71: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	51, // 72: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -3704,6 +3780,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Waive)(nil),
 		(*Command_Abandon)(nil),
 		(*Command_SetEnd)(nil),
+		(*Command_Salvage)(nil),
 		(*Command_ChangeTable)(nil),
 		(*Command_Refuse)(nil),
 		(*Command_OpenBackup)(nil),
@@ -3715,7 +3792,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -116,7 +116,9 @@ type Shard struct {
 	// Stored bytes above which the leader should find a key to split at.
 	SplitSize int64 `protobuf:"varint,20,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
 	// The shard has lost its majority for good, so drops do not wait for it.
-	Lost          bool `protobuf:"varint,21,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,21,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Set from `recover --shard` until the shard has settled.
+	Survivor      *Survivor `protobuf:"bytes,30,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,77 @@ func (x *Shard) GetLost() bool {
 	return false
 }
 
+func (x *Shard) GetSurvivor() *Survivor {
+	if x != nil {
+		return x.Survivor
+	}
+	return nil
+}
+
+// Survivor orders one replica of a shard that has lost its majority to go on as the only member.
+type Survivor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Only this run of the node may carry the order out. A later one could have a rolled-back
+	// disk, and would then start a second group beside the one that the first has built.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The gen of the order.
+	Gen           uint64 `protobuf:"varint,3,opt,name=gen,proto3" json:"gen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survivor) Reset() {
+	*x = Survivor{}
+	mi := &file_internal_pb_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survivor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survivor) ProtoMessage() {}
+
+func (x *Survivor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
+func (*Survivor) Descriptor() ([]byte, []int) {
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Survivor) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Survivor) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Survivor) GetGen() uint64 {
+	if x != nil {
+		return x.Gen
+	}
+	return 0
+}
+
 // Replica is bound to one disk. A node may appear in both `replicas` and
 // `leaving` only if its leaving replica is broken or on another disk.
 type Replica struct {
@@ -321,7 +394,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_pb_shard_proto_msgTypes[1]
+	mi := &file_internal_pb_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +406,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[1]
+	mi := &file_internal_pb_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +419,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -411,7 +484,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_pb_shard_proto_msgTypes[2]
+	mi := &file_internal_pb_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +496,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[2]
+	mi := &file_internal_pb_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +509,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -492,7 +565,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_pb_shard_proto_msgTypes[3]
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +577,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[3]
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +590,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Totals) GetKeys() uint64 {
@@ -556,7 +629,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +641,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +654,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetTable() uint64 {
@@ -616,7 +689,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +701,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +714,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Split) GetKey() []byte {
@@ -668,7 +741,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +753,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +766,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Freeze) GetLeft() uint64 {
@@ -718,7 +791,7 @@ type Absorb struct {
 
 func (x *Absorb) Reset() {
 	*x = Absorb{}
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +803,7 @@ func (x *Absorb) String() string {
 func (*Absorb) ProtoMessage() {}
 
 func (x *Absorb) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +816,7 @@ func (x *Absorb) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absorb.ProtoReflect.Descriptor instead.
 func (*Absorb) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Absorb) GetRight() uint64 {
@@ -771,7 +844,7 @@ var File_internal_pb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xa6\x06\n" +
+	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xe0\x06\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -796,12 +869,17 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"keep_small\x18\x13 \x01(\bR\tkeepSmall\x12\x1d\n" +
 	"\n" +
 	"split_size\x18\x14 \x01(\x03R\tsplitSize\x12\x12\n" +
-	"\x04lost\x18\x15 \x01(\bR\x04lost\"-\n" +
+	"\x04lost\x18\x15 \x01(\bR\x04lost\x128\n" +
+	"\bsurvivor\x18\x1e \x01(\v2\x1c.longshore.internal.SurvivorR\bsurvivor\"-\n" +
 	"\x05State\x12\v\n" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\v\n" +
-	"\aDAMAGED\x10\x02\"\x99\x01\n" +
+	"\aDAMAGED\x10\x02\"X\n" +
+	"\bSurvivor\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x10\n" +
+	"\x03gen\x18\x03 \x01(\x04R\x03gen\"\x99\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -849,33 +927,35 @@ func file_internal_pb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_shard_proto_goTypes = []any{
 	(Shard_State)(0), // 0: longshore.internal.Shard.State
 	(*Shard)(nil),    // 1: longshore.internal.Shard
-	(*Replica)(nil),  // 2: longshore.internal.Replica
-	(*Content)(nil),  // 3: longshore.internal.Content
-	(*Totals)(nil),   // 4: longshore.internal.Totals
-	(*Fence)(nil),    // 5: longshore.internal.Fence
-	(*Split)(nil),    // 6: longshore.internal.Split
-	(*Freeze)(nil),   // 7: longshore.internal.Freeze
-	(*Absorb)(nil),   // 8: longshore.internal.Absorb
+	(*Survivor)(nil), // 2: longshore.internal.Survivor
+	(*Replica)(nil),  // 3: longshore.internal.Replica
+	(*Content)(nil),  // 4: longshore.internal.Content
+	(*Totals)(nil),   // 5: longshore.internal.Totals
+	(*Fence)(nil),    // 6: longshore.internal.Fence
+	(*Split)(nil),    // 7: longshore.internal.Split
+	(*Freeze)(nil),   // 8: longshore.internal.Freeze
+	(*Absorb)(nil),   // 9: longshore.internal.Absorb
 }
 var file_internal_pb_shard_proto_depIdxs = []int32{
-	0, // 0: longshore.internal.Shard.state:type_name -> longshore.internal.Shard.State
-	2, // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
-	2, // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
-	3, // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
-	5, // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
-	6, // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
-	7, // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
-	8, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
-	4, // 8: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: longshore.internal.Shard.state:type_name -> longshore.internal.Shard.State
+	3,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
+	3,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
+	4,  // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
+	6,  // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
+	7,  // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
+	8,  // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
+	9,  // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
+	2,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
+	5,  // 9: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_shard_proto_init() }
@@ -889,7 +969,7 @@ func file_internal_pb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_shard_proto_rawDesc), len(file_internal_pb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
