@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/internal/coordinator"
+	"github.com/longshore-db/longshore/internal/limits"
 	"github.com/longshore-db/longshore/internal/local"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
@@ -89,6 +90,7 @@ func (f *serveFlags) complete() error {
 
 func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (err error) {
 	local.KeepLock()
+	limits.FitRuntime()
 	config := f.config
 	if config.Folder, err = env.folder(); err != nil {
 		return err
@@ -110,7 +112,7 @@ func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (er
 	slog.SetDefault(config.Log)
 
 	config.Log.Info("starting", "version", buildVersion(), "pid", os.Getpid(), "listen", f.listen,
-		"advertise", config.Advertise, "zone", config.Zone, "data", config.Data, "certificate_expires", config.Folder.Expires)
+		"advertise", config.Advertise, "zone", config.Zone, "data", config.Data, "memory_limit", limits.Memory(), "certificate_expires", config.Folder.Expires)
 	if err := run(ctx, config); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}

@@ -1,0 +1,54 @@
+// Package limits tells a process how much memory and how many file descriptors it may use, so that
+// caches and budgets can be sized from them.
+package limits
+
+import (
+	"cmp"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// assumedMemory is used where the operating system does not tell.
+	assumedMemory = 4 << 30
+	// memoryPerCore is what the buffers, readers and compactions that run on one core may need.
+	memoryPerCore = 128 << 20
+)
+
+// Memory returns the bytes that the process may use: its container's limit, or else the machine's memory.
+var Memory = sync.OnceValue(func() int64 {
+	machine, _ := memlimit.FromSystem()
+	bytes := cmp.Or(machine, assumedMemory)
+	if container, err := memlimit.FromCgroup(); err == nil {
+		bytes = min(bytes, container)
+	}
+	return int64(bytes)
+})
+
+// Descriptors returns how many files and connections the process may have open now.
+func Descriptors() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for a bad argument
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// FitRuntime keeps a server process within Memory. Most buffers and worker pools are sized by
+// GOMAXPROCS, so it lowers that to the number of cores that the memory can feed. It also has the garbage
+// collector hold Go's heap to half of the memory, unless GOMEMLIMIT is set. The other half is for
+// Pebble's caches, which lie outside that heap, and for the page cache.
+func FitRuntime() {
+	if cores := usableCores(Memory()); cores < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(cores)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(Memory() / 2)
+	}
+}
+
+func usableCores(memory int64) int { return int(max(memory/memoryPerCore, 1)) }
