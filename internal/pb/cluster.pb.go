@@ -412,7 +412,14 @@ type ReplicaReport struct {
 	// From the leader: a drop, split or merge has voided the sizes, and new ones will follow.
 	Measuring bool `protobuf:"varint,16,opt,name=measuring,proto3" json:"measuring,omitempty"`
 	// From the leader: where its keys end, if the record says otherwise.
-	End           []byte `protobuf:"bytes,17,opt,name=end,proto3" json:"end,omitempty"`
+	End []byte `protobuf:"bytes,17,opt,name=end,proto3" json:"end,omitempty"`
+	// Some of the replica's data cannot be read, for this reason. It still votes, but
+	// should not lead, and must be replaced.
+	Unreadable string `protobuf:"bytes,30,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// The replica has data, and that covers the keys that the record gives the shard.
+	CoversSpan bool `protobuf:"varint,31,opt,name=covers_span,json=coversSpan,proto3" json:"covers_span,omitempty"`
+	// From the leader: it is the only voter, as it is for a while after `recover --shard`.
+	OnlyVoter     bool `protobuf:"varint,32,opt,name=only_voter,json=onlyVoter,proto3" json:"only_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +571,27 @@ func (x *ReplicaReport) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetUnreadable() string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return ""
+}
+
+func (x *ReplicaReport) GetCoversSpan() bool {
+	if x != nil {
+		return x.CoversSpan
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetOnlyVoter() bool {
+	if x != nil {
+		return x.OnlyVoter
+	}
+	return false
 }
 
 type Sizes struct {
@@ -1616,7 +1644,9 @@ type ReplicaSums struct {
 	// Why this replica gave no sums.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// By table id. Empty tables are left out.
-	Tables        map[uint64]*Totals `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Tables map[uint64]*Totals `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The error is that the replica's data is damaged.
+	Damaged       bool `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1672,6 +1702,13 @@ func (x *ReplicaSums) GetTables() map[uint64]*Totals {
 	return nil
 }
 
+func (x *ReplicaSums) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
@@ -1702,7 +1739,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04FULL\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tREAD_ONLY\x10\x03\"\x89\x05\n" +
+	"\tREAD_ONLY\x10\x03\"\xe9\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -1723,7 +1760,14 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x0f \x03(\tR\n" +
 	"waitingFor\x12\x1c\n" +
 	"\tmeasuring\x18\x10 \x01(\bR\tmeasuring\x12\x10\n" +
-	"\x03end\x18\x11 \x01(\fR\x03end\"V\n" +
+	"\x03end\x18\x11 \x01(\fR\x03end\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x1e \x01(\tR\n" +
+	"unreadable\x12\x1f\n" +
+	"\vcovers_span\x18\x1f \x01(\bR\n" +
+	"coversSpan\x12\x1d\n" +
+	"\n" +
+	"only_voter\x18  \x01(\bR\tonlyVoter\"V\n" +
 	"\x05State\x12\v\n" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +
@@ -1811,11 +1855,12 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\"O\n" +
 	"\x10ChecksumResponse\x12;\n" +
-	"\breplicas\x18\x01 \x03(\v2\x1f.longshore.internal.ReplicaSumsR\breplicas\"\xd3\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1f.longshore.internal.ReplicaSumsR\breplicas\"\xed\x01\n" +
 	"\vReplicaSums\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12C\n" +
-	"\x06tables\x18\x03 \x03(\v2+.longshore.internal.ReplicaSums.TablesEntryR\x06tables\x1aU\n" +
+	"\x06tables\x18\x03 \x03(\v2+.longshore.internal.ReplicaSums.TablesEntryR\x06tables\x12\x18\n" +
+	"\adamaged\x18\x04 \x01(\bR\adamaged\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x012\xa5\x01\n" +
