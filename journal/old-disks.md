@@ -48,8 +48,8 @@ The first five were rejected by argument. The planted bugs below check those mar
   rolled back to before the join looks new, and has voted. So the entry that promotes a learner names the learner's run, a
   random number made at each start. A learner never votes or confirms a read. It becomes a voter if the promotion names
   its present run, and starts recovery at the first message or entry that names another.
-- **A dead member is removed before its successor is promoted,** once the successor is filled. In the usual order there
-  are four voters for a moment, and one restart then leaves two silent, waiting for a removal that needs three.
+- **A member is replaced by joint consensus** ([zones.md](zones.md)). With four plain voters, one dead member and one restart
+  would leave two silent, waiting for a removal that needs three.
 - **A learner answers with its commit position.** It cannot be elected, so its uncommitted tail could be a floor that
   nobody reaches.
 - **The latest answer counts, and questions are repeated.** If the floor's holder loses its disk too, the floor would

@@ -170,6 +170,12 @@ func (n *node) want(record *pb.Shard) replication.Want {
 		want.Leaving = append(want.Leaving, want.Members[i])
 		want.Members = slices.Delete(want.Members, i, i+1)
 	}
+	if len(record.Leaving) > 1 {
+		want.Zones = map[string]string{}
+		for _, r := range record.Members() {
+			want.Zones[r.Node] = n.orders.peers[r.Node].GetZone()
+		}
+	}
 	return want
 }
 

@@ -37,7 +37,7 @@ func (r *replica) applyMove(entry *raftpb.Entry) {
 		return
 	}
 	change, roster := decodeMove(entry)
-	r.node.ApplyConfChange(change)
+	r.node.ApplyConfChange(raftChange(change, r.roster(), roster))
 	r.log.record.Roster, r.log.record.RosterIndex = roster, entry.GetIndex()
 	options := pebble.Sync
 	if _, skips := r.machine.(Checkpointer); !skips && change.GetType() == raftpb.ConfChangeUpdateNode {

@@ -35,7 +35,9 @@
 // # Membership
 //
 // The leader stores the highest Want it is given in the group, then adds the new
-// members as learners, fills and promotes them, and removes the rest.
+// members as learners and fills them. Each then takes the place of a leaving voter
+// by joint consensus, one pair at a time, so that a group with one voter in each of
+// three zones can lose any zone at any step.
 // Status.Settled reaches the Want's Gen once that is committed. Only then should
 // the owner forget the leaving members and Destroy their replicas, which are not
 // told of their removal. The owner replaces a Broken replica under a new id.

@@ -80,29 +80,39 @@ func everyone(roster *wire.Roster) []Member {
 
 func confState(roster *wire.Roster) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
+	old := replaced(roster)
 	for _, s := range roster.GetSeats() {
-		if isVoter(s) {
-			state.Voters = append(state.Voters, s.Id)
-		} else {
+		if !isVoter(s) {
 			state.Learners = append(state.Learners, s.Id)
+			continue
+		}
+		if s != old {
+			state.Voters = append(state.Voters, s.Id)
+		}
+		if old != nil && s.Id != old.ReplacedBy {
+			state.VotersOutgoing = append(state.VotersOutgoing, s.Id)
 		}
 	}
 	return state
 }
 
-// hasQuorum reports whether most voters, not counting the one named without, are up.
+// hasQuorum reports whether the voters that are up can commit, if the one named without is removed.
 func hasQuorum(roster *wire.Roster, without uint64, up func(*wire.Seat) bool) bool {
-	lead := 0
-	for _, s := range roster.GetSeats() {
-		switch {
-		case !isVoter(s) || s.Id == without:
-		case up(s):
-			lead++
-		default:
-			lead--
+	majority := func(except uint64) bool {
+		lead := 0
+		for _, s := range roster.GetSeats() {
+			switch {
+			case !isVoter(s) || s.Id == without || s.Id == except:
+			case up(s):
+				lead++
+			default:
+				lead--
+			}
 		}
+		return lead > 0
 	}
-	return lead > 0
+	old := replaced(roster)
+	return majority(old.GetId()) && (old == nil || majority(old.ReplacedBy))
 }
 
 // health is what a leader knows of a member.
@@ -122,6 +132,9 @@ type move struct {
 // nextMove returns the leader's next step towards the newest order, if it can take one.
 // The leader never removes itself: see mustHandOver.
 func nextMove(roster *wire.Roster, want *Want, self uint64, healthOf func(id uint64) health) (move, bool) {
+	if old := replaced(roster); old != nil {
+		return newMove(roster, raftpb.ConfChangeRemoveNode, old), old.Id != self
+	}
 	if want != nil && want.Gen > roster.Gen {
 		ordered := &wire.Roster{Seats: roster.Seats, Gen: want.Gen, Wanted: seatsFor(want.Members, asLearner), Settled: roster.Settled}
 		return newMove(ordered, raftpb.ConfChangeUpdateNode, &wire.Seat{}), true
@@ -136,7 +149,7 @@ func nextMove(roster *wire.Roster, want *Want, self uint64, healthOf func(id uin
 			return newMove(roster, raftpb.ConfChangeRemoveNode, s), true
 		case !isVoter(s):
 			learners = append(learners, s)
-		case !wanted && s.Id != self:
+		case !wanted:
 			leaving = append(leaving, s)
 		}
 	}
@@ -146,23 +159,11 @@ func nextMove(roster *wire.Roster, want *Want, self uint64, healthOf func(id uin
 		}
 	}
 	up := func(s *wire.Seat) bool { return healthOf(s.Id).up }
-	ready := slices.IndexFunc(learners, func(s *wire.Seat) bool { return healthOf(s.Id).caughtUp })
-	if len(learners) > 0 && ready < 0 {
-		return move{}, false
-	}
-	// A dead voter goes before its successor is promoted. The other way round, one
-	// restart in between would leave four voters with two silent, for good.
-	for _, s := range leaving {
-		if !up(s) && hasQuorum(roster, s.Id, up) {
-			return newMove(roster, raftpb.ConfChangeRemoveNode, s), true
-		}
-	}
-	if ready >= 0 {
-		s := learners[ready]
-		return newMove(roster, raftpb.ConfChangeAddNode, &wire.Seat{Id: s.Id, Node: s.Node, Promoted: healthOf(s.Id).run}), true
+	if len(learners) > 0 {
+		return promote(roster, learners, leaving, want, healthOf)
 	}
 	for _, s := range leaving {
-		if hasQuorum(roster, s.Id, up) {
+		if s.Id != self && hasQuorum(roster, s.Id, up) {
 			return newMove(roster, raftpb.ConfChangeRemoveNode, s), true
 		}
 	}
@@ -185,8 +186,11 @@ func wantedAllVote(roster *wire.Roster) bool {
 	return !slices.ContainsFunc(roster.Wanted, func(s *wire.Seat) bool { return !isVoter(findSeat(roster.Seats, s.Id)) })
 }
 
-// mustHandOver reports whether the leader is leaving and its successors are ready.
+// mustHandOver reports whether the next move is the leader's own removal.
 func mustHandOver(roster *wire.Roster, self uint64) bool {
+	if old := replaced(roster); old != nil {
+		return old.Id == self
+	}
 	return roster.Settled != roster.Gen && findSeat(roster.Wanted, self) == nil && wantedAllVote(roster)
 }
 
@@ -199,7 +203,7 @@ func successor(roster *wire.Roster, preferred, self uint64, healthOf func(id uin
 		return preferred
 	}
 	if mustHandOver(roster, self) {
-		for _, s := range roster.Wanted {
+		for _, s := range slices.Concat(roster.Wanted, roster.Seats) {
 			if fit(s.Id) {
 				return s.Id
 			}

@@ -58,7 +58,7 @@ func TestMovesReachTheOrderSafely(t *testing.T) {
 	}
 }
 
-func TestADeadMemberGoesAfterItsSuccessorIsFilledAndBeforeItVotes(t *testing.T) {
+func TestADeadMemberGoesOnceItsSuccessorIsFilled(t *testing.T) {
 	roster := rosterOn(1, membersOn("abc")...)
 	want := &Want{Gen: 2, Members: []Member{{1, "a"}, {2, "b"}, {4, "d"}}}
 	var kinds []raftpb.ConfChangeType
@@ -66,12 +66,15 @@ func TestADeadMemberGoesAfterItsSuccessorIsFilledAndBeforeItVotes(t *testing.T) 
 		healthOf := func(id uint64) health { return health{up: id != 3, caughtUp: id < 3 || id == 4 && filled, run: 7} }
 		for m, ok := nextMove(roster, want, 1, healthOf); ok; m, ok = nextMove(roster, want, 1, healthOf) {
 			roster, kinds = m.next, append(kinds, m.kind)
+			if !hasQuorum(roster, 0, func(s *wire.Seat) bool { return s.Id < 3 }) {
+				t.Errorf("the two voters that stay cannot commit in %v", roster)
+			}
 		}
 		if (findSeat(roster.Seats, 3) == nil) != filled || (roster.Settled == 2) != filled {
 			t.Errorf("with the learner filled = %v: %v", filled, roster)
 		}
 	}
-	expected := []raftpb.ConfChangeType{raftpb.ConfChangeUpdateNode, raftpb.ConfChangeAddLearnerNode, raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode}
+	expected := []raftpb.ConfChangeType{raftpb.ConfChangeUpdateNode, raftpb.ConfChangeAddLearnerNode, raftpb.ConfChangeAddNode, raftpb.ConfChangeRemoveNode}
 	if !slices.Equal(kinds, expected) {
 		t.Errorf("the moves were %v", kinds)
 	}

@@ -29,6 +29,9 @@ type Want struct {
 	// Gone names the nodes whose disks will never return. Recovery does not wait
 	// for them.
 	Gone []string
+	// Zones gives the zone of each node. It matters only where several members are
+	// replaced at once, to pair each with a successor in its own zone.
+	Zones map[string]string
 }
 
 // Founding describes a first member of a group. All founders must be given the

@@ -528,7 +528,10 @@ type Seat struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// 0 for a learner, 1 for a founder, else the run that was made a voter.
-	Promoted      uint64 `protobuf:"fixed64,3,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	Promoted uint64 `protobuf:"fixed64,3,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	// The voter that is taking this one's place. While it is set the group is in
+	// joint consensus: it needs a majority without either of the two.
+	ReplacedBy    uint64 `protobuf:"varint,4,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +583,13 @@ func (x *Seat) GetNode() string {
 func (x *Seat) GetPromoted() uint64 {
 	if x != nil {
 		return x.Promoted
+	}
+	return 0
+}
+
+func (x *Seat) GetReplacedBy() uint64 {
+	if x != nil {
+		return x.ReplacedBy
 	}
 	return 0
 }
@@ -836,11 +846,13 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x05seats\x18\x01 \x03(\v2\x1d.longshore.internal.raft.SeatR\x05seats\x12\x10\n" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\x125\n" +
 	"\x06wanted\x18\x03 \x03(\v2\x1d.longshore.internal.raft.SeatR\x06wanted\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\x04R\asettled\"F\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\"g\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
-	"\bpromoted\x18\x03 \x01(\x06R\bpromoted\"\xdc\x02\n" +
+	"\bpromoted\x18\x03 \x01(\x06R\bpromoted\x12\x1f\n" +
+	"\vreplaced_by\x18\x04 \x01(\x04R\n" +
+	"replacedBy\"\xdc\x02\n" +
 	"\x06Record\x127\n" +
 	"\x06roster\x18\x01 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12!\n" +
 	"\froster_index\x18\x02 \x01(\x04R\vrosterIndex\x12\x14\n" +
