@@ -39,9 +39,13 @@ type Group struct {
 	witness  witness
 }
 
+// mail is the work for one round. Orders and resyncs replace earlier ones, so that they do not
+// pile up while the replica waits for its disk.
 type mail struct {
 	any       bool
 	tasks     []func()
+	want      *Want
+	resyncs   map[string]bool // by node: whether it has restarted
 	letters   []letter
 	overflow  bool // letters were dropped
 	proposals []*proposal
@@ -170,7 +174,23 @@ func (g *Group) Want(want Want) {
 		return
 	}
 	want.Members, want.Leaving, want.Gone = slices.Clone(want.Members), slices.Clone(want.Leaving), slices.Clone(want.Gone)
-	g.post(func() { g.replica.order(&want) })
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.mail.want == nil || want.Gen >= g.mail.want.Gen {
+		g.mail.want = &want
+	}
+	g.wakeLocked()
+}
+
+// resync tells the replica that messages to or from a node may have been lost.
+func (g *Group) resync(node string, restarted bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.mail.resyncs == nil {
+		g.mail.resyncs = map[string]bool{}
+	}
+	g.mail.resyncs[node] = g.mail.resyncs[node] || restarted
+	g.wakeLocked()
 }
 
 // Break marks the replica Broken for good, without blocking.

@@ -23,10 +23,7 @@ import (
 const (
 	defaultBeat = 500 * time.Millisecond
 
-	cacheBytes    = 64 << 20  // log entries kept in memory
-	proposalBytes = 256 << 20 // proposals that wait for their outcome
-	inboundBytes  = 128 << 20 // received messages that wait for their replica
-	snapshotSlots = 4         // snapshots sent at once, and received at once
+	snapshotSlots = 4 // snapshots sent at once, and received at once
 )
 
 // Config is what a Host needs from its owner.
@@ -62,6 +59,8 @@ type Host struct {
 	stored      []Stored
 
 	cache, proposals, inbound budget
+	outbound                  atomic.Int64 // bytes in the queues of all peers
+	readers                   chan struct{}
 	sendSlots, receiveSlots   chan struct{}
 	checkpoints               checkpoints
 
@@ -89,6 +88,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, incarnation: newRun(),
 		cache: budget{limit: cacheBytes}, proposals: budget{limit: proposalBytes}, inbound: budget{limit: inboundBytes},
+		readers:   make(chan struct{}, logReaders),
 		sendSlots: make(chan struct{}, snapshotSlots), receiveSlots: make(chan struct{}, snapshotSlots),
 		checkpoints: checkpoints{wake: parallel.NewSignal(), hurry: parallel.NewSignal()},
 		groups:      map[uint64][]*Group{}, peers: map[string]*peer{},

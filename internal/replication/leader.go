@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
@@ -45,6 +46,8 @@ type follower struct {
 	commit uint64
 	// absent is whether its host last said that it is missing, recovering or broken.
 	absent bool
+	// heartbeatAnswer stands for all its answers to heartbeats in this round.
+	heartbeatAnswer *raftpb.Message
 	// cancelSnapshot is set while a snapshot is on its way.
 	cancelSnapshot context.CancelFunc
 }
@@ -54,6 +57,29 @@ func (l *leadership) of(id uint64) *follower {
 		l.followers[id] = new(follower)
 	}
 	return l.followers[id]
+}
+
+// keepHeartbeatAnswer merges an answer with the earlier ones of the round. The library builds an
+// append of up to 1 MiB for each answer from a follower that it is probing, and thousands can arrive
+// at once after a stall. An answer that confirms a read also confirms all earlier reads.
+func (f *follower) keepHeartbeatAnswer(m *raftpb.Message) {
+	if f.heartbeatAnswer == nil || len(m.Context) > 0 {
+		f.heartbeatAnswer = m
+	}
+}
+
+// stepHeartbeatAnswers gives the Raft node the answers that keepHeartbeatAnswer kept.
+func (r *replica) stepHeartbeatAnswers() {
+	for _, s := range r.roster().GetSeats() {
+		if r.leadership == nil {
+			return
+		}
+		if f := r.leadership.of(s.Id); f.heartbeatAnswer != nil {
+			m := f.heartbeatAnswer
+			f.heartbeatAnswer = nil
+			r.step(m)
+		}
+	}
 }
 
 func (r *replica) beginLeadership() {

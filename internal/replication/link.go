@@ -100,7 +100,7 @@ func (p *peer) sendQueue(stream wire.Raft_LinkClient) error {
 	defer func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.queued -= total
+		p.countQueuedLocked(-total)
 	}()
 	for left := total; left > 0 || beatDue; beatDue = false {
 		data := make([]byte, min(left, frameBytes))

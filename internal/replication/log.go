@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -11,32 +10,14 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
-// A budget is a number of bytes shared by all of a host's replicas.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-func (b *budget) take(n int64) bool {
-	if b.used.Add(n) > b.limit {
-		b.used.Add(-n)
-		return false
-	}
-	return true
-}
-
-func (b *budget) give(n int64) { b.used.Add(-n) }
-
-// itemOverhead is charged to a budget for each item, beside its data.
-const itemOverhead = 128
-
 // raftLog is what one replica stores, and its raft.Storage. Its methods raise faults.
 //
 // Invariant: record.BaseIndex <= record.Applied <= applied <= hard.commit <= last().index.
 type raftLog struct {
 	name
-	db    *pebble.DB
-	cache *budget
+	db      *pebble.DB
+	cache   *budget
+	reading readPermit
 
 	record *wire.Record
 	hard   hardState // may be newer than the stored one in its commit index
@@ -93,6 +74,7 @@ func (l *raftLog) entry(index uint64) *raftpb.Entry {
 	if cached := l.slot(index).cached; cached != nil {
 		return cached
 	}
+	l.reading.acquire()
 	return l.readEntry(index)
 }
 

@@ -80,9 +80,12 @@ func (r *replica) sendAll(messages []*raftpb.Message) (unreachable []uint64) {
 		r.refreshProgress()
 	}
 	for _, m := range messages {
+		// A host whose disk is stalled would only pile up a leader's messages. The leader resyncs
+		// when that host is live again.
+		withheld := r.leadership != nil && r.seat(m.GetTo()) != nil && !r.live(m.GetTo())
 		if m.GetType() == raftpb.MsgSnap {
 			r.beginSnapshot(m.GetTo())
-		} else if !r.send(m.GetTo(), r.wrap(m)) && len(m.Entries) > 0 {
+		} else if (withheld || !r.send(m.GetTo(), r.wrap(m))) && len(m.Entries) > 0 {
 			unreachable = append(unreachable, m.GetTo())
 		}
 	}
@@ -171,6 +174,10 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 		if r.leadership != nil && m.GetTerm() == r.term && r.seat(e.From) != nil {
 			f := r.leadership.of(e.From)
 			f.run, f.commit, f.absent = e.Run, e.Commit, false
+			if m.GetType() == raftpb.MsgHeartbeatResp {
+				f.keepHeartbeatAnswer(m)
+				return false
+			}
 		}
 		return true
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

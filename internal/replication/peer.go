@@ -111,7 +111,7 @@ func (p *peer) judgeLocked(lost, restarted bool) {
 	}
 	for g := range p.watchers {
 		if live {
-			g.post(func() { g.replica.resync(p.node, restarted) })
+			g.resync(p.node, restarted)
 		} else {
 			g.wake()
 		}
@@ -126,7 +126,7 @@ func (p *peer) send(e *wire.Envelope) bool {
 	}
 	size := proto.Size(e)
 	p.mu.Lock()
-	refused := size > bulkSize && p.queued >= bulkQueue
+	refused := size > bulkSize && p.queued >= p.queueLimitLocked()
 	dropped := !p.connectedLocked() || !refused && p.queued >= fullQueue
 	p.lost = p.lost || dropped
 	p.mu.Unlock()
@@ -140,8 +140,11 @@ func (p *peer) send(e *wire.Envelope) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.ctx.Err() != nil {
+		return false // the peer is forgotten, and nothing would empty its queue
+	}
 	p.queue = append(p.queue, data)
-	p.queued += len(data)
+	p.countQueuedLocked(len(data))
 	p.wake.Send()
 	return true
 }
@@ -210,9 +213,17 @@ func (p *peer) greet() {
 	}
 }
 
+// forget ends the peer's links and frees its queue.
+func (p *peer) forget() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cancel()
+	p.dropQueueLocked()
+}
+
 func (p *peer) dropQueueLocked() {
 	for _, data := range p.queue {
-		p.queued -= len(data)
+		p.countQueuedLocked(-len(data))
 		p.lost = true
 	}
 	p.queue = nil
@@ -263,7 +274,7 @@ func (h *Host) beat() {
 	defer h.mu.Unlock()
 	for node, p := range h.peers {
 		if !p.beat() {
-			p.cancel()
+			p.forget()
 			delete(h.peers, node)
 		}
 	}

@@ -51,6 +51,7 @@ func (r *replica) flush() bool {
 	}
 	switch {
 	case !raft.IsEmptySnap(ready.Snapshot):
+		r.log.reading.release()
 		r.install(ready.Snapshot.Metadata, hard)
 	case ready.MustSync:
 		r.write(pebble.Sync, func(b *pebble.Batch) {
@@ -63,6 +64,8 @@ func (r *replica) flush() bool {
 	}
 	r.publish()
 	unreachable := r.sendAll(ready.Messages)
+	clear(ready.Messages) // frees their entries
+	r.log.reading.release()
 	for _, entry := range ready.CommittedEntries {
 		r.apply(entry)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,6 +98,7 @@ type replica struct {
 
 func newReplica(g *Group, l *raftLog) *replica {
 	r := &replica{g: g, host: g.host, id: l.replica, run: newRun(), log: l, nodes: map[uint64]string{}, peers: map[string]*peer{}}
+	l.reading.places = g.host.readers
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
@@ -167,15 +170,26 @@ func (r *replica) resumeFrom(checkpoint uint64) {
 func (r *replica) round(work mail) {
 	for _, task := range work.tasks {
 		r.guard(task)
+		r.log.reading.release()
 	}
+	defer r.log.reading.release()
+	if work.want != nil {
+		r.order(work.want)
+	}
+	for _, node := range slices.Sorted(maps.Keys(work.resyncs)) {
+		r.guard(func() { r.resync(node, work.resyncs[node]) })
+	}
+	var received int64
 	for _, l := range work.letters {
 		r.guard(func() { r.receive(l) })
-		r.host.inbound.give(l.size())
+		received += l.size()
 	}
+	defer r.host.inbound.give(received) // their entries stay in memory until the flush
 	r.requests.queued = work.proposals
 	r.guard(func() {
+		r.stepHeartbeatAnswers()
 		if work.overflow {
-			for node := range r.peers {
+			for _, node := range slices.Sorted(maps.Keys(r.peers)) {
 				r.resync(node, false)
 			}
 		}

@@ -1,0 +1,75 @@
+package replication
+
+import "sync/atomic"
+
+// Every queue between replicas, peers and the log is limited in bytes for the whole host, so
+// memory does not grow with the number of groups or with the length of a stall.
+const (
+	cacheBytes    = 64 << 20  // log entries kept in memory
+	proposalBytes = 256 << 20 // proposals that wait for their outcome
+	inboundBytes  = 128 << 20 // received messages, until their entries are stored
+
+	// Once the queues of all peers hold outboundBytes, each takes entries only while it holds
+	// less than crowdedQueue. A few stuck links therefore cannot starve the others.
+	outboundBytes = 128 << 20
+	crowdedQueue  = 1 << 20
+
+	// logReaders is how many replicas may hold entries that they read from disk to send. Each holds
+	// at most one window for each follower: see MaxInflightBytes in raftConfig.
+	logReaders = 8
+
+	// itemOverhead is charged to a budget for each item, beside its data.
+	itemOverhead = 128
+)
+
+// A budget is a number of bytes shared by all of a host's replicas.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func (b *budget) take(n int64) bool {
+	if b.used.Add(n) > b.limit {
+		b.used.Add(-n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) give(n int64) { b.used.Add(-n) }
+
+// A readPermit is one replica's claim on a place among the host's logReaders. The replica must
+// release it before it calls its machine, which may wait for another replica.
+type readPermit struct {
+	places chan struct{}
+	held   bool
+}
+
+// acquire waits for a place, unless the permit already holds one.
+func (p *readPermit) acquire() {
+	if !p.held {
+		p.places <- struct{}{}
+		p.held = true
+	}
+}
+
+func (p *readPermit) release() {
+	if p.held {
+		<-p.places
+		p.held = false
+	}
+}
+
+// queueLimitLocked returns how many bytes the peer's queue may hold and still take entries.
+func (p *peer) queueLimitLocked() int {
+	if p.host.outbound.Load() >= outboundBytes {
+		return crowdedQueue
+	}
+	return bulkQueue
+}
+
+// countQueuedLocked records that n bytes have entered the peer's queue, or left it if n is negative.
+func (p *peer) countQueuedLocked(n int) {
+	p.queued += n
+	p.host.outbound.Add(int64(n))
+}

@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// A follower that was stalled answers all the heartbeats that it missed at once.
+func TestABurstOfHeartbeatAnswersCausesOneAppend(t *testing.T) {
+	c, a, _, late := asleepThree(t)
+	c.hold(late)
+	a.call(func() { a.replica.lostTouch(3) })
+	c.put(2, strings.Repeat("x", 1000))
+	c.awaitLetter(late, "the first probe arrives", hasEntries)
+	takeLetters(late)
+
+	release, from := c.hold(a), c.process("a").host.peer("c", nil)
+	answer := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(a.Status().Term)}
+	for range 1000 {
+		a.receive(letter{from, &wire.Envelope{Group: 1, From: 3, To: 1, Run: late.replica.run, Raft: encode(answer)}})
+	}
+	release()
+	a.call(func() {})
+	a.call(func() { a.replica.hello(3, 0) }) // arrives after all that the burst caused
+	appends := 0
+	c.eventually("the marker arrives", func() (marked bool) {
+		for _, l := range takeLetters(late) {
+			marked = marked || l.Kind == wire.Envelope_HELLO
+			if hasEntries(l.message()) {
+				appends++
+			}
+		}
+		return marked
+	})
+	if appends != 1 {
+		t.Errorf("1000 answers caused %d appends, want 1", appends)
+	}
+}
+
+func TestReceivedEntriesCountUntilTheyAreStored(t *testing.T) {
+	c, _, _, _ := asleepThree(t)
+	p := c.process("c")
+	p.stall.Lock()
+	defer p.stall.Unlock()
+	syncs := p.syncs.Load()
+	c.put(2, strings.Repeat("x", 100_000))
+	c.eventually("c waits for its disk", func() bool { return p.syncs.Load() > syncs })
+	if used := p.host.inbound.used.Load(); used < 100_000 {
+		t.Errorf("%d bytes are counted while 100,000 wait for the disk", used)
+	}
+}
+
+func TestPeersShareOneLimitOnQueuedBytes(t *testing.T) {
+	const peers = 20
+	h := watchedPeer().host
+	entries := &wire.Envelope{Raft: make([]byte, crowdedQueue)}
+	for range peers {
+		p := &peer{host: h, node: "stuck", wake: parallel.NewSignal(), ctx: t.Context()}
+		if !p.send(entries) {
+			t.Fatal("an empty queue refused entries")
+		}
+		for p.send(entries) {
+		}
+	}
+	if queued := h.outbound.Load(); queued > outboundBytes+peers*2*crowdedQueue {
+		t.Errorf("the queues hold %d bytes", queued)
+	}
+}
