@@ -24,7 +24,7 @@ func newLabBenchCommand(env *environment) *cobra.Command {
 	var catalogue strings.Builder
 	for _, s := range bench.Scenarios() {
 		names = append(names, s.Name)
-		fmt.Fprintf(&catalogue, "\n  %-21s%s", s.Name, s.About)
+		fmt.Fprintf(&catalogue, "\n  %-24s%s", s.Name, s.About)
 	}
 	command := &cobra.Command{
 		Use:   "bench SCENARIO",
@@ -50,6 +50,7 @@ Scenarios:` + catalogue.String(),
 	flags.Float64Var(&options.Scale, "scale", 1, "shrink the nodes, data and store caps by this `factor`")
 	flags.DurationVar(&options.Timeout, "timeout", 0, "give the restore up after this long (default: 15 floors and 10m)")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
+	flags.StringVar(&options.Program, "program", "", "the longshore `program` that the cluster runs, such as an older release (default: this one)")
 	flags.BoolVar(&options.DryRun, "with-dry-run", false, "make a dry run first, and compare its expected time with the real one")
 	flags.BoolVar(&options.Keep, "keep", false, "leave the data and logs behind")
 	flags.StringVar(&options.Profiles, "profile", "", "save CPU and heap profiles of a node and the leading coordinator in this `folder`")

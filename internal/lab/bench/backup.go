@@ -27,12 +27,14 @@ func (r *run) submitBackup(ctx context.Context) (*api.Job, error) {
 	return r.Admin.Backup(ctx, &api.BackupRequest{Id: uploadName + "-backup", Url: r.UploadURL(uploadName), Tables: []string{"table-*"}})
 }
 
-// restoreUntimed runs a restore with the links' caps lifted. It moves no replica
+// restoreUntimed runs a restore with the caps lifted. It moves no replica
 // off a node that seems slow, since moving them back would share the timed job's links.
 func (r *run) restoreUntimed(request *api.RestoreRequest) error {
 	ctx, cancel := context.WithTimeout(r.ctx, timeoutBase)
 	defer cancel()
-	r.SetNodeRate(0)
+	if err := r.liftCaps(); err != nil {
+		return err
+	}
 	request.Policy = &api.Policy{StayPut: true}
 	_, err := r.follow(ctx, r.submitRestore(request), func(*api.Job) {})
 	return err

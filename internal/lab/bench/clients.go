@@ -3,17 +3,19 @@ package bench
 import (
 	"context"
 	"net/http"
+	"os"
+	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 )
 
 const (
 	livePrefix       = "live/"
-	liveBytesPerNode = 4 * mb // a few shards to lead
+	liveBytesPerNode = 4 * mb   // a few shards to lead
+	coldBytesPerNode = 100 * mb // several times a node's block cache
 
 	warmUpTime    = 3 * time.Second
 	referenceTime = 10 * time.Second
@@ -25,21 +27,23 @@ const (
 
 // liveTables describes the tables that clients use during a restore.
 func liveTables(s Scenario) gen.Config {
-	return gen.Config{Tables: 4, Files: 16 * int64(s.Nodes), Bytes: liveBytesPerNode * int64(s.Nodes), Seed: ^s.Data.Seed, UniformTables: true}
+	perNode := int64(liveBytesPerNode)
+	if s.ColdGets {
+		perNode = coldBytesPerNode
+	}
+	return gen.Config{Tables: 4, Files: 16 * int64(s.Nodes), Bytes: perNode * int64(s.Nodes), Seed: ^s.Data.Seed, UniformTables: true}
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
 
 // timeJobBesideClients is timeJob with a workload on other tables, whose latency it compares
 // with that on an idle cluster.
-func (r *run) timeJobBesideClients(submit submit) error {
-	r.options.Logf("Restoring the live tables, and timing clients on the idle cluster.")
-	live := r.Backups[1]
-	if err := r.restoreUntimed(&api.RestoreRequest{Id: "live", Url: live.URL, Prefix: livePrefix}); err != nil {
+func (r *run) timeJobBesideClients(work task) error {
+	r.options.Logf("Timing clients on the idle cluster.")
+	if err := r.applyCaps(); err != nil {
 		return err
 	}
-	r.SetNodeRate(r.scenario.NodeRate)
-	clients := workload{r.Client, live.Dataset, livePrefix, r.scenario.Clients}
+	clients := workload{client: r.Client, dataset: r.Backups[1].Dataset, prefix: livePrefix, rate: r.scenario.Clients, coldGets: r.scenario.ColdGets}
 	r.note(clients.runFor(r.ctx, warmUpTime).wrong)
 	idle := clients.runFor(r.ctx, referenceTime)
 	r.note(idle.wrong)
@@ -47,18 +51,33 @@ func (r *run) timeJobBesideClients(submit submit) error {
 	restoring, restored := context.WithCancel(r.ctx)
 	seen := make(chan latencies)
 	go func() { seen <- clients.run(r.ctx, restoring) }()
-	err := r.timeJob(submit)
+	suspected := r.countSuspicions()
+	err := r.timeJob(work)
 	restored()
 	busy := <-seen
 	r.recordClients(busy)
+	r.set(peersSuspected, float64(r.countSuspicions()-suspected))
+	r.set(clientP99OverIdle, milliseconds(busy.p99()-idle.p99()))
 	r.set("client_idle_p99_ms", milliseconds(idle.p99()))
 	r.set(clientP99OverAllowed, float64(busy.p99())/float64(max(2*idle.p99(), idle.p99()+p99Grace)))
 	return err
 }
 
+// suspicion is what a node logs when it takes a peer for dead or stalled, which is what starts elections.
+var suspicion = regexp.MustCompile(`peer liveness changed.*live"?[:=]false`)
+
+func (r *run) countSuspicions() (count int) {
+	for _, node := range r.Cluster.Nodes() {
+		log, _ := os.ReadFile(r.Cluster.LogFile(node.Name)) // Every node that has started has a log.
+		count += len(suspicion.FindAllIndex(log, -1))
+	}
+	return count
+}
+
 func (r *run) recordClients(seen latencies) {
 	r.note(seen.wrong)
 	r.set("client_operations", float64(len(seen.all)))
+	r.set("client_p50_ms", milliseconds(seen.percentile(50)))
 	r.set("client_p99_ms", milliseconds(seen.p99()))
 	r.set(clientErrors, float64(seen.errors))
 	r.set(clientStalls, float64(seen.stalls()))
@@ -75,7 +94,7 @@ func (r *run) runCosted(figure string, clients workload, d time.Duration) latenc
 // useRestoredTables runs a workload on the tables as the restore left them, and again after compaction.
 func (r *run) useRestoredTables() error {
 	r.options.Logf("Using the restored tables.")
-	clients := workload{r.Client, r.backup.Dataset, "", max(1, int(clientRate*r.Scale))}
+	clients := workload{client: r.Client, dataset: r.backup.Dataset, rate: max(1, int(clientRate*r.Scale))}
 	fresh := r.runCosted("client_cpu_ms", clients, max(time.Duration(float64(afterTime)*r.Scale), referenceTime))
 	r.recordClients(fresh)
 	r.stopWatchingDisk() // the forced compaction is not the restore's doing

@@ -56,10 +56,12 @@ func (r *run) idleAndFailOver() error {
 	return nil
 }
 
-func (r *run) address(name string) string {
+func (r *run) process(name string) local.Process {
 	nodes := r.Cluster.Nodes()
-	return nodes[slices.IndexFunc(nodes, func(p local.Process) bool { return p.Name == name })].Advertise
+	return nodes[slices.IndexFunc(nodes, func(p local.Process) bool { return p.Name == name })]
 }
+
+func (r *run) address(name string) string { return r.process(name).Advertise }
 
 // tablesLedBy returns one table for each shard that a node leads and in which a table begins.
 func (r *run) tablesLedBy(name string) ([]int, error) {

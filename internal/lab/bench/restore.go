@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -17,6 +16,8 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/links"
+	"github.com/longshore-db/longshore/internal/lab/volume"
 	"github.com/longshore-db/longshore/internal/parallel"
 )
 
@@ -32,10 +33,11 @@ type counters struct {
 	store    emulator.Stats
 	received int64   // by the nodes, through their links
 	sent     []int64 // by each
+	volumes  volume.Traffic
 }
 
 func (r *run) count() counters {
-	c := counters{store: r.Meter.Stats()}
+	c := counters{store: r.Meter.Stats(), volumes: r.volumeTraffic()}
 	if r.scenario.NodeRate > 0 {
 		for _, node := range r.Cluster.Nodes() {
 			c.received += r.Host(node.Name).In.Passed()
@@ -47,7 +49,9 @@ func (r *run) count() counters {
 
 // expect returns the seconds that a dry run under the scenario's caps expects.
 func (r *run) expect(request *api.RestoreRequest) (float64, error) {
-	r.SetNodeRate(r.scenario.NodeRate)
+	if err := r.applyCaps(); err != nil {
+		return 0, err
+	}
 	request = proto.CloneOf(request)
 	request.DryRun = true
 	reply, err := r.Admin.Restore(r.ctx, request)
@@ -58,13 +62,15 @@ func (r *run) expect(request *api.RestoreRequest) (float64, error) {
 	return reply.Plan.ExpectedSeconds, nil
 }
 
-// timeJob runs the job under the scenario's caps and events. It notes a job that does not succeed.
-func (r *run) timeJob(submit submit) error {
+// timeJob does the work under the scenario's caps and events. It notes work that does not succeed.
+func (r *run) timeJob(work task) error {
 	s := r.scenario
 	timeout := cmp.Or(r.options.Timeout, timeoutFloors*s.Floor(r.Bytes)+timeoutBase)
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
-	r.SetNodeRate(s.NodeRate)
+	if err := r.applyCaps(); err != nil {
+		return err
+	}
 	events := s.Events
 	for ; len(events) > 0 && events[0].At == 0; events = events[1:] {
 		if err := r.strike(ctx, events[0].Kind); err != nil {
@@ -81,6 +87,7 @@ func (r *run) timeJob(submit submit) error {
 	start := time.Now()
 	beside, besideCtx := errgroup.WithContext(ctx)
 	beside.Go(func() error { return r.strikeOnTime(besideCtx, start, events) })
+	beside.Go(func() error { r.changeSpeeds(besideCtx, start); return nil })
 	var steered map[string]float64
 	if r.steer != nil {
 		beside.Go(func() (err error) {
@@ -92,7 +99,7 @@ func (r *run) timeJob(submit submit) error {
 	}
 	profiles := r.profile(nodes)
 	var polls []Sample
-	job, err := r.follow(besideCtx, submit, func(job *api.Job) {
+	job, err := work(besideCtx, func(job *api.Job) {
 		now := r.count()
 		polls = append(polls, Sample{
 			Seconds: time.Since(start).Seconds(), TablesDone: job.TablesDone, BytesDone: job.BytesDone,
@@ -121,7 +128,11 @@ func (r *run) timeJob(submit submit) error {
 		return nil
 	}
 	r.set(nodeGBPerSecond, s.copies()*float64(r.Bytes)/gb/float64(r.Nodes)/r.Seconds)
-	r.recordTimeLeft(polls)
+	if job != nil {
+		r.recordTimeLeft(polls)
+		r.recordOrder(polls)
+		r.recordRecovery(polls)
+	}
 	if r.FloorSeconds != nil {
 		r.set(floorRatio, r.Seconds / *r.FloorSeconds)
 	}
@@ -180,13 +191,24 @@ func (r *run) strike(ctx context.Context, kind EventKind) error {
 			r.timed[oneTableSeconds] = took
 		}
 		return err
-	case SlowNode, DestroyNode:
+	case ThrottleStore:
+		r.throttleStore(ctx)
+		return nil
+	case ThinZone:
+		r.thinZone()
+		return nil
+	case SlowNode, DestroyNode, CutFromStore:
 	}
 	name := r.victims[len(r.exempt)]
 	r.exempt = append(r.exempt, name)
 	if kind == DestroyNode {
 		r.Network.Isolate(r.Host(name))
 		return r.kill(name)
+	}
+	if kind == CutFromStore {
+		r.options.Logf("Cutting %s off from the store.", name)
+		r.Network.Partition([]links.Host{r.Host(name)}, []links.Host{r.StoreHost()})
+		return nil
 	}
 	r.options.Logf("Slowing %s.", name)
 	r.Host(name).SetRate(r.scenario.NodeRate / slowdown)
@@ -199,41 +221,6 @@ func (r *run) kill(name string) error {
 	return r.Cluster.Kill(name)
 }
 
-func (r *run) recordPolls(polls []Sample) {
-	var slowest float64
-	for i, poll := range polls {
-		if i > 0 {
-			slowest = max(slowest, poll.Seconds-polls[i-1].Seconds-pollInterval.Seconds())
-		}
-		if i == 0 || i == len(polls)-1 || poll.Seconds-r.Timeline[len(r.Timeline)-1].Seconds >= sampleInterval.Seconds() {
-			r.Timeline = append(r.Timeline, poll)
-		}
-	}
-	r.set(slowestStatus, slowest)
-	reached := func(percent int64) int {
-		return slices.IndexFunc(polls, func(s Sample) bool { return 100*s.TablesDone >= percent*r.Tables })
-	}
-	if i := reached(50); i >= 0 {
-		r.set("half_tables_seconds", polls[i].Seconds)
-		r.set(halfTablesShare, polls[i].Seconds/r.Seconds)
-	}
-	if i := reached(99); i >= 0 {
-		r.set("most_tables_seconds", polls[i].Seconds)
-	}
-}
-
-// recordTimeLeft records the worst estimate from a fifth of the way on. Against the true time left,
-// any error is unbounded at the very end, so in the last tenth it is measured against that tenth.
-func (r *run) recordTimeLeft(polls []Sample) {
-	var worst float64
-	for _, poll := range polls {
-		if left := r.Seconds - poll.Seconds; poll.Seconds >= r.Seconds/5 {
-			worst = max(worst, math.Abs(max(0, poll.SecondsLeft)-left)/max(left, r.Seconds/10))
-		}
-	}
-	r.set(timeLeftError, worst)
-}
-
 func (r *run) recordTraffic(before, after counters, job *api.Job) {
 	throttled := after.store.Throttled - before.store.Throttled
 	r.set("store_copies", float64(after.store.Bytes-before.store.Bytes)/float64(r.Bytes))
@@ -241,13 +228,18 @@ func (r *run) recordTraffic(before, after counters, job *api.Job) {
 	r.set("store_throttled", float64(throttled))
 	if received := float64(after.received - before.received); received > 0 {
 		r.set("received_bytes", received)
-		r.set("received_copies", received/float64(r.Bytes))
+		r.set(receivedCopies, received/float64(r.Bytes))
 	}
-	if r.scenario.Backup {
+	if len(r.Volumes) > 0 {
+		r.set("volume_read_copies", float64(after.volumes.ReadBytes-before.volumes.ReadBytes)/float64(r.Bytes))
+		r.set("volume_written_copies", float64(after.volumes.WrittenBytes-before.volumes.WrittenBytes)/float64(r.Bytes))
+	}
+	if r.scenario.Work == Backup {
 		r.recordUploads(before, after)
 	}
 	r.set("moved_replicas", float64(job.GetMoved()))
 	r.Named = job.GetExemptNodes()
+	r.set(namedNodes, float64(len(r.Named)))
 	r.set("retries", float64(job.GetTraffic().GetRetries()))
 	r.set("hedged", float64(job.GetTraffic().GetHedged()))
 	for _, phase := range job.GetPhases() {

@@ -34,6 +34,7 @@ type Options struct {
 	Tokens   int           // requests in flight per node, for policies that fix them; zero is 64
 	Timeout  time.Duration // for the restore; zero chooses one
 	Dir      string        // where to keep data; empty is the temporary folder
+	Program  string        // the longshore program that the cluster runs; empty is this executable
 	Keep     bool          // leave the data and logs behind
 	DryRun   bool          // make a dry run first, and compare its expected time with the real one
 	Profiles string        // a folder for CPU and heap profiles of the restore; empty is none
@@ -49,6 +50,11 @@ func (o Options) Check() error {
 	}
 	if o.Tokens < 0 || o.Timeout < 0 {
 		return errors.New("the tokens and the timeout cannot be negative")
+	}
+	if o.Program != "" {
+		if _, err := exec.LookPath(o.Program); err != nil {
+			return err
+		}
 	}
 	for _, name := range o.Policies {
 		if policies[name] == nil {
@@ -92,7 +98,7 @@ func Run(ctx context.Context, s Scenario, o Options) (_ Result, err error) {
 	if s.PlanOnly {
 		err = r.plan()
 	} else if err = r.start(); err == nil {
-		err = errors.Join(r.measure(request), r.Close())
+		err = errors.Join(r.measure(request), r.liftCaps(), r.Close())
 	}
 	r.judge(s.Goals)
 	return r.Result, cmp.Or(ctx.Err(), err)
@@ -102,7 +108,8 @@ func (r *run) start() (err error) {
 	s, o := r.scenario, r.options
 	config := rig.Config{
 		Parent: o.Dir, Keep: o.Keep, Logf: o.Logf,
-		Nodes: s.Nodes, Links: s.NodeRate > 0, Store: s.Store, Backups: []gen.Config{s.Data},
+		Binary: o.Program, Nodes: s.Nodes, Zones: s.Zones, Links: s.NodeRate > 0, Queues: s.Queues, VolumeSize: s.volumeSize(),
+		Store: s.Store, Backups: []gen.Config{s.Data},
 	}
 	if s.InRAM {
 		config.Parent = ramDir
@@ -130,11 +137,17 @@ func (r *run) start() (err error) {
 	}
 	r.backup = r.Backups[0]
 	r.Tables, r.Files, r.Bytes = r.backup.Tables, r.backup.Files, r.backup.StoredBytes
+	if s.Work == Repair && s.Clients > 0 {
+		r.Bytes += r.Backups[1].StoredBytes // the lost node held the live tables too
+	}
 	if floor := s.Floor(r.Bytes).Seconds(); floor > 0 {
 		r.FloorSeconds = &floor
 	}
 	for _, i := range rand.New(rand.NewPCG(o.Seed, 1)).Perm(s.Nodes) {
 		r.victims = append(r.victims, r.Cluster.Nodes()[i].Name)
+	}
+	for _, rank := range s.slowLinks(r.Bytes) {
+		r.exempt = append(r.exempt, r.victims[rank])
 	}
 	return nil
 }
@@ -154,19 +167,17 @@ func (r *run) measure(request *api.RestoreRequest) error {
 		r.stopWatchingDisk = r.watchDisk()
 		defer r.stopWatchingDisk()
 	}
-	timeJob, submit := r.timeJob, r.submitRestore(request)
+	prepared, stop := context.WithCancel(r.ctx)
+	defer stop()
+	if err := r.prepare(prepared, request); err != nil {
+		return err
+	}
+	timeJob := r.timeJob
 	if s.Clients > 0 {
 		timeJob = r.timeJobBesideClients
 	}
-	if s.Backup {
-		r.options.Logf("Restoring the tables to back up.")
-		if err := r.restoreUntimed(request); err != nil {
-			return err
-		}
-		submit = r.submitBackup
-	}
 	var expected float64
-	if r.options.DryRun && !s.Backup {
+	if r.options.DryRun && s.Work == Restore {
 		var err error
 		if expected, err = r.expect(request); err != nil {
 			return err
@@ -175,15 +186,19 @@ func (r *run) measure(request *api.RestoreRequest) error {
 	if s.steer != nil {
 		r.steer = s.steer(r, request)
 	}
-	if err := timeJob(submit); err != nil || len(r.Problems) > 0 {
+	if err := timeJob(r.task(request)); err != nil || len(r.Problems) > 0 {
 		return err
 	}
+	stop()
 	if expected > 0 {
 		r.set("expected_ratio", expected/r.Seconds)
 	}
-	if s.Backup {
+	if s.Work == Backup {
 		r.note(r.checkBackup())
 		return nil
+	}
+	if s.Work == Repair {
+		r.awaitBalance()
 	}
 	if err := r.checkShape(); err != nil {
 		return err
@@ -193,7 +208,9 @@ func (r *run) measure(request *api.RestoreRequest) error {
 			return err
 		}
 	}
-	r.SetNodeRate(0)
+	if err := r.liftCaps(); err != nil {
+		return err
+	}
 	r.options.Logf("Reading every key back.")
 	r.note(r.ReadBack(r.ctx, r.backup, ""))
 	if !r.degraded {

@@ -4,11 +4,10 @@ package bench
 
 import (
 	"math"
-	"slices"
-	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/lab/volume"
 )
 
 const (
@@ -23,9 +22,14 @@ type Scenario struct {
 	About string
 	Goals []Goal
 
+	Work     Work
 	Nodes    int
-	NodeRate int64 // each node's link, in bytes a second each way; zero is no cap
-	DiskRate int64 // each node's writes, likewise
+	Zones    int         // zero is one
+	NodeRate int64       // each node's link, in bytes a second each way; zero is no cap
+	Speeds   Speeds      // of links that differ; nil is all at NodeRate
+	Queues   bool        // links queue first in, first out
+	DiskRate int64       // each node's writes, capped inside its process, which needs no root
+	Volume   volume.Caps // each node's disk, capped in the kernel
 	Data     gen.Config
 	Store    emulator.Config
 	Events   []Event // in order of time
@@ -35,8 +39,8 @@ type Scenario struct {
 	StoreInRAM bool // keep only the store's data there
 	TinyShards bool // make a shard of every file, giving up P4
 	Clients    int  // operations a second on other, live tables during the restore
+	ColdGets   bool // half of their gets read the disk
 	PlanOnly   bool // only plan the restore, with no data and no cluster
-	Backup     bool // restore the data untimed, and time a backup of it
 	WatchDisk  bool // sample the size of the nodes' folders
 
 	steer steering         // what an operator does to the job
@@ -62,7 +66,15 @@ const (
 	KillLeader
 	// SmallJob restores one small table in a second job.
 	SmallJob
+	// ThrottleStore makes the store refuse every request for throttleTime.
+	ThrottleStore
+	// ThinZone leaves one zone a path from the store of a tenth of its links.
+	ThinZone
+	// CutFromStore silently drops all traffic between a node and the store.
+	CutFromStore
 )
+
+func (k EventKind) hitsANode() bool { return k == SlowNode || k == DestroyNode || k == CutFromStore }
 
 // Goal bounds one of a result's figures.
 type Goal struct {
@@ -75,7 +87,12 @@ type Goal struct {
 // work and the floor stay about the same until there are too few nodes to go on.
 func (s Scenario) Scaled(factor float64) Scenario {
 	scale := func(n, least int64) int64 { return min(n, max(least, int64(math.Round(float64(n)*factor)))) }
-	s.Nodes = int(scale(int64(s.Nodes), int64(replicas+2*len(s.Events))))
+	least := replicas + 2*len(s.Events)
+	if s.Work == Repair || s.Zones > 1 {
+		least = 2 * replicas
+	}
+	s.Nodes = int(scale(int64(s.Nodes), int64(least)))
+	s.Nodes -= s.Nodes % max(1, s.Zones)
 	s.Clients = int(scale(int64(s.Clients), 1))
 	s.Data.Tables = int(scale(int64(s.Data.Tables), 1))
 	files := scale(s.Data.Files, 1)
@@ -83,57 +100,3 @@ func (s Scenario) Scaled(factor float64) Scenario {
 	s.Store.Bandwidth, s.Store.Requests = scale(s.Store.Bandwidth, 1), scale(s.Store.Requests, 1)
 	return s
 }
-
-// copies is how many times the stored bytes must cross the nodes' links.
-func (s Scenario) copies() float64 {
-	if s.Backup {
-		return 1
-	}
-	return replicas
-}
-
-// Floor returns the least time in which any system could restore or back up so many stored bytes under the
-// scenario's caps. It is zero if there are no caps.
-func (s Scenario) Floor(bytes int64) time.Duration {
-	healthy := s.healthyFloor(bytes)
-	if s.NodeRate == 0 {
-		return seconds(healthy)
-	}
-	// The links carry at a rate that falls at each event. Find when they have carried enough.
-	link := float64(s.NodeRate)
-	left, rate, at := s.copies()*float64(bytes), float64(s.Nodes)*link, 0.0
-	for _, event := range s.Events {
-		when := event.At * healthy
-		if at+left/rate <= when {
-			break
-		}
-		left, at = left-rate*(when-at), when
-		switch event.Kind {
-		case SlowNode:
-			rate -= link - link/slowdown
-		case DestroyNode:
-			rate -= link
-			left += link * when // what it had received is lost
-		case KillLeader, SmallJob:
-		}
-	}
-	return seconds(max(healthy, at+left/rate))
-}
-
-// healthyFloor is Floor without the events, in seconds.
-func (s Scenario) healthyFloor(bytes int64) float64 {
-	need := func(amount, rate int64) float64 {
-		if rate == 0 {
-			return 0
-		}
-		return float64(amount) / float64(rate)
-	}
-	return slices.Max([]float64{
-		s.copies() * need(bytes, int64(s.Nodes)*s.NodeRate),
-		replicas * need(bytes, int64(s.Nodes)*s.DiskRate),
-		need(bytes, s.Store.Bandwidth),
-		need(s.Data.Files, s.Store.Requests),
-	})
-}
-
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -14,10 +14,19 @@ func TestFloors(t *testing.T) {
 		"slow-node":     32 + (6000-32*145.5)/141, // 29.1 links until 32 s, then 28.2
 		"dead-node":     6000.0 / 145,             // the dead node's share is all lost
 		"flaky-store":   40,
-		"tallowmere":    110,
-		"thousand":      90,
-		"uncapped/ram":  0,
-		"many-shards":   0,
+		"unequal/half":  6000 / (5 * (24 + 6*0.45)),
+		// The five fastest links stop at 1.25 times the mean of 200 MB, and the other 25 carry the rest.
+		"unequal/spread":   (6000 - 5*250) / (5 * (25*0.5 + 0.5*(24*25/2)/29)),
+		"brownout":         6000 / (5 * (24 + 6*0.3)),
+		"throttle-burst":   44,
+		"thin-path/zone":   40, // peers can supply what the store cannot
+		"repair":           600.0 / (9 * 5),
+		"disk/large":       3 * 3072.0 / (6 * 40),
+		"disk/busy/backup": 3072.0 / (6 * 40),
+		"tallowmere":       110,
+		"thousand":         90,
+		"uncapped/ram":     0,
+		"many-shards":      0,
 	} {
 		s := Find(name)[0]
 		if got := s.Floor(s.Data.Bytes).Seconds(); math.Abs(got-want) > 1e-6 {

@@ -16,10 +16,13 @@ const (
 	tb = 1000 * gb
 )
 
-// Find returns the scenarios that a name selects: one run, or all the runs of a row.
+// Find returns the scenario of that name or, if there is none, all whose names go on from it with a slash.
 func Find(name string) (found []Scenario) {
 	for _, s := range Scenarios() {
-		if s.Name == name || strings.HasPrefix(s.Name, name+"/") {
+		if s.Name == name {
+			return []Scenario{s}
+		}
+		if strings.HasPrefix(s.Name, name+"/") {
 			found = append(found, s)
 		}
 	}
@@ -35,6 +38,11 @@ func capped(nodes int, link int64, data gen.Config) Scenario {
 
 func atMost(figure string, limit float64) Goal { return Goal{Figure: figure, Limit: limit} }
 
+// nearFloor is the goals of a capped job: a time near the floor, and a true estimate of the time left.
+func nearFloor(ratio float64) []Goal {
+	return []Goal{atMost(floorRatio, ratio), atMost(timeLeftError, 0.15)}
+}
+
 // Scenarios returns every benchmark. Goals that compare two runs are left to whoever makes both.
 func Scenarios() (all []Scenario) {
 	add := func(name, about string, s Scenario, goals ...Goal) {
@@ -42,42 +50,49 @@ func Scenarios() (all []Scenario) {
 		all = append(all, s)
 	}
 	even := capped(30, 5*mb, gen.Config{Bytes: 2 * gb, Tables: 2000, Files: 12_000})
-	add("even", "the nodes' links are the limit", even, atMost(floorRatio, 1.10), atMost(halfTablesShare, 0.1), atMost(timeLeftError, 0.15))
+	add("even", "the nodes' links are the limit", even, append(nearFloor(1.04), atMost(halfTablesShare, 0.1))...)
 
 	storeBound := capped(30, 20*mb, even.Data)
 	storeBound.Store.Bandwidth = 50 * mb
-	add("store-bound", "the store's bandwidth is the limit", storeBound, atMost(floorRatio, 1.15))
+	add("store-bound", "the store's bandwidth is the limit", storeBound, nearFloor(1.05)...)
 
 	requestBound := capped(30, 20*mb, gen.Config{Bytes: 1 * gb, Tables: 64_000, Files: 200_000})
 	requestBound.Store.Requests = 5500
-	add("request-bound", "the store's request rate is the limit", requestBound, atMost(floorRatio, 1.20))
+	add("request-bound", "the store's request rate is the limit", requestBound, nearFloor(1.05)...)
 
 	s := even
 	s.Events = []Event{{SlowNode, 0}, {SlowNode, 0.8}}
-	add("slow-node", "one link is slow from the start, and another near the end", s, atMost(floorRatio, 1.20), atMost(timeLeftError, 0.15))
+	add("slow-node", "one link is slow from the start, and another near the end", s, nearFloor(1.04)...)
 
 	s = even
 	s.Events = []Event{{DestroyNode, 0.4}, {KillLeader, 0.6}}
-	add("dead-node", "a node is destroyed, then the leading coordinator killed", s, atMost(floorRatio, 1.30))
+	add("dead-node", "a node is destroyed, then the leading coordinator killed", s, nearFloor(1.04)...)
 
 	s = even
 	s.Store.Faults = emulator.Faults{Errors: 0.02, Cuts: 0.01, Stalls: 0.002, StallFor: time.Minute}
-	add("flaky-store", "the store fails requests, and cuts and stalls bodies", s, atMost(floorRatio, 1.20))
+	add("flaky-store", "the store fails requests, and cuts and stalls bodies", s, nearFloor(1.04)...)
 
 	s = even
 	s.Clients = clientRate
-	add("busy", "clients use other tables meanwhile", s, atMost(floorRatio, 1.25), atMost(clientP99OverAllowed, 1), atMost(clientErrors, 0))
+	add("busy", "clients use other tables meanwhile", s, append(nearFloor(1.04), atMost(clientP99OverAllowed, 1), atMost(clientErrors, 0))...)
+	s.Queues = true
+	add("busy/fifo", "the same, on links that queue 100 ms first in, first out", s,
+		append(nearFloor(1.15), atMost(clientP99OverIdle, 15), atMost(clientErrors, 0))...)
+
+	addUnequalLinks(add, even)
+	addStorePaths(add, even)
+	addSlowDisks(add)
 
 	steered := func(name, about string, steer steering, goal Goal) {
 		s := even
 		s.steer = steer
 		add(name, about, s, goal)
 	}
-	steered("first/largest", "--first names the largest table", putFirst(0, 0), atMost(firstRatio, 1.5))
-	steered("first/second", "--first names the second largest", putFirst(1, 0), atMost(firstRatio, 1.5))
-	steered("first/later", "job first names the largest, a fifth of the way on", putFirst(0, 0.2), atMost(firstRatio, 1.5))
+	steered("first/largest", "--first names the largest table", putFirst(0, 0), atMost(firstRatio, 1.3))
+	steered("first/second", "--first names the second largest", putFirst(1, 0), atMost(firstRatio, 1.3))
+	steered("first/later", "job first names the largest, a fifth of the way on", putFirst(0, 0.2), atMost(firstRatio, 1.3))
 	storeBound.steer = putFirst(1, 0)
-	add("first/store-bound", "--first names the second largest, behind a full store", storeBound, atMost(firstRatio, 1.5))
+	add("first/store-bound", "--first names the second largest, behind a full store", storeBound, atMost(firstRatio, 1.3))
 	steered("limit", "--rate-limit, then job limit twice", changeLimits, atMost(limitError, 0.05))
 
 	s = even
@@ -91,8 +106,8 @@ func Scenarios() (all []Scenario) {
 	add("memory/large", "a backup ten times larger", capped(3, 50*mb, gen.Config{Bytes: 6 * gb, Tables: 600, Files: 6000}))
 
 	backup := even
-	backup.Backup = true
-	add("backup/even", "a backup; the nodes' links are the limit", backup, atMost(floorRatio, 1.25))
+	backup.Work = Backup
+	add("backup/even", "a backup; the nodes' links are the limit", backup, nearFloor(1.10)...)
 	s = backup
 	s.Events = []Event{{SlowNode, 0}}
 	add("backup/slow-node", "a backup with one slow link", s)
@@ -123,7 +138,7 @@ func Scenarios() (all []Scenario) {
 	s.Store.Requests = 10_000
 	s.after = (*run).restartNode
 	add("tallowmere", "64,000 tables and 1.1 million files on 150 nodes; then a node restarts", s,
-		atMost(floorRatio, 1.25), atMost(nodePeakMB, 256), atMost(coordinatorPeakMB, 1000), atMost(slowestStatus, 0.1), atMost(restartSeconds, 10))
+		append(nearFloor(1.05), atMost(nodePeakMB, 256), atMost(coordinatorPeakMB, 1000), atMost(slowestStatus, 0.1), atMost(restartSeconds, 10))...)
 
 	s.Events, s.after = []Event{{SmallJob, 0.1}, {KillLeader, 0.6}}, nil
 	add("takeover", "the same, with a small job beside it and the leading coordinator killed", s,
@@ -142,7 +157,7 @@ func Scenarios() (all []Scenario) {
 		atMost(wallSeconds, 90), atMost(idleNodeCores, 0.01), atMost(failoverSeconds, 5))
 
 	add("thousand", "1,000 nodes", capped(1000, mb/5, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 100_000}),
-		atMost(floorRatio, 1.35), atMost(coordinatorCores, 2))
+		append(nearFloor(1.08), atMost(coordinatorCores, 2))...)
 
 	exact := []Goal{atMost(smallShards, 0), atMost(replicaSkew, 1.02), atMost(leaderSkew, 1.02), atMost(byteSkew, 1.02)}
 	add("plan/36tb", "only plan 36 TB on 150 nodes",

@@ -35,6 +35,8 @@ type workload struct {
 	dataset *gen.Dataset
 	prefix  string
 	rate    int
+	// coldGets makes half of the gets choose among all pairs equally, so that they miss the caches.
+	coldGets bool
 }
 
 // latencies is what a workload saw.
@@ -44,11 +46,13 @@ type latencies struct {
 	wrong  error // the first wrong answer
 }
 
-func (l latencies) p99() time.Duration {
+func (l latencies) p99() time.Duration { return l.percentile(99) }
+
+func (l latencies) percentile(p int) time.Duration {
 	if len(l.all) == 0 {
 		return 0
 	}
-	return l.all[len(l.all)*99/100]
+	return l.all[len(l.all)*p/100]
 }
 
 func (l latencies) stalls() int {
@@ -74,8 +78,11 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 	for due := time.Now(); parallel.Sleep(stop, time.Until(due)); due = due.Add(time.Second / time.Duration(w.rate)) {
 		high, low := bits.Mul64(zipf.Uint64()+1, scatterPrime)
 		n := bits.Rem64(high, low, pairs)
-		t := sort.Search(d.Tables, func(t int) bool { return ends[t] > n })
 		write := random.Float64() < writeShare
+		if w.coldGets && !write && random.IntN(2) == 0 {
+			n = random.Uint64N(pairs)
+		}
+		t := sort.Search(d.Tables, func(t int) bool { return ends[t] > n })
 		operations.Go(func() {
 			wrong, err := w.operate(ctx, t, d.Keys(t)-int64(ends[t]-n), write)
 			took := time.Since(due)

@@ -19,6 +19,7 @@ type Faults struct {
 	Flips    float64 // one bit of the body is wrong
 
 	Down     bool // connections close without an answer
+	SlowDown bool // 503 SlowDown
 	Denied   bool // 403 AccessDenied
 	ReadOnly bool // the same, for all but GET
 	Archived bool // reads get 403 InvalidObjectState
@@ -69,6 +70,8 @@ func (s *Server) draw(r *request) fate {
 	switch {
 	case faults.Down:
 		f.down = true
+	case faults.SlowDown:
+		f.refusal = errSlowDown
 	case faults.Expired && !trusted:
 		f.refusal = errExpired
 	case faults.AccessKeyID != "" && !trusted:

@@ -37,9 +37,13 @@ type state struct {
 	hosts  int
 	subnet byte
 	port   uint16
+	queues bool // see UseQueues
 
 	links [MaxHosts + 1]struct{ in, out Bucket }
 	cut   [MaxHosts + 1][MaxHosts + 1]atomic.Bool // by sender, then receiver
+
+	gateway    Bucket
+	viaGateway [MaxHosts + 1][MaxHosts + 1]atomic.Bool // likewise
 }
 
 // Network is a set of hosts. Its methods are safe for concurrent use.
@@ -144,6 +148,17 @@ func (n *Network) Cut(from, to []Host) {
 	}
 }
 
+// SetGateway makes all that the hosts in from send to those in to share one more cap, in bytes a second.
+// It applies to new connections. A network has one gateway.
+func (n *Network) SetGateway(from, to []Host, rate int64) {
+	n.state.gateway.SetRate(rate)
+	for _, sender := range from {
+		for _, receiver := range to {
+			n.state.viaGateway[sender.index][receiver.index].Store(true)
+		}
+	}
+}
+
 // Partition cuts both directions between two groups of hosts.
 func (n *Network) Partition(a, b []Host) {
 	n.Cut(a, b)
@@ -179,7 +194,11 @@ func (n *Network) Listen(h Host) (net.Listener, error) {
 }
 
 func (n *Network) direction(from, to int) direction {
-	return direction{Path{&n.state.links[from].out, &n.state.links[to].in}, &n.state.cut[from][to]}
+	path := Path{&n.state.links[from].out, &n.state.links[to].in}
+	if n.state.viaGateway[from][to].Load() {
+		path = append(path, &n.state.gateway)
+	}
+	return direction{path, &n.state.cut[from][to]}
 }
 
 // Serve starts the proxies of these hosts. They run until Close.

@@ -24,9 +24,12 @@ func check(err error) {
 
 // connect returns both ends of a connection from host 0 to host 1, which is proxied by a second view of
 // the network, as by another process.
-func connect(t *testing.T) (n *Network, caller, callee net.Conn) {
+func connect(t *testing.T, setUp ...func(*Network)) (n *Network, caller, callee net.Conn) {
 	path := filepath.Join(t.TempDir(), "network")
 	n = must(New(path, 2))
+	for _, change := range setUp {
+		change(n)
+	}
 	joined := must(Join(path))
 	check(joined.Serve(joined.Host(1)))
 	l := must(net.Listen("tcp", n.Host(1).Listen))

@@ -71,16 +71,21 @@ func (n *Network) relay(caller *conn, target string) {
 	context.AfterFunc(ctx, func() { _ = host.Close() })
 
 	// forward copies one direction, and passes on how it ended.
-	forward := func(dst io.Writer, src io.Reader, d direction, socket net.Conn) {
-		err := pump(dst, src, d.path)
-		if caller.await(d) != nil || !errors.Is(err, io.EOF) || socket.(*net.TCPConn).CloseWrite() != nil {
+	forward := func(dst io.Writer, src io.Reader, d direction, to, from net.Conn) {
+		var err error
+		if n.state.queues {
+			err = caller.pumpThroughQueue(to, from, d)
+		} else {
+			err = pump(dst, src, d.path)
+		}
+		if caller.await(d) != nil || !errors.Is(err, io.EOF) || to.(*net.TCPConn).CloseWrite() != nil {
 			_ = caller.await(caller.write)
 			end()
 		}
 	}
 	var wg sync.WaitGroup
-	wg.Go(func() { forward(host, caller, caller.read, host) })
-	forward(caller, host, caller.write, caller.Conn)
+	wg.Go(func() { forward(host, caller, caller.read, host, caller.Conn) })
+	forward(caller, host, caller.write, caller.Conn, host)
 	wg.Wait()
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/links"
+	"github.com/longshore-db/longshore/internal/lab/volume"
 	"github.com/longshore-db/longshore/internal/local"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
@@ -53,6 +54,12 @@ type Config struct {
 	Store        emulator.Config
 	// Links sends all traffic through Rig.Network, uncapped at first. It needs Linux.
 	Links bool
+	// Queues gives those links first-in, first-out queues.
+	Queues bool
+	// VolumeSize, if not zero, gives each node a volume of so many bytes, uncapped at first. Keep does not keep them.
+	VolumeSize int64
+	// Binary is the longshore program that the cluster runs. The default is this executable.
+	Binary string
 	// Launch is as in local.Options.
 	Launch func(local.Process, *exec.Cmd)
 	// Logf, if set, hears of each step of the set-up.
@@ -81,6 +88,8 @@ type Rig struct {
 	// Store is nil in a rig so large that relay processes serve the store. Meter counts for either.
 	Store *emulator.Server
 	Meter *emulator.Meter
+	// Volumes are the nodes' disks, in order, if Config.VolumeSize is set.
+	Volumes []*volume.Volume
 
 	config   Config
 	pack     string // the file of the generated backups
@@ -90,8 +99,8 @@ type Rig struct {
 	undo     []func() error
 }
 
-// Start generates the backups, and starts the store and the cluster. The processes are copies of this
-// executable, which must have longshore's commands. The caller closes the rig.
+// Start generates the backups, and starts the store and the cluster. This executable must have
+// longshore's commands. The caller closes the rig.
 func Start(ctx context.Context, c Config) (*Rig, error) {
 	if c.Logf == nil {
 		c.Logf = func(string, ...any) {}
@@ -157,9 +166,12 @@ func (r *Rig) generate(ctx context.Context) error {
 func (r *Rig) startCluster(ctx context.Context) (err error) {
 	r.config.Logf("Starting %d coordinators and %d nodes.", coordinators, r.config.Nodes)
 	r.Cluster, err = local.Open(filepath.Join(r.Dir, clusterDir), local.Options{
-		Nodes: r.config.Nodes, Zones: cmp.Or(r.config.Zones, 1), Attached: true, Place: r.place, Launch: r.launch,
+		Nodes: r.config.Nodes, Zones: cmp.Or(r.config.Zones, 1), Binary: r.config.Binary, Attached: true, Place: r.place, Launch: r.launch,
 	})
 	if err != nil {
+		return err
+	}
+	if err := r.mountVolumes(); err != nil {
 		return err
 	}
 	r.onClose(r.killAll)

@@ -54,6 +54,11 @@ func (r *Rig) startStore(context.Context) (err error) {
 	case c.Nodes > soloNodes:
 		r.setEndpoint(r.StoreHost().Advertise)
 		return r.startRelays(min(maxRelays, (c.Nodes+nodesPerRelay-1)/nodesPerRelay))
+	case c.Queues: // only a proxy has queues, so the store gets one too
+		r.Network.UseQueues()
+		if err = r.Network.Serve(r.Network.Hosts()...); err == nil {
+			listener, err = net.Listen("tcp", r.StoreHost().Listen)
+		}
 	case c.Links:
 		listener, err = serveNetwork(r.Network, true)
 	default:
@@ -62,7 +67,11 @@ func (r *Rig) startStore(context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.setEndpoint(listener.Addr().String())
+	if c.Links {
+		r.setEndpoint(r.StoreHost().Advertise)
+	} else {
+		r.setEndpoint(listener.Addr().String())
+	}
 	c.Store.Meter = r.Meter
 	var stop func() error
 	if r.Store, stop, err = serveStore(r.Dir, r.pack, c.Store, listener); err == nil {

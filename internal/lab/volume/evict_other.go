@@ -1,0 +1,8 @@
+//go:build !linux
+
+package volume
+
+import "os"
+
+// Evict has an effect on Linux only.
+func Evict(*os.File) {}
