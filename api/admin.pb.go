@@ -246,7 +246,9 @@ type RestoreRequest struct {
 	DryRun    bool    `protobuf:"varint,10,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	Policy    *Policy `protobuf:"bytes,11,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Random for each command. A repeat finds its job even if that has ended.
-	Token         uint64 `protobuf:"fixed64,12,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"fixed64,12,opt,name=token,proto3" json:"token,omitempty"`
+	// Let this restore fill disks to 93% of their size, not only to 85%. A repeat may set it for a running job.
+	Emergency     bool `protobuf:"varint,40,opt,name=emergency,proto3" json:"emergency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *RestoreRequest) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *RestoreRequest) GetEmergency() bool {
+	if x != nil {
+		return x.Emergency
+	}
+	return false
 }
 
 // Policy selects alternative designs for benchmarks. The zero value is the product.
@@ -952,7 +961,9 @@ type Job struct {
 	// For a backup: selected tables that it lacks, because they were not restored yet.
 	TablesLeftOut int64 `protobuf:"varint,40,opt,name=tables_left_out,json=tablesLeftOut,proto3" json:"tables_left_out,omitempty"`
 	// Set if the backup that the job writes or restores is partial.
-	BackupLacks   *MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
+	BackupLacks *MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
+	// For a restore that has ended: the cluster's shards that had more than one replica in a zone.
+	DoubledUp     int64 `protobuf:"varint,80,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1234,13 @@ func (x *Job) GetBackupLacks() *MissingTables {
 		return x.BackupLacks
 	}
 	return nil
+}
+
+func (x *Job) GetDoubledUp() int64 {
+	if x != nil {
+		return x.DoubledUp
+	}
+	return 0
 }
 
 // Selection says which tables of a backup a restore takes, and which it leaves out.
@@ -1974,7 +1992,9 @@ type Shard struct {
 	// The planned leader while loading, then the real one; empty if there is none.
 	Leader string `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	// What the shard waits for or is busy with.
-	Note          string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	// More than one replica is in one zone, so losing that zone would stop the shard.
+	DoubledUp     bool `protobuf:"varint,40,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2056,6 +2076,13 @@ func (x *Shard) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *Shard) GetDoubledUp() bool {
+	if x != nil {
+		return x.DoubledUp
+	}
+	return false
 }
 
 type ListNodesRequest struct {
@@ -3064,7 +3091,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xdb\x02\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf9\x02\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3080,7 +3107,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\adry_run\x18\n" +
 	" \x01(\bR\x06dryRun\x12,\n" +
 	"\x06policy\x18\v \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x14\n" +
-	"\x05token\x18\f \x01(\x06R\x05token\"\xd0\x02\n" +
+	"\x05token\x18\f \x01(\x06R\x05token\x12\x1c\n" +
+	"\temergency\x18( \x01(\bR\temergency\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -3129,7 +3157,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xbc\b\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xdb\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -3171,7 +3199,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x1a\n" +
 	"\brepeated\x18? \x01(\bR\brepeated\x12&\n" +
 	"\x0ftables_left_out\x18( \x01(\x03R\rtablesLeftOut\x12>\n" +
-	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\"\xe0\x01\n" +
+	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\x12\x1d\n" +
+	"\n" +
+	"doubled_up\x18P \x01(\x03R\tdoubledUp\"\xe0\x01\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\tR\aexclude\x12\x16\n" +
@@ -3230,7 +3260,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fACTION_FIRST\x10\x05\"\x13\n" +
 	"\x11ListShardsRequest\"A\n" +
 	"\x12ListShardsResponse\x12+\n" +
-	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xbd\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xdc\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12!\n" +
@@ -3238,7 +3268,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\x04 \x01(\x03R\flogicalBytes\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04note\x18\a \x01(\tR\x04note\"\x12\n" +
+	"\x04note\x18\a \x01(\tR\x04note\x12\x1d\n" +
+	"\n" +
+	"doubled_up\x18( \x01(\bR\tdoubledUp\"\x12\n" +
 	"\x10ListNodesRequest\"~\n" +
 	"\x11ListNodesResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +

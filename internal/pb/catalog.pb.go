@@ -1242,6 +1242,7 @@ type Outcome struct {
 	Traffic       *api.Traffic           `protobuf:"bytes,1,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	Balance       *api.Balance           `protobuf:"bytes,2,opt,name=balance,proto3" json:"balance,omitempty"`
 	SmallShards   int64                  `protobuf:"varint,3,opt,name=small_shards,json=smallShards,proto3" json:"small_shards,omitempty"`
+	DoubledUp     int64                  `protobuf:"varint,10,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1294,13 @@ func (x *Outcome) GetBalance() *api.Balance {
 func (x *Outcome) GetSmallShards() int64 {
 	if x != nil {
 		return x.SmallShards
+	}
+	return 0
+}
+
+func (x *Outcome) GetDoubledUp() int64 {
+	if x != nil {
+		return x.DoubledUp
 	}
 	return 0
 }
@@ -1381,6 +1389,7 @@ type Command struct {
 	//	*Command_FinishJob
 	//	*Command_Exempt
 	//	*Command_Prioritize
+	//	*Command_AllowEmergency
 	//	*Command_Move
 	//	*Command_Lead
 	//	*Command_Settle
@@ -1589,6 +1598,15 @@ func (x *Command) GetPrioritize() *Prioritize {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetAllowEmergency() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AllowEmergency); ok {
+			return x.AllowEmergency
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetMove() *Move {
@@ -1800,6 +1818,11 @@ type Command_Prioritize struct {
 	Prioritize *Prioritize `protobuf:"bytes,21,opt,name=prioritize,proto3,oneof"`
 }
 
+type Command_AllowEmergency struct {
+	// Makes the restore with this number an emergency.
+	AllowEmergency uint64 `protobuf:"varint,80,opt,name=allow_emergency,json=allowEmergency,proto3,oneof"`
+}
+
 type Command_Move struct {
 	Move *Move `protobuf:"bytes,30,opt,name=move,proto3,oneof"`
 }
@@ -1894,6 +1917,8 @@ func (*Command_FinishJob) isCommand_Kind() {}
 func (*Command_Exempt) isCommand_Kind() {}
 
 func (*Command_Prioritize) isCommand_Kind() {}
+
+func (*Command_AllowEmergency) isCommand_Kind() {}
 
 func (*Command_Move) isCommand_Kind() {}
 
@@ -3436,16 +3461,19 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\tSUCCEEDED\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\r\n" +
-	"\tCANCELLED\x10\x03\"\x8e\x01\n" +
+	"\tCANCELLED\x10\x03\"\xad\x01\n" +
 	"\aOutcome\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12/\n" +
 	"\abalance\x18\x02 \x01(\v2\x15.longshore.v1.BalanceR\abalance\x12!\n" +
-	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\"o\n" +
+	"\fsmall_shards\x18\x03 \x01(\x03R\vsmallShards\x12\x1d\n" +
+	"\n" +
+	"doubled_up\x18\n" +
+	" \x01(\x03R\tdoubledUp\"o\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\x06R\x05token\"\xa7\x0e\n" +
+	" \x01(\x06R\x05token\"\xd2\x0e\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -3470,7 +3498,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06exempt\x18\x14 \x01(\v2\x1a.longshore.internal.ExemptH\x00R\x06exempt\x12@\n" +
 	"\n" +
 	"prioritize\x18\x15 \x01(\v2\x1e.longshore.internal.PrioritizeH\x00R\n" +
-	"prioritize\x12.\n" +
+	"prioritize\x12)\n" +
+	"\x0fallow_emergency\x18P \x01(\x04H\x00R\x0eallowEmergency\x12.\n" +
 	"\x04move\x18\x1e \x01(\v2\x18.longshore.internal.MoveH\x00R\x04move\x12.\n" +
 	"\x04lead\x18\x1f \x01(\v2\x18.longshore.internal.LeadH\x00R\x04lead\x124\n" +
 	"\x06settle\x18  \x01(\v2\x1a.longshore.internal.SettleH\x00R\x06settle\x12A\n" +
@@ -3770,6 +3799,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_FinishJob)(nil),
 		(*Command_Exempt)(nil),
 		(*Command_Prioritize)(nil),
+		(*Command_AllowEmergency)(nil),
 		(*Command_Move)(nil),
 		(*Command_Lead)(nil),
 		(*Command_Settle)(nil),
