@@ -133,7 +133,7 @@ func (r *replica) applyEffect(at position, effect *Effect) {
 // also returns the joiner, claimed. Such a joiner can have promised only a vote, which
 // the child keeps.
 func (r *replica) prepareChild(spawn *Spawn) (child, joiner *Group) {
-	l := newLog(r.log.db, r.log.cache, name{spawn.Group, r.id})
+	l := newLog(r.log.disk, r.log.cache, name{spawn.Group, r.id})
 	l.found(&wire.Roster{Seats: r.roster().Seats}, spawn.State)
 	for {
 		child = newGroup(r.host, l)

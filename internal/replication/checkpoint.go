@@ -107,7 +107,7 @@ func (r *replica) recordDurable(index uint64) {
 	}
 	record := r.log.record
 	durable := max(record.Applied, index)
-	limit := int64(keptLog)
+	limit := r.host.keptLog
 	if r.neededByLiveMembers() < durable {
 		limit = keptLogCatchingUp
 	}

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,7 +25,7 @@ type alarm struct {
 
 // rings reports whether an alarm is due. One that is off is set to ring after first().
 func (r *replica) rings(a *alarm, first func() time.Duration) bool {
-	now := time.Now()
+	now := r.host.env.now()
 	if a.due.IsZero() {
 		a.due = now.Add(first())
 	}
@@ -40,7 +39,8 @@ func (r *replica) rings(a *alarm, first func() time.Duration) bool {
 
 // backoff is the pause after the nth try.
 func (r *replica) backoff(n int) time.Duration {
-	return r.host.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + rand.Float64()/2))
+	jitter := float64(r.host.env.random()%1024) / 2048
+	return r.host.span(float64(int(1)<<min(n-1, maxDoublings)) * (1 + jitter))
 }
 
 // nextAlarm returns the zero time if the replica may sleep.
@@ -59,16 +59,12 @@ func (r *replica) nextAlarm() (next time.Time) {
 
 // setTimer arranges a round for the next alarm.
 func (r *replica) setTimer() {
-	next := r.nextAlarm()
-	if next.IsZero() || time.Now().Before(r.timerDue) && !next.Before(r.timerDue) {
+	next, now := r.nextAlarm(), r.host.env.now()
+	if next.IsZero() || now.Before(r.timerDue) && !next.Before(r.timerDue) {
 		return
 	}
-	r.timerDue = next
-	if r.timer == nil {
-		r.timer = time.AfterFunc(time.Until(next), r.g.wake)
-	} else {
-		r.timer.Reset(time.Until(next))
-	}
+	r.stopTimer()
+	r.timerDue, r.stopTimer = next, r.host.env.after(next.Sub(now), r.g.wake)
 }
 
 // follow sleeps under a live leader, and otherwise looks for one or stands itself.
@@ -120,7 +116,7 @@ func (r *replica) campaignDelay() time.Duration {
 // one more voter is there.
 func (r *replica) awaitFirstLeader() {
 	if !r.eager && len(r.voters) > 1 {
-		r.electAlarm.due = time.Now().Add(r.host.span(founderWait) + r.campaignDelay())
+		r.electAlarm.due = r.host.env.now().Add(r.host.span(founderWait) + r.campaignDelay())
 		r.helloAll()
 	}
 }

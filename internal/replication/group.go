@@ -12,9 +12,6 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
-// maxLetters bounds a replica's mailbox.
-const maxLetters = 4096
-
 // A Group is this host's replica of a group. It is safe for concurrent use.
 //
 // Work is posted to its mailbox. A goroutine, which exists only while there is
@@ -38,25 +35,6 @@ type Group struct {
 	status   Status
 	witness  witness
 }
-
-// mail is the work for one round. Orders and resyncs replace earlier ones, so that they do not
-// pile up while the replica waits for its disk.
-type mail struct {
-	any       bool
-	tasks     []func()
-	want      *Want
-	resyncs   map[string]bool // by node: whether it has restarted
-	letters   []letter
-	overflow  bool // letters were dropped
-	proposals []*proposal
-}
-
-type letter struct {
-	from *peer
-	*wire.Envelope
-}
-
-func (l letter) size() int64 { return int64(len(l.Raft)) + itemOverhead }
 
 // witness is what a replica tells those that recover. It is published before any
 // message that depends on it is sent.
@@ -107,6 +85,20 @@ func (g *Group) Status() Status {
 // Propose replicates a command and returns the machine's result. The command must
 // not be changed afterwards.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	p, err := g.submit(command)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-p.done:
+		return p.result, p.err
+	case <-ctx.Done():
+		return nil, unknown(ctx.Err())
+	}
+}
+
+// submit queues a proposal, without waiting for its outcome.
+func (g *Group) submit(command []byte) (*proposal, error) {
 	if len(command) == 0 || len(command) > MaxCommand {
 		return nil, ErrBadCommand
 	}
@@ -118,37 +110,40 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 		return nil, ErrBusy
 	}
 	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.mail.proposals = append(g.mail.proposals, p)
 	g.wakeLocked()
-	g.mu.Unlock()
-	select {
-	case <-p.done:
-		return p.result, p.err
-	case <-ctx.Done():
-		return nil, unknown(ctx.Err())
-	}
+	return p, nil
 }
 
 func unknown(cause error) error { return fmt.Errorf("%w: %w", ErrUnknown, cause) }
 
 // Read returns once the machine may be read linearizably.
 func (g *Group) Read(ctx context.Context) error {
-	if err := g.checkLeader(); err != nil {
+	batch, err := g.joinRead()
+	if err != nil {
 		return err
 	}
-	g.mu.Lock()
-	if g.read == nil {
-		g.read = &read{done: make(chan struct{})}
-		g.wakeLocked()
-	}
-	batch := g.read
-	g.mu.Unlock()
 	select {
 	case <-batch.done:
 		return batch.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// joinRead returns the batch that a read starting now must wait for.
+func (g *Group) joinRead() (*read, error) {
+	if err := g.checkLeader(); err != nil {
+		return nil, err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.read == nil {
+		g.read = &read{done: make(chan struct{})}
+		g.wakeLocked()
+	}
+	return g.read, nil
 }
 
 // takeRead closes the batch of reads to newcomers and returns it, or nil.
@@ -182,17 +177,6 @@ func (g *Group) Want(want Want) {
 	g.wakeLocked()
 }
 
-// resync tells the replica that messages to or from a node may have been lost.
-func (g *Group) resync(node string, restarted bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.mail.resyncs == nil {
-		g.mail.resyncs = map[string]bool{}
-	}
-	g.mail.resyncs[node] = g.mail.resyncs[node] || restarted
-	g.wakeLocked()
-}
-
 // Break marks the replica Broken for good, without blocking.
 func (g *Group) Break(cause error) {
 	if cause == nil {
@@ -211,7 +195,7 @@ func (g *Group) Destroy() error {
 	if !g.claim() {
 		return nil
 	}
-	err := catch(func() { write(g.host.config.DB, pebble.Sync, g.replica.log.erase) })
+	err := catch(func() { commit(g.host.disk, pebble.Sync, g.replica.log.erase) })
 	g.release(err == nil)
 	if err != nil {
 		return fmt.Errorf("destroy replica %d of group %d: %w", g.Replica(), g.group, err)
@@ -249,69 +233,6 @@ func (g *Group) answer() *wire.Answer {
 	defer g.mu.Unlock()
 	w := g.witness
 	return &wire.Answer{Term: w.term, LogTerm: w.end.term, LogIndex: w.end.index, Roster: w.roster}
-}
-
-// receive reports whether the replica has been started. Without room it drops the
-// letter: a leader sends entries again by itself, and other losses cause a resync.
-func (g *Group) receive(l letter) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if !g.started {
-		return false
-	}
-	if len(g.mail.letters) < maxLetters && g.host.inbound.take(l.size()) {
-		g.mail.letters = append(g.mail.letters, l)
-	} else {
-		g.mail.overflow = true
-	}
-	g.wakeLocked()
-	return true
-}
-
-// post runs a task in the replica's next round. Tasks run even after it has stopped.
-func (g *Group) post(task func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.mail.tasks = append(g.mail.tasks, task)
-	g.wakeLocked()
-}
-
-// call posts a task and waits for it.
-func (g *Group) call(task func()) {
-	done := make(chan struct{})
-	g.post(func() {
-		defer close(done)
-		task()
-	})
-	<-done
-}
-
-// wake makes the replica look at its situation again.
-func (g *Group) wake() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.wakeLocked()
-}
-
-func (g *Group) wakeLocked() {
-	g.mail.any = true
-	if !g.draining {
-		g.draining = true
-		go g.drain()
-	}
-}
-
-func (g *Group) drain() {
-	for {
-		g.mu.Lock()
-		work := g.mail
-		g.mail, g.draining = mail{}, work.any
-		g.mu.Unlock()
-		if !work.any {
-			return
-		}
-		g.replica.round(work)
-	}
 }
 
 // publish replaces what other goroutines see, and tells the owner of any news.

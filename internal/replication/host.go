@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +54,8 @@ type Config struct {
 // A Host runs the replicas of one process. It is safe for concurrent use.
 type Host struct {
 	config      Config
+	env         environment
+	disk        disk
 	incarnation uint64
 	stored      []Stored
 
@@ -63,6 +64,7 @@ type Host struct {
 	readers                   chan struct{}
 	sendSlots, receiveSlots   chan struct{}
 	checkpoints               checkpoints
+	keptLog                   int64 // see the constant
 
 	beats           atomic.Int64
 	writes, applies waits
@@ -80,20 +82,36 @@ type Host struct {
 
 // Open reads the stored replicas and registers with the server.
 func Open(config Config) (*Host, error) {
+	env := new(system)
+	h, err := newHost(config, env, pebbleDisk{config.DB})
+	if err != nil {
+		return nil, err
+	}
+	env.host = h
+	wire.RegisterRaftServer(config.Server, linkServer{host: h})
+	config.Server.Handle("POST "+snapshotPath, trust.Node, snapshotServer{h})
+	h.running.Go(h.beatLoop)
+	h.running.Go(h.checkpointLoop)
+	return h, nil
+}
+
+// newHost reads the stored replicas, and starts nothing.
+func newHost(config Config, env environment, d disk) (*Host, error) {
 	config.Beat = cmp.Or(config.Beat, defaultBeat)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	if config.SyncData == nil {
 		config.SyncData = func() error { return nil }
 	}
 	h := &Host{
-		config: config, incarnation: newRun(),
+		config: config, env: env, disk: d, keptLog: keptLog,
 		cache: budget{limit: cacheBytes}, proposals: budget{limit: proposalBytes}, inbound: budget{limit: inboundBytes},
 		readers:   make(chan struct{}, logReaders),
 		sendSlots: make(chan struct{}, snapshotSlots), receiveSlots: make(chan struct{}, snapshotSlots),
 		checkpoints: checkpoints{wake: parallel.NewSignal(), hurry: parallel.NewSignal()},
 		groups:      map[uint64][]*Group{}, peers: map[string]*peer{},
 	}
-	logs, err := loadLogs(config.DB, &h.cache)
+	h.incarnation = h.newRun()
+	logs, err := readLogs(d, &h.cache)
 	if err != nil {
 		return nil, fmt.Errorf("read the Raft logs: %w", err)
 	}
@@ -106,15 +124,11 @@ func Open(config Config) (*Host, error) {
 			Empty: l.empty(), Broken: l.record.Broken != "", Installing: l.record.Installing,
 		})
 	}
-	wire.RegisterRaftServer(config.Server, linkServer{host: h})
-	config.Server.Handle("POST "+snapshotPath, trust.Node, snapshotServer{h})
-	h.running.Go(h.beatLoop)
-	h.running.Go(h.checkpointLoop)
 	return h, nil
 }
 
 // newRun returns a random number that is neither asLearner nor asFounder.
-func newRun() uint64 { return rand.Uint64() | 2 }
+func (h *Host) newRun() uint64 { return h.env.random() | 2 }
 
 // Incarnation is a random number that names this run of the host.
 func (h *Host) Incarnation() uint64 { return h.incarnation }
@@ -146,7 +160,7 @@ func (h *Host) Found(f Founding) (*Group, error) {
 	if !slices.Contains(f.Members, Member{f.Replica, h.config.Name}) {
 		return nil, fmt.Errorf("found group %d: replica %d on %s is not among its members", f.Group, f.Replica, h.config.Name)
 	}
-	l := newLog(h.config.DB, &h.cache, name{f.Group, f.Replica})
+	l := newLog(h.disk, &h.cache, name{f.Group, f.Replica})
 	l.found(&wire.Roster{
 		Seats: seatsFor(f.Members, asFounder), Gen: f.Gen, Wanted: seatsFor(f.Members, asLearner), Settled: f.Gen,
 	}, f.State)
@@ -158,7 +172,7 @@ func (h *Host) Join(group, replica uint64, m Machine) (*Group, error) {
 	if replica == 0 {
 		return nil, fmt.Errorf("join group %d: a replica's id must be above 0", group)
 	}
-	return h.create(newLog(h.config.DB, &h.cache, name{group, replica}), launch{machine: m})
+	return h.create(newLog(h.disk, &h.cache, name{group, replica}), launch{machine: m})
 }
 
 func (h *Host) create(l *raftLog, how launch) (*Group, error) {

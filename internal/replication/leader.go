@@ -204,7 +204,7 @@ func (r *replica) reconfigure() {
 func (r *replica) handOver() {
 	l := r.leadership
 	if l.successor != raft.None {
-		if !r.health(l.successor).up || !time.Now().Before(l.handOver.due) {
+		if !r.health(l.successor).up || !r.host.env.now().Before(l.handOver.due) {
 			r.node.TransferLeader(r.id) // which calls the transfer off
 			l.successor, l.failedHandOver, l.handOver = raft.None, true, alarm{}
 			r.handOver()
@@ -221,7 +221,7 @@ func (r *replica) handOver() {
 		pause = handOverRepeat
 	}
 	if r.rings(&l.handOver, func() time.Duration { return r.host.span(pause) }) {
-		l.successor, l.handOver.due = next, time.Now().Add(r.host.span(handOverLimit))
+		l.successor, l.handOver.due = next, r.host.env.now().Add(r.host.span(handOverLimit))
 		r.node.TransferLeader(next)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // Invariant: record.BaseIndex <= record.Applied <= applied <= hard.commit <= last().index.
 type raftLog struct {
 	name
-	db      *pebble.DB
+	disk    disk
 	cache   *budget
 	reading readPermit
 
@@ -38,8 +38,8 @@ type slot struct {
 // origin is where every group's log starts. It is past 0 so that joiners need a snapshot.
 var origin = position{term: 1, index: 1}
 
-func newLog(db *pebble.DB, cache *budget, n name) *raftLog {
-	return &raftLog{name: n, db: db, cache: cache, record: new(wire.Record)}
+func newLog(d disk, cache *budget, n name) *raftLog {
+	return &raftLog{name: n, disk: d, cache: cache, record: new(wire.Record)}
 }
 
 // found makes an empty log that of a first member.

@@ -72,7 +72,7 @@ func (h *Host) peer(node string, watcher *Group) *peer {
 		p.live.Store(true)
 		h.peers[node] = p
 		if !p.local() && h.ctx.Err() == nil {
-			h.running.Go(p.sendLoop)
+			h.env.link(p)
 		}
 	}
 	if watcher != nil {

@@ -3,7 +3,6 @@ package replication
 import (
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -103,7 +102,7 @@ func (r *replica) observe() {
 	}
 	if newTerm && leader == raft.None && r.node != nil {
 		// An election is under way, and needs time for its syncs.
-		r.electAlarm.due = time.Now().Add(r.backoff(max(r.electAlarm.rings, 1) + 1))
+		r.electAlarm.due = r.host.env.now().Add(r.backoff(max(r.electAlarm.rings, 1) + 1))
 	}
 }
 

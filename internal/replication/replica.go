@@ -92,12 +92,13 @@ type replica struct {
 	arrived *arrival
 
 	askAlarm, electAlarm alarm
-	timer                *time.Timer
+	stopTimer            func() bool
 	timerDue             time.Time
 }
 
 func newReplica(g *Group, l *raftLog) *replica {
-	r := &replica{g: g, host: g.host, id: l.replica, run: newRun(), log: l, nodes: map[uint64]string{}, peers: map[string]*peer{}}
+	r := &replica{g: g, host: g.host, id: l.replica, run: g.host.newRun(), log: l, nodes: map[uint64]string{}, peers: map[string]*peer{}}
+	r.stopTimer = func() bool { return false }
 	l.reading.places = g.host.readers
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
@@ -232,7 +233,7 @@ func (r *replica) review() {
 
 // write commits a batch, under the host's watch for a stalled disk.
 func (r *replica) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) {
-	r.host.watch(&r.host.writes, func() { write(r.log.db, options, fill) })
+	r.host.watch(&r.host.writes, func() { commit(r.log.disk, options, fill) })
 }
 
 func (r *replica) order(want *Want) {
@@ -327,9 +328,7 @@ func (r *replica) halt() {
 	r.observe()
 	r.watchPeers()
 	r.log.evict(r.log.last().index)
-	if r.timer != nil {
-		r.timer.Stop()
-	}
+	r.stopTimer()
 	r.publish()
 	r.failRequests(errStopped)
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -33,13 +32,12 @@ func (r *replica) beginSnapshot(to uint64) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	l.of(to).cancelSnapshot = cancel
-	r.g.transfers.Go(func() {
+	r.host.env.transfer(ctx, r.g, l, to, func(err error) {
 		defer cancel()
 		outcome := raft.SnapshotFinish
-		if err := r.g.sendSnapshot(ctx, l, to); err != nil {
+		if err != nil {
 			outcome = raft.SnapshotFailure
 			r.logger().Debug("snapshot not delivered", "to", to, "error", err)
-			r.host.sleep(ctx, 1)
 		}
 		r.g.post(func() {
 			if r.leadership == l {
@@ -59,14 +57,7 @@ func (g *Group) sendSnapshot(ctx context.Context, l *leadership, to uint64) erro
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	var header *wire.SnapshotHeader
-	var image Image
-	err := errStopped
-	g.call(func() {
-		if g.replica.leadership == l {
-			header, image, err = g.replica.capture(to)
-		}
-	})
+	header, image, err := g.capture(l, to)
 	if err != nil {
 		return err
 	}
@@ -78,17 +69,31 @@ func (g *Group) sendSnapshot(ctx context.Context, l *leadership, to uint64) erro
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		_, err := protodelim.MarshalTo(w, header)
-		if err == nil {
-			err = image.Send(ctx, w)
-		}
-		_ = w.CloseWithError(err)
+		_ = w.CloseWithError(writeSnapshot(ctx, w, header, image))
 	}()
 	defer func() {
 		cancel()
 		<-written
 	}()
 	return h.postSnapshot(ctx, header.To, body)
+}
+
+// capture pins the machine for a member, unless the leadership has ended.
+func (g *Group) capture(l *leadership, to uint64) (header *wire.SnapshotHeader, image Image, err error) {
+	err = errStopped
+	g.call(func() {
+		if g.replica.leadership == l {
+			header, image, err = g.replica.capture(to)
+		}
+	})
+	return header, image, err
+}
+
+func writeSnapshot(ctx context.Context, w io.Writer, header *wire.SnapshotHeader, image Image) error {
+	if _, err := protodelim.MarshalTo(w, header); err != nil {
+		return err
+	}
+	return image.Send(ctx, w)
 }
 
 func (h *Host) postSnapshot(ctx context.Context, node string, body io.Reader) error {
@@ -158,7 +163,15 @@ func (s snapshotServer) receive(w http.ResponseWriter, request *http.Request) er
 	defer cancel()
 	control := http.NewResponseController(w)
 	body := bufio.NewReader(impatientReader{ctx, request.Body, control, h.span(snapshotSilence)})
+	return h.receiveSnapshot(ctx, body, func() {
+		cancel()
+		_ = control.SetReadDeadline(time.Now())
+	})
+}
 
+// receiveSnapshot reads a snapshot and offers it to its replica. If that replica halts meanwhile,
+// it calls interrupt, which must make reads of the body fail.
+func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, interrupt func()) error {
 	a := &arrival{header: new(wire.SnapshotHeader), message: new(raftpb.Message)}
 	if err := protodelim.UnmarshalFrom(body, a.header); err != nil {
 		return err
@@ -187,8 +200,7 @@ func (s snapshotServer) receive(w http.ResponseWriter, request *http.Request) er
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(r.ctx, func() {
 		defer close(interrupted)
-		cancel()
-		_ = control.SetReadDeadline(time.Now())
+		interrupt()
 	})
 	defer func() {
 		if !stop() {
@@ -226,71 +238,4 @@ func (r impatientReader) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	return r.body.Read(p)
-}
-
-func (r *replica) admitSnapshot(a *arrival) bool {
-	if r.node == nil || a.message.GetTerm() < r.term || r.goesBack(a) {
-		return false
-	}
-	r.nodes[a.header.Envelope.From] = a.header.From
-	return r.admit(a.header.Envelope, a.message)
-}
-
-// goesBack reports whether a snapshot is too old to follow an install that was cut short. That one
-// may have removed what an Effect before it needs, or have left a later checkpoint.
-func (r *replica) goesBack(a *arrival) bool {
-	record, index := r.log.record, a.message.GetSnapshot().GetMetadata().GetIndex()
-	if record.Installing == nil {
-		return false
-	}
-	if m, ok := r.machine.(Checkpointer); ok && index < m.Durable() {
-		return true
-	}
-	return index < record.FloorIndex && !bytes.Equal(a.header.State, record.Installing)
-}
-
-// offer gives a staged snapshot to the Raft node, which decides whether it is needed.
-func (r *replica) offer(a *arrival) {
-	r.flushAll()
-	if r.admitSnapshot(a) {
-		r.arrived = a
-		r.step(a.message)
-		r.flush()
-		r.arrived = nil
-	}
-}
-
-// install empties the replica on disk, replaces its data, and only then stores where its log
-// starts. After a crash in between it waits for another snapshot, and votes as if it had this one.
-func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
-	header, staged := r.arrived.header, r.arrived.staged
-	at := position{snapshot.GetTerm(), snapshot.GetIndex()}
-	floor := later(at, r.log.floor())
-	r.write(pebble.Sync, func(b *pebble.Batch) {
-		r.log.hard = hardState{term: hard.term, vote: hard.vote}
-		if !r.log.empty() {
-			// The leader counts on the entries that go here, and forgets them only in a new term.
-			r.log.hard = hardState{term: hard.term + 1}
-		}
-		r.log.truncate(b, r.log.last().index)
-		r.log.record = &wire.Record{Installing: append([]byte{}, header.State...), FloorTerm: floor.term, FloorIndex: floor.index}
-		r.log.putRecord(b)
-	})
-
-	r.arrived.staged = nil
-	if err := staged.Install(snapshot.GetIndex()); err != nil {
-		must(fmt.Errorf("install a snapshot: %w", err))
-	}
-	r.syncData()
-
-	r.write(pebble.Sync, func(b *pebble.Batch) {
-		r.log.record = recordAt(at, header.Roster, header.State)
-		if at.before(floor) {
-			r.log.record.FloorTerm, r.log.record.FloorIndex = floor.term, floor.index
-		}
-		r.log.hard, r.log.applied = hard, snapshot.GetIndex()
-		r.log.putRecord(b)
-	})
-	r.abandonProposals(errors.New("a snapshot replaced the log"))
-	r.rosterChanged()
 }

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -67,37 +66,40 @@ func encode(m proto.Message) []byte {
 	return data
 }
 
-// loadLogs reads every stored replica. Damage breaks only the replica that has it.
 func loadLogs(db *pebble.DB, cache *budget) ([]*raftLog, error) {
-	iter, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{keyPrefix}, UpperBound: []byte{keyPrefix + 1}})
-	if err != nil {
-		return nil, err
-	}
+	return readLogs(pebbleDisk{db}, cache)
+}
+
+func write(db *pebble.DB, options *pebble.WriteOptions, fill func(*pebble.Batch)) {
+	commit(pebbleDisk{db}, options, fill)
+}
+
+// readLogs reads every stored replica. Damage breaks only the replica that has it.
+func readLogs(d disk, cache *budget) ([]*raftLog, error) {
 	var logs []*raftLog
 	var l *raftLog
-	for iter.First(); iter.Valid(); iter.Next() {
-		key := iter.Key()
+	err := d.scan([]byte{keyPrefix}, []byte{keyPrefix + 1}, func(key, value []byte) error {
 		if len(key) <= kindAt {
-			return nil, errors.Join(fmt.Errorf("key %q is not one of replication's", key), iter.Close())
+			return fmt.Errorf("key %q is not one of replication's", key)
 		}
 		if n := (name{bigEndian.Uint64(key[1:]), bigEndian.Uint64(key[9:])}); l == nil || l.name != n {
-			l = newLog(db, cache, n)
+			l = newLog(d, cache, n)
 			logs = append(logs, l)
-		}
-		value, err := iter.ValueAndErr()
-		if err != nil {
-			return nil, errors.Join(err, iter.Close())
 		}
 		if err := l.load(key[kindAt], key[kindAt+1:], value); err != nil {
 			l.record.Broken = "its stored log is damaged: " + err.Error()
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	for _, l := range logs {
 		if l.hard.commit > l.last().index || l.record.Applied > l.hard.commit {
 			l.record.Broken = "its stored log ends early"
 		}
 	}
-	return logs, iter.Close()
+	return logs, nil
 }
 
 func (l *raftLog) load(kind byte, rest, value []byte) error {
@@ -141,34 +143,30 @@ func (l *raftLog) putEntry(b *pebble.Batch, e *raftpb.Entry) {
 	must(op.Finish())
 }
 
-func (l *raftLog) readEntry(index uint64) *raftpb.Entry {
-	value, closer, err := l.db.Get(l.entryKey(index))
+func (l *raftLog) readEntry(index uint64) (entry *raftpb.Entry) {
+	err := l.disk.read(l.entryKey(index), func(value []byte) {
+		entry = &raftpb.Entry{
+			Index: new(index), Term: new(bigEndian.Uint64(value)),
+			Type: raftpb.EntryType(value[8]).Enum(), Data: slices.Clone(value[entryHeader:]),
+		}
+	})
 	if err != nil {
 		must(fmt.Errorf("read log entry %d: %w", index, err))
 	}
-	defer closer.Close()
-	return &raftpb.Entry{
-		Index: new(index), Term: new(bigEndian.Uint64(value)),
-		Type: raftpb.EntryType(value[8]).Enum(), Data: slices.Clone(value[entryHeader:]),
-	}
+	return entry
 }
 
 // erase deletes every key of the replica, whatever state it is in. Range deletions
 // are avoided throughout, as thousands of them slow every read of the memtable.
 func (l *raftLog) erase(b *pebble.Batch) {
-	iter, err := l.db.NewIter(&pebble.IterOptions{LowerBound: l.key(0), UpperBound: l.key(0xff)})
-	must(err)
-	for iter.First(); iter.Valid(); iter.Next() {
-		err = errors.Join(err, b.Delete(iter.Key(), nil))
-	}
-	must(errors.Join(err, iter.Close()))
+	must(l.disk.scan(l.key(0), l.key(0xff), func(key, _ []byte) error { return b.Delete(key, nil) }))
 }
 
-// write commits what fill puts in a batch. Pebble shares one sync among all the
+// commit writes what fill puts in a batch. Pebble shares one sync among all the
 // batches that wait at a time, which is how groups share syncs.
-func write(db *pebble.DB, options *pebble.WriteOptions, fill func(*pebble.Batch)) {
-	b := db.NewBatch()
+func commit(d disk, options *pebble.WriteOptions, fill func(*pebble.Batch)) {
+	b := d.newBatch()
 	defer b.Close()
 	fill(b)
-	must(b.Commit(options))
+	must(d.commit(b, options))
 }

@@ -1,0 +1,96 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// An environment is everything nondeterministic that a Host uses, apart from its disk: the clock,
+// randomness, concurrency and the network. The simulation passes in one that a seed decides.
+type environment interface {
+	now() time.Time
+	random() uint64
+	// after calls f once d has passed, unless stop is called first.
+	after(d time.Duration, f func()) (stop func() bool)
+	// spawn runs f concurrently, on behalf of the named replica.
+	spawn(n name, f func())
+	// await returns once done is closed, which work spawned for the named replica will do.
+	await(n name, done <-chan struct{})
+	// link starts carrying a new peer's queue to it. The host's lock is held.
+	link(p *peer)
+	// transfer sends a snapshot of the leader g to a member in the background, and then calls done.
+	transfer(ctx context.Context, g *Group, l *leadership, to uint64, done func(error))
+}
+
+// system is the environment of a real process.
+type system struct{ host *Host }
+
+func (*system) now() time.Time { return time.Now() }
+
+func (*system) random() uint64 { return rand.Uint64() }
+
+func (*system) after(d time.Duration, f func()) func() bool { return time.AfterFunc(d, f).Stop }
+
+func (*system) spawn(_ name, f func()) { go f() }
+
+func (*system) await(_ name, done <-chan struct{}) { <-done }
+
+func (s *system) link(p *peer) { s.host.running.Go(p.sendLoop) }
+
+func (s *system) transfer(ctx context.Context, g *Group, l *leadership, to uint64, done func(error)) {
+	g.transfers.Go(func() {
+		err := g.sendSnapshot(ctx, l, to)
+		if err != nil {
+			s.host.sleep(ctx, 1) // the leader tries again as soon as it hears of the failure
+		}
+		done(err)
+	})
+}
+
+// A disk is the ordered store that holds the logs. Batches become durable in the order in which
+// they were committed, so a synced one makes all earlier ones durable too.
+type disk interface {
+	newBatch() *pebble.Batch
+	commit(b *pebble.Batch, options *pebble.WriteOptions) error
+	// read passes a key's value to use, which must not keep it.
+	read(key []byte, use func(value []byte)) error
+	// scan visits the keys from lower up to but not including upper, in order, until visit fails.
+	// It must not keep the key or the value.
+	scan(lower, upper []byte, visit func(key, value []byte) error) error
+}
+
+// pebbleDisk is the disk of a real process.
+type pebbleDisk struct{ db *pebble.DB }
+
+func (d pebbleDisk) newBatch() *pebble.Batch { return d.db.NewBatch() }
+
+func (pebbleDisk) commit(b *pebble.Batch, options *pebble.WriteOptions) error {
+	return b.Commit(options)
+}
+
+func (d pebbleDisk) read(key []byte, use func([]byte)) error {
+	value, closer, err := d.db.Get(key)
+	if err != nil {
+		return err
+	}
+	use(value)
+	return closer.Close()
+}
+
+func (d pebbleDisk) scan(lower, upper []byte, visit func(key, value []byte) error) error {
+	iter, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for iter.First(); iter.Valid() && err == nil; iter.Next() {
+		var value []byte
+		if value, err = iter.ValueAndErr(); err == nil {
+			err = visit(iter.Key(), value)
+		}
+	}
+	return errors.Join(err, iter.Close())
+}

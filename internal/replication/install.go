@@ -1,0 +1,79 @@
+package replication
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+func (r *replica) admitSnapshot(a *arrival) bool {
+	if r.node == nil || a.message.GetTerm() < r.term || r.goesBack(a) {
+		return false
+	}
+	r.nodes[a.header.Envelope.From] = a.header.From
+	return r.admit(a.header.Envelope, a.message)
+}
+
+// goesBack reports whether a snapshot is too old to follow an install that was cut short. That one
+// may have removed what an Effect before it needs, or have left a later checkpoint.
+func (r *replica) goesBack(a *arrival) bool {
+	record, index := r.log.record, a.message.GetSnapshot().GetMetadata().GetIndex()
+	if record.Installing == nil {
+		return false
+	}
+	if m, ok := r.machine.(Checkpointer); ok && index < m.Durable() {
+		return true
+	}
+	return index < record.FloorIndex && !bytes.Equal(a.header.State, record.Installing)
+}
+
+// offer gives a staged snapshot to the Raft node, which decides whether it is needed.
+func (r *replica) offer(a *arrival) {
+	r.flushAll()
+	if r.admitSnapshot(a) {
+		r.arrived = a
+		r.step(a.message)
+		r.flush()
+		r.arrived = nil
+	}
+}
+
+// install empties the replica on disk, replaces its data, and only then stores where its log
+// starts. After a crash in between it waits for another snapshot, and votes as if it had this one.
+func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
+	header, staged := r.arrived.header, r.arrived.staged
+	at := position{snapshot.GetTerm(), snapshot.GetIndex()}
+	floor := later(at, r.log.floor())
+	r.write(pebble.Sync, func(b *pebble.Batch) {
+		r.log.hard = hardState{term: hard.term, vote: hard.vote}
+		if !r.log.empty() {
+			// The leader counts on the entries that go here, and forgets them only in a new term.
+			r.log.hard = hardState{term: hard.term + 1}
+		}
+		r.log.truncate(b, r.log.last().index)
+		r.log.record = &wire.Record{Installing: append([]byte{}, header.State...), FloorTerm: floor.term, FloorIndex: floor.index}
+		r.log.putRecord(b)
+	})
+
+	r.arrived.staged = nil
+	if err := staged.Install(snapshot.GetIndex()); err != nil {
+		must(fmt.Errorf("install a snapshot: %w", err))
+	}
+	r.syncData()
+
+	r.write(pebble.Sync, func(b *pebble.Batch) {
+		r.log.record = recordAt(at, header.Roster, header.State)
+		if at.before(floor) {
+			r.log.record.FloorTerm, r.log.record.FloorIndex = floor.term, floor.index
+		}
+		r.log.hard, r.log.applied = hard, snapshot.GetIndex()
+		r.log.putRecord(b)
+	})
+	r.abandonProposals(errors.New("a snapshot replaced the log"))
+	r.rosterChanged()
+}
