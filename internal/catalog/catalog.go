@@ -54,6 +54,8 @@ type Catalog struct {
 	jobs   map[uint64]*pb.JobRecord
 	tables *btree.BTreeG[*pb.TableRecord] // by id
 	shards *btree.BTreeG[*pb.Shard]       // by start key
+	// abandoned holds, by job, the tables that had failed when it was cancelled.
+	abandoned map[uint64][]*pb.TableRecord
 
 	// Indexes, rebuilt from the records above.
 	nodeList   []*pb.NodeRecord // by name
@@ -85,6 +87,7 @@ func New() *Catalog {
 		tables:     btree.NewG(degree, func(a, b *pb.TableRecord) bool { return a.Id < b.Id }),
 		shards:     btree.NewG(degree, func(a, b *pb.Shard) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
 		names:      btree.NewG(degree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
+		abandoned:  map[uint64][]*pb.TableRecord{},
 		shardByID:  map[uint64]*pb.Shard{},
 		jobByID:    map[string]*pb.JobRecord{},
 		holdings:   map[string]*Holding{},
@@ -110,8 +113,15 @@ func (c *Catalog) NamesRevision() uint64 { return c.header.NamesRevision }
 // Apply carries out a batch, and returns for each command why it was refused, or nil.
 func (c *Catalog) Apply(index uint64, batch *pb.Batch) []error {
 	c.header.Revision, c.now = c.header.Leap+index, batch.UnixMs
-	errs := make([]error, len(batch.Commands))
-	for i, command := range batch.Commands {
+	if batch.Token != 0 {
+		return c.applyOnce(batch)
+	}
+	return c.applyAll(batch.Commands)
+}
+
+func (c *Catalog) applyAll(commands []*pb.Command) []error {
+	errs := make([]error, len(commands))
+	for i, command := range commands {
 		errs[i] = c.apply(command)
 	}
 	return errs

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -27,6 +29,7 @@ func (c *Catalog) Capture() func(io.Writer) error {
 	for _, job := range c.Jobs() {
 		records = append(records, &pb.Record{Kind: &pb.Record_Job{Job: proto.CloneOf(job)}})
 	}
+	abandoned := maps.Clone(c.abandoned)
 	tables, shards := c.tables.Clone(), c.shards.Clone()
 
 	return func(to io.Writer) (err error) {
@@ -39,6 +42,11 @@ func (c *Catalog) Capture() func(io.Writer) error {
 		}
 		for _, r := range records {
 			write(r)
+		}
+		for _, job := range slices.Sorted(maps.Keys(abandoned)) {
+			for _, t := range abandoned[job] {
+				write(&pb.Record{Kind: &pb.Record_AbandonedTable{AbandonedTable: t}})
+			}
 		}
 		tables.Ascend(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
 		shards.Ascend(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
@@ -66,6 +74,8 @@ func Read(from io.Reader) (*Catalog, error) {
 			c.putJob(k.Job)
 		case *pb.Record_Table:
 			c.addTable(k.Table)
+		case *pb.Record_AbandonedTable:
+			c.abandoned[k.AbandonedTable.Job] = append(c.abandoned[k.AbandonedTable.Job], k.AbandonedTable)
 		case *pb.Record_Shard:
 			c.putShard(k.Shard)
 		case *pb.Record_End:

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -51,26 +52,37 @@ func (c *Catalog) laterSpan(job *pb.JobRecord) keys.Span {
 	return keys.TablesSpan(job.FirstTable, c.header.LastTable+1-job.FirstTable)
 }
 
-// Dropped counts the tables of a job that has succeeded which have been dropped since.
-func (c *Catalog) Dropped(job *pb.JobRecord) int64 {
-	dropped := job.Tables
-	for t := range c.TablesIn(c.laterSpan(job)) {
-		if t.Job == job.Number && t.State != pb.TableRecord_DROPPING {
-			dropped--
+// TablesOf yields the tables that a job restores or has restored, in id order.
+func (c *Catalog) TablesOf(job *pb.JobRecord) iter.Seq[*pb.TableRecord] {
+	return func(yield func(*pb.TableRecord) bool) {
+		c.tables.AscendGreaterOrEqual(&pb.TableRecord{Id: job.FirstTable}, func(t *pb.TableRecord) bool {
+			return t.Job != job.Number || yield(t)
+		})
+	}
+}
+
+// DroppedOrRenamed counts the tables that a job has restored and that no longer have the name that it gave them.
+func (c *Catalog) DroppedOrRenamed(job *pb.JobRecord) int64 {
+	gone := job.TablesDone
+	for t := range c.TablesOf(job) {
+		if t.State == pb.TableRecord_READY && (t.Version == 0 || t.Name == t.RestoredName) {
+			gone--
 		}
 	}
-	return dropped
+	return gone
 }
+
+// Abandoned returns the tables that had failed when a job was cancelled. The slice never changes.
+func (c *Catalog) Abandoned(job *pb.JobRecord) []*pb.TableRecord { return c.abandoned[job.Number] }
 
 // Unpublished returns a job's tables that are restoring or have failed, and its unpublished shards.
 func (c *Catalog) Unpublished(job *pb.JobRecord) (tables []*pb.TableRecord, shards []*pb.Shard) {
-	span := c.laterSpan(job)
-	for t := range c.TablesIn(span) {
-		if t.Job == job.Number && (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) {
+	for t := range c.TablesOf(job) {
+		if t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED {
 			tables = append(tables, t)
 		}
 	}
-	for s := range c.ShardsIn(span) {
+	for s := range c.ShardsIn(c.laterSpan(job)) {
 		if s.Job == job.Number && !s.Published {
 			shards = append(shards, s)
 		}
@@ -116,6 +128,7 @@ func (c *Catalog) forgetJobs() {
 	for _, job := range done[:max(0, len(done)-KeptJobs)] {
 		delete(c.jobs, job.Number)
 		delete(c.jobByID, job.Id)
+		delete(c.abandoned, job.Number)
 	}
 }
 
@@ -182,11 +195,16 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 
 // cancel keeps the job's published tables and removes the rest. No shard
 // holds data of both kinds, because a shard's tables are published together.
+// The failed ones are remembered, since the operator must restore them from elsewhere.
 func (c *Catalog) cancel(job *pb.JobRecord) {
 	tables, shards := c.Unpublished(job)
 	for _, t := range tables {
 		c.deleteTable(t)
+		if t.State == pb.TableRecord_FAILED {
+			c.abandoned[t.Job] = append(c.abandoned[t.Job], t)
+		}
 	}
+	job.Claims = nil
 	for _, s := range shards {
 		c.unseal(job, s)
 		c.deleteShard(s.Id)

@@ -112,7 +112,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 		return nil
 	}
 	for _, t := range tables {
-		c.editTable(t, func(t *pb.TableRecord) { t.State = pb.TableRecord_READY })
+		c.editTable(t, func(t *pb.TableRecord) { t.State, t.OpenedMs = pb.TableRecord_READY, c.now })
 	}
 	for _, s := range unit {
 		s = proto.CloneOf(s)

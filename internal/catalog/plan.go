@@ -11,11 +11,11 @@ import (
 	"github.com/longshore-db/longshore/internal/plan"
 )
 
-// A job's plan is written in two phases: openJob reserves its ids in one small
+// A job's plan is written in two phases: openJob reserves its ids and names in one
 // write, then addTables and addShards fill them in, batch by batch, in order.
 
 func (c *Catalog) openJob(cmd *pb.OpenJob) error {
-	if err := c.checkNoClaims(); err != nil {
+	if err := c.checkNoJobClaimsAll(); err != nil {
 		return err
 	}
 	job, h := cmd.Job, c.header
@@ -36,7 +36,7 @@ func (c *Catalog) openJob(cmd *pb.OpenJob) error {
 }
 
 // addTables claims names. They are free: the job checked them, and nothing
-// else may claim a name until it has written them all.
+// else may take one of them until it has written them all.
 func (c *Catalog) addTables(cmd *pb.AddTables) error {
 	job, err := c.running(cmd.Job)
 	if err != nil {
@@ -49,6 +49,9 @@ func (c *Catalog) addTables(cmd *pb.AddTables) error {
 		t.Id, t.Job = job.FirstTable+uint64(job.TablesWritten), job.Number
 		c.addTable(t)
 		job.TablesWritten++
+	}
+	if job.TablesWritten == job.Tables {
+		job.Claims = nil
 	}
 	c.header.NamesRevision = c.header.Revision
 	return nil

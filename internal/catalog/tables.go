@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,8 +15,6 @@ import (
 const (
 	// createBlock is how many created tables share one new shard's range of ids.
 	createBlock = 1 << 20
-	// keptChanges is how many table changes are remembered by their tokens.
-	keptChanges = 4096
 )
 
 // Table returns a table's record, or nil.
@@ -58,12 +55,8 @@ func (c *Catalog) TablesIn(span keys.Span) iter.Seq[*pb.TableRecord] {
 
 // Changed returns the table that the change with this token applied to, if it has.
 func (c *Catalog) Changed(token uint64) (table uint64, ok bool) {
-	for _, change := range slices.Backward(c.header.Answers) {
-		if change.Token == token {
-			return change.Table, true
-		}
-	}
-	return 0, false
+	answer := c.Answer(token)
+	return answer.GetTable(), answer.GetTable() != 0
 }
 
 func (c *Catalog) addTable(t *pb.TableRecord) {
@@ -92,26 +85,7 @@ func (c *Catalog) checkFree(text string) error {
 	if c.Named(text) != nil {
 		return fmt.Errorf("table %q already exists; drop it or choose another name", text)
 	}
-	return c.checkNoClaims()
-}
-
-// MayClaim reports whether a job exists that has yet to write its tables, and may have one of this name.
-func (c *Catalog) MayClaim(text string) bool {
-	for _, job := range c.unfinished {
-		if job.TablesWritten < job.Tables && strings.HasPrefix(text, job.Request.GetPrefix()) {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *Catalog) checkNoClaims() error {
-	for _, job := range c.unfinished {
-		if job.TablesWritten < job.Tables {
-			return fmt.Errorf("job %s is claiming its table names: %w", job.Id, ErrBusy)
-		}
-	}
-	return nil
+	return c.CheckUnclaimed(text)
 }
 
 func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
@@ -119,9 +93,12 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 	if _, repeated := c.Changed(r.Token); repeated {
 		return nil
 	}
+	if c.Answer(r.Token) != nil {
+		return ErrAnswered
+	}
 	if r.Since < c.header.ForgottenRevision {
-		return fmt.Errorf("outcome unknown: over %d other table changes were made while this one was tried; "+
-			"`longshore tables` shows whether it was made", keptChanges)
+		return fmt.Errorf("%w: over %d other commands were answered while this one was tried; "+
+			"`longshore tables` shows whether it was carried out", ErrForgotten, keptAnswers)
 	}
 	var (
 		id  uint64
@@ -135,10 +112,7 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 	if err != nil {
 		return err
 	}
-	h := c.header
-	if h.Answers = append(h.Answers, &pb.Answer{Token: r.Token, Table: id, Revision: h.Revision}); len(h.Answers) > keptChanges {
-		h.ForgottenRevision, h.Answers = h.Answers[0].Revision, h.Answers[1:]
-	}
+	c.recordAnswer(&pb.Answer{Token: r.Token, Table: id})
 	return nil
 }
 
@@ -203,6 +177,9 @@ func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
 	} else {
 		if err := c.checkFree(r.NewName); err != nil {
 			return 0, err
+		}
+		if t.Job != 0 && t.Version == 0 {
+			t.RestoredName = t.Name
 		}
 		t.State, t.NewName = pb.TableRecord_RENAMING, r.NewName
 		t.Version++

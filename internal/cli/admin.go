@@ -65,7 +65,7 @@ type persistent struct{ *rpc.Leader }
 func (p persistent) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	for {
 		err := p.Leader.Invoke(ctx, method, request, reply, options...)
-		if !unavailable(err) || !parallel.Sleep(ctx, retryPause) {
+		if status.Code(err) != codes.Unavailable || !parallel.Sleep(ctx, retryPause) {
 			return err
 		}
 	}
@@ -85,15 +85,42 @@ func ask[Request, Reply any](ctx context.Context, timeout time.Duration, call me
 	return call(ctx, request)
 }
 
+// reach fails unless a coordinator leads within reachTimeout.
+func (a *admin) reach(ctx context.Context) error {
+	_, err := ask(ctx, reachTimeout, a.ListJobs, &api.ListJobsRequest{From: math.MaxUint64})
+	return err
+}
+
 // await makes a call that may take long. It fails if the cluster is unavailable from the start, and
-// otherwise outlasts any outage, since the call may already have had its effect.
+// otherwise outlasts any outage.
 func await[Request, Reply any](ctx context.Context, a *admin, call method[Request, Reply], request Request) (Reply, error) {
-	if _, err := ask(ctx, reachTimeout, a.ListJobs, &api.ListJobsRequest{From: math.MaxUint64}); err != nil {
+	if err := a.reach(ctx); err != nil {
 		var none Reply
 		return none, err
 	}
 	return call(ctx, request)
 }
+
+// change is await for a call that changes something. Only the cluster's own refusal shows that nothing
+// happened. After any other failure the error says that the outcome is unknown, and ends with check,
+// which tells the user how to find out.
+func change[Request, Reply any](ctx context.Context, a *admin, call method[Request, Reply], request Request, check string) (Reply, error) {
+	var none Reply
+	if err := a.reach(ctx); err != nil {
+		return none, err
+	}
+	reply, err := call(ctx, request)
+	switch {
+	case err == nil || api.FailureOf(err) != nil && status.Code(err) != codes.Unavailable:
+		return reply, err
+	case ctx.Err() != nil:
+		return none, fmt.Errorf("outcome unknown: interrupted before the cluster answered; %s", check)
+	}
+	return none, fmt.Errorf("outcome unknown: %w; %s", err, check)
+}
+
+// checkJobs is the advice after a submit whose outcome is unknown.
+const checkJobs = "`longshore jobs` shows whether the job started"
 
 // collect returns all of a stream's messages. It starts again if the leader changes midway, so that
 // the result is never a part of the whole.

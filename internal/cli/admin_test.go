@@ -22,7 +22,7 @@ var errBroken = status.Error(codes.Unavailable, "connection lost")
 
 func TestRestoreRepeatsItsRequestAndOutlastsTrouble(t *testing.T) {
 	f := newFakeAdmin(t,
-		api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "lost the lead"),
+		api.Errorf(api.Reason_REASON_UNAVAILABLE, "lost the lead"),
 		&api.RestoreResponse{Job: jobIn("running", "")},
 		errBroken, api.NotLeader(""), api.Errorf(api.Reason_REASON_UNAVAILABLE, "catching up"),
 		jobIn("paused", "the store is down"),
@@ -44,6 +44,14 @@ func TestRestoreRepeatsItsRequestAndOutlastsTrouble(t *testing.T) {
 	if want.Token == 0 || !proto.Equal(f.requests[0], want) || !proto.Equal(f.requests[1], want) {
 		t.Errorf("sent %v, want %v twice", f.requests[:2], want)
 	}
+}
+
+func TestACommandThatCannotTellItsOutcomeSaysSo(t *testing.T) {
+	broken := status.Error(codes.Internal, "stream terminated")
+	f := newFakeAdmin(t, broken, broken, api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "not finished"))
+	f.run(t, "restore", "/b").want(1, "outcome unknown", "longshore jobs")
+	f.run(t, "job", "cancel", "monday").want(1, "outcome unknown", "longshore job show monday")
+	f.run(t, "job", "pause", "monday").want(1, "not finished")
 }
 
 func TestOnlySuccessExitsWithZero(t *testing.T) {
@@ -89,7 +97,7 @@ func TestSteeringAJob(t *testing.T) {
 		{Id: "monday", Action: api.ControlJobRequest_ACTION_LIMIT, RateLimit: 2e6},
 		{Id: "monday", Action: api.ControlJobRequest_ACTION_FIRST, First: []string{"a*", "b"}},
 	} {
-		if !proto.Equal(f.requests[i], want) {
+		if want.Token = f.requests[i].(*api.ControlJobRequest).Token; want.Token == 0 || !proto.Equal(f.requests[i], want) {
 			t.Errorf("sent %v, want %v", f.requests[i], want)
 		}
 	}

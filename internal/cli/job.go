@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ func newJobCommand(env *environment) *cobra.Command {
 	}
 	command.AddCommand(
 		newJobShowCommand(env),
+		newJobTablesCommand(env),
 		newJobWaitCommand(env),
 		env.controlsJob(&api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_PAUSE}, &cobra.Command{
 			Use:     "pause ID",
@@ -106,8 +108,8 @@ func newJobFirstCommand(env *environment) *cobra.Command {
 // controlsJob makes command send request for the job that its first argument names.
 func (env *environment) controlsJob(request *api.ControlJobRequest, command *cobra.Command) *cobra.Command {
 	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
-		request.Id = args[0]
-		job, err := await(ctx, a, a.ControlJob, request)
+		request.Id, request.Token = args[0], rand.Uint64()
+		job, err := change(ctx, a, a.ControlJob, request, "`"+env.jobCommand("show", &api.Job{Id: args[0]})+"` shows whether the job was changed")
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ func summarizeJob(job *api.Job) facts {
 	if job.Reason != "" {
 		f.add("Reason", "%s", job.Reason)
 	}
+	summarizeRecord(&f, job)
 	tables := fmt.Sprintf("%s of %s", units.Count(job.TablesDone), units.Count(job.Tables))
 	if job.TablesFailed > 0 {
 		tables += fmt.Sprintf("; %s failed", units.Count(job.TablesFailed))

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,16 +37,16 @@ func newNodeCommand(env *environment) *cobra.Command {
 // changesNode returns a RunE that repeats an action until the node holds no replica.
 func (env *environment) changesNode(action api.ChangeNodeRequest_Action, done string) func(*cobra.Command, []string) error {
 	return env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
-		name, request := args[0], &api.ChangeNodeRequest{Action: action, Name: args[0]}
-		reply, err := await(ctx, a, a.ChangeNode, request)
+		name, request := args[0], &api.ChangeNodeRequest{Action: action, Name: args[0], Token: rand.Uint64()}
+		reply, err := change(ctx, a, a.ChangeNode, request, "`longshore nodes` shows the state of "+printable(name))
 		for said := (time.Time{}); err == nil && reply.ReplicasLeft > 0; {
 			if time.Since(said) > pollTimeout {
 				env.logf("%s still holds %s.", printable(name), counted(reply.ReplicasLeft, "replica"))
 				said = time.Now()
 			}
 			parallel.Sleep(ctx, retryPause)
-			if reply, err = a.ChangeNode(ctx, request); err != nil && ctx.Err() != nil {
-				return fmt.Errorf("stopped waiting for %s, whose replicas go on moving; repeat the command to finish", name)
+			if reply, err = a.ChangeNode(ctx, request); err != nil {
+				return fmt.Errorf("stopped waiting for %s, whose replicas go on moving; repeat the command to finish: %w", name, err)
 			}
 		}
 		if err != nil {

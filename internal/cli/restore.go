@@ -67,17 +67,25 @@ attaches to its unfinished job.`,
 }
 
 func (env *environment) restore(ctx context.Context, a *admin, request *api.RestoreRequest, flags followFlags) error {
-	reply, err := await(ctx, a, a.Restore, request)
-	if err != nil {
-		return submitError(ctx, err)
-	}
-	if reply.Job == nil {
+	if request.DryRun {
+		reply, err := await(ctx, a, a.Restore, request)
+		if err != nil {
+			return err
+		}
 		return env.printPlan(reply.Plan)
 	}
-	job, verb := reply.Job, "Started"
-	if reply.Attached {
-		verb = "Attached to"
+	reply, err := change(ctx, a, a.Restore, request, checkJobs)
+	if err != nil {
+		return err
 	}
-	env.logf("%s job %s: %s, %s.", verb, printable(job.Id), counted(job.Tables, "table"), units.Size(job.Bytes))
+	job := reply.Job
+	switch id, tables, size := printable(job.Id), counted(job.Tables, "table"), units.Size(job.Bytes); {
+	case job.Repeated:
+		env.logf("Job %s ended at %s. This command restored nothing, and any writes made since are still in the tables.", id, date(job.EndedUnixMs))
+	case reply.Attached:
+		env.logf("Attached to job %s: %s, %s. It keeps its own limit and order.", id, tables, size)
+	default:
+		env.logf("Started job %s: %s, %s.", id, tables, size)
+	}
 	return env.follow(ctx, a, job, flags)
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 
 	"github.com/spf13/cobra"
@@ -51,11 +50,7 @@ func (env *environment) changesTable(action api.ChangeTableRequest_Action, done 
 			return err
 		}
 		request.Since = cluster.Revision
-		// From here on the change may have been made, so it outlasts any outage.
-		if _, err := a.ChangeTable(ctx, request); err != nil {
-			if ctx.Err() != nil {
-				return errors.New("interrupted before the cluster answered; `longshore tables` shows whether the change was made")
-			}
+		if _, err := change(ctx, a, a.ChangeTable, request, "`longshore tables` shows whether the change was made"); err != nil {
 			return err
 		}
 		return env.result(result, "%s %s.", done, printable(subject))

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 	"time"
 	"unicode"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/restore"
@@ -42,6 +45,7 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 		describe = l.describeBackup
 	}
 	status := describe(job)
+	status.Digest, status.EndedUnixMs, status.Selection = hex.EncodeToString(job.Digest), job.EndedMs, job.Selection
 	status.Reason, status.Bottleneck = sendable(status.Reason), sendable(status.Bottleneck)
 	return status
 }
@@ -54,7 +58,12 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 	if run := l.runs[job.Number]; run != nil {
 		notes = run.notes
 	}
-	return restore.Progress(l.view, job, notes)
+	status := restore.Progress(l.view, job, notes)
+	if job.State == pb.JobRecord_CANCELLED && job.TablesFailed > 0 {
+		status.Reason = fmt.Sprintf("%d of %d tables had failed: %s; `longshore job tables %s --failed` lists them",
+			job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id)
+	}
+	return status
 }
 
 // job returns the confirmed leader and one of its jobs.
@@ -63,12 +72,17 @@ func (c *coordinator) job(ctx context.Context, id string) (*leader, *pb.JobRecor
 	if err != nil {
 		return nil, nil, err
 	}
+	job, err := l.jobNamed(id)
+	return l, job, err
+}
+
+func (l *leader) jobNamed(id string) (*pb.JobRecord, error) {
 	defer l.rlock()()
 	job := l.view.JobNamed(id)
 	if job == nil {
-		return nil, nil, api.Errorf(api.Reason_REASON_NO_SUCH_JOB, "no such job %q; `longshore jobs` lists them", id)
+		return nil, api.Errorf(api.Reason_REASON_NO_SUCH_JOB, "no such job %q; `longshore jobs` lists them", id)
 	}
-	return l, job, nil
+	return job, nil
 }
 
 // GetJob implements api.AdminServer.
@@ -114,30 +128,53 @@ func (l *leader) describeJobs(from uint64) *api.ListJobsResponse {
 
 // ControlJob implements api.AdminServer.
 func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) (*api.Job, error) {
-	l, job, err := c.job(ctx, r.Id)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if job.Backup != nil {
-		return l.controlBackup(ctx, job, r)
-	}
-	if r.Action == api.ControlJobRequest_ACTION_RESUME {
-		if err := l.informed(ctx); err != nil {
+	r.Token = tokenOrNew(r.Token)
+	return once(ctx, l, r.Token, func() (*api.Job, error) {
+		job, err := l.jobNamed(r.Id)
+		if err != nil {
 			return nil, err
 		}
+		if job.Backup != nil {
+			return l.controlBackup(ctx, job, r)
+		}
+		return l.controlRestore(ctx, job, r)
+	})
+}
+
+func (l *leader) controlRestore(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) (*api.Job, error) {
+	var err error
+	switch r.Action {
+	case api.ControlJobRequest_ACTION_RESUME:
+		err = l.informed(ctx)
+	case api.ControlJobRequest_ACTION_FIRST:
+		err = l.awaitPlan(ctx, job)
 	}
-	commands, err := l.control(job, r)
 	if err == nil {
-		err = l.propose(commands...)
+		err = l.changeOnce(r.Token, func() ([]*pb.Command, error) { return l.control(job, r) })
 	}
 	defer l.lock()()
 	if job.State == pb.JobRecord_RUNNING {
 		l.startRun(job.Number, nil)
 	}
 	if err != nil {
-		return nil, refusal(err)
+		return nil, err
 	}
 	return l.describe(job), nil
+}
+
+// awaitPlan waits until a job's shards exist, so that there is something to reorder.
+func (l *leader) awaitPlan(ctx context.Context, job *pb.JobRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, changePatience)
+	defer cancel()
+	err := l.await(ctx, func() bool { return catalog.Planned(job) || job.State != pb.JobRecord_RUNNING })
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("job %s has not finished its plan; `longshore job show %[1]s` says why", job.Id)
+	}
+	return err
 }
 
 func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {
@@ -150,6 +187,9 @@ func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Com
 		if err != nil {
 			return nil, invalid(err)
 		}
+		if err := globs.CheckMatched(namesOf(l.view.Catalog, job)); err != nil {
+			return nil, fmt.Errorf("%w in job %s", err, job.Id)
+		}
 		command, matched := restore.First(l.view, job, globs.Match)
 		if !matched {
 			return nil, fmt.Errorf("no table that job %s has yet to restore matches %q", job.Id, r.First)
@@ -157,6 +197,17 @@ func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Com
 		return []*pb.Command{command}, nil
 	}
 	return plainControl(job, r)
+}
+
+// namesOf yields the names of a job's tables, both with its prefix and without.
+func namesOf(c *catalog.Catalog, job *pb.JobRecord) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for t := range c.TablesOf(job) {
+			if !yield(t.Name) || !yield(strings.TrimPrefix(t.Name, job.Request.Prefix)) {
+				return
+			}
+		}
+	}
 }
 
 func plainControl(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {

@@ -145,7 +145,12 @@ func (l *leader) NodeChanged(name string) {
 
 // commit applies commands as one log entry, and returns why each was refused, or nil.
 func (l *leader) commit(commands []*pb.Command) ([]error, error) {
-	entry, err := proto.Marshal(&pb.Batch{UnixMs: time.Now().UnixMilli(), Commands: commands})
+	return l.commitBatch(&pb.Batch{Commands: commands})
+}
+
+func (l *leader) commitBatch(batch *pb.Batch) ([]error, error) {
+	batch.UnixMs = time.Now().UnixMilli()
+	entry, err := proto.Marshal(batch)
 	if err != nil {
 		return nil, err
 	}
@@ -162,8 +167,12 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 }
 
 // propose commits commands, and fails if any was refused.
-func (l *leader) propose(commands ...*pb.Command) error {
-	refusals, err := l.commit(commands)
+func (l *leader) propose(commands ...*pb.Command) error { return l.proposeOnce(0, commands...) }
+
+// proposeOnce is propose for a try of the operator's command with this token. It fails with
+// catalog.ErrAnswered if another try has been applied or refused.
+func (l *leader) proposeOnce(token uint64, commands ...*pb.Command) error {
+	refusals, err := l.commitBatch(&pb.Batch{Token: token, Commands: commands})
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,13 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 		}
 		return &api.ChangeNodeResponse{}, unknownName(r.Name, err)
 	}
-	if err := l.setNodeState(r.Name, pb.NodeRecord_DRAINING); err != nil {
+	r.Token = tokenOrNew(r.Token)
+	_, err = once(ctx, l, r.Token, func() (any, error) {
+		return nil, l.changeOnce(r.Token, func() ([]*pb.Command, error) {
+			return []*pb.Command{nodeStateCommand(r.Name, pb.NodeRecord_DRAINING)}, nil
+		})
+	})
+	if err != nil {
 		return nil, err
 	}
 	unlock := l.rlock()
@@ -95,7 +101,11 @@ func (l *leader) isNode(name string) bool {
 }
 
 func (l *leader) setNodeState(name string, state pb.NodeRecord_State) error {
-	return refusal(l.propose(&pb.Command{Kind: &pb.Command_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}}))
+	return refusal(l.propose(nodeStateCommand(name, state)))
+}
+
+func nodeStateCommand(name string, state pb.NodeRecord_State) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_SetNodeState{SetNodeState: &pb.SetNodeState{Name: name, State: state}}}
 }
 
 // Recover implements api.AdminServer. Any coordinator can give up on another

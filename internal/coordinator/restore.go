@@ -1,12 +1,9 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -37,11 +34,11 @@ func (c *coordinator) Restore(ctx context.Context, r *api.RestoreRequest) (*api.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
-	response, err := l.submit(ctx, r, submitted)
-	if l.ctx.Err() != nil {
-		return nil, l.notLeader()
+	if r.DryRun {
+		response, err := l.submit(ctx, r, submitted)
+		return response, l.explain(ctx, err)
 	}
-	return response, refusal(err)
+	return once(ctx, l, r.Token, func() (*api.RestoreResponse, error) { return l.submit(ctx, r, submitted) })
 }
 
 func checkRestore(r *api.RestoreRequest) (err error) {
@@ -51,14 +48,12 @@ func checkRestore(r *api.RestoreRequest) (err error) {
 	if r.ShardSize < 0 || r.RateLimit < 0 {
 		return errors.New("sizes and rates cannot be negative")
 	}
-	if r.Token == 0 {
-		r.Token = rand.Uint64() | 1
-	}
+	r.Token = tokenOrNew(r.Token)
 	return checkJobID(r.Id)
 }
 
 func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted time.Time) (*api.RestoreResponse, error) {
-	if response, err := l.attach(ctx, r); response != nil || err != nil {
+	if response, err := l.attach(r, func() ([]byte, error) { return l.rootDigest(ctx, r.Url) }); response != nil || err != nil {
 		return response, err
 	}
 	m, nodes, err := l.inspect(ctx, r)
@@ -76,11 +71,14 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 
 	l.planning.Lock()
 	defer l.planning.Unlock()
-	if response, err := l.attach(ctx, r); response != nil || err != nil {
+	if response, err := l.attach(r, func() ([]byte, error) { return m.Digest[:], nil }); response != nil || err != nil {
 		return response, err
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
-	job.SubmittedMs = submitted.UnixMilli()
+	job.SubmittedMs, job.Claims = submitted.UnixMilli(), catalog.Claims(r.Prefix, m.Tables)
 	p, err := l.openJob(r, job, m)
 	if err != nil {
 		return nil, err
@@ -113,7 +111,7 @@ func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.M
 		return nil, err
 	}
 	job.ExemptNodes = p.absent
-	return p, l.propose(&pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: namesRevision}}})
+	return p, l.proposeOnce(r.Token, &pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: namesRevision}}})
 }
 
 // inspect reads and splits the manifest while every node tries the backup. It
@@ -146,79 +144,7 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifes
 	return m, nodes, err
 }
 
-// attach returns the job that the request repeats, or nil if it is a new one.
-func (l *leader) attach(ctx context.Context, r *api.RestoreRequest) (*api.RestoreResponse, error) {
-	unlock := l.rlock()
-	job, err := l.findJob(r)
-	unlock()
-	if job == nil || err != nil {
-		return nil, err
-	}
-	if r.DryRun {
-		return nil, fmt.Errorf("job %s already restores this; `longshore job show %s` describes it", job.Id, job.Id)
-	}
-	own := job.Request.Token == r.Token
-	if !own {
-		if err := l.checkSameBackup(ctx, job, r.Url); err != nil {
-			return nil, err
-		}
-	}
-	defer l.rlock()()
-	if !own && job.State == pb.JobRecord_SUCCEEDED {
-		if dropped := l.view.Dropped(job); dropped > 0 {
-			return nil, fmt.Errorf("job %s succeeded, but %d of its %d tables have been dropped since; choose another --id to restore them again",
-				job.Id, dropped, job.Tables)
-		}
-	}
-	return &api.RestoreResponse{Job: l.describe(job), Attached: !own}, nil
-}
-
-// checkSameBackup refuses to answer with a job that restores an earlier backup at url. An unfinished job can be
-// followed while its store is down, but a success is repeated only if the backup is the same or gone.
-func (l *leader) checkSameBackup(ctx context.Context, job *pb.JobRecord, url string) error {
-	unlock := l.rlock()
-	succeeded := job.State == pb.JobRecord_SUCCEEDED
-	unlock()
-	if !succeeded {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, 2*time.Second)
-		defer cancel()
-	}
-	switch digest, err := l.rootDigest(ctx, url); {
-	case err == nil && !bytes.Equal(digest, job.Digest):
-		return fmt.Errorf("job %s restores another backup that was at this URL; choose another --id", job.Id)
-	case err != nil && succeeded && !errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("cannot tell whether job %s restored the backup that is now at this URL; `longshore job show %s` describes it: %w", job.Id, job.Id, err)
-	}
-	return nil
-}
-
-// findJob returns the job with the request's token or id or, if it has no id,
-// an unfinished job for the same tables.
-func (l *leader) findJob(r *api.RestoreRequest) (*pb.JobRecord, error) {
-	if job := l.view.JobNamed(r.Id); job != nil {
-		if !sameRestore(job.Request, r) {
-			return nil, fmt.Errorf("job %s exists with another backup or selection; choose another --id", r.Id)
-		}
-		return job, nil
-	}
-	for _, job := range slices.Backward(l.view.Jobs()) {
-		unfinished := job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED
-		if job.Request.GetToken() == r.Token || r.Id == "" && unfinished && sameRestore(job.Request, r) {
-			return job, nil
-		}
-	}
-	return nil, nil
-}
-
-func sameRestore(a, b *api.RestoreRequest) bool {
-	same := func(a, b []string) bool {
-		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
-	}
-	return a != nil && a.Url == b.Url && a.Prefix == b.Prefix && same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
-}
-
-// checkNames refuses names that are taken or too long. Opening the job fails
+// checkNames refuses names that are taken, reserved or too long. Opening the job fails
 // if any name is claimed after the revision that it returns.
 func (l *leader) checkNames(prefix string, tables []backup.Table) (revision uint64, err error) {
 	unlock := l.rlock()
@@ -230,9 +156,14 @@ func (l *leader) checkNames(prefix string, tables []backup.Table) (revision uint
 		for _, t := range chunk {
 			if l.view.Named(prefix+t.Name) != nil {
 				taken = append(taken, fmt.Sprintf("%q", prefix+t.Name))
+			} else if err == nil {
+				err = l.view.CheckUnclaimed(prefix + t.Name)
 			}
 		}
 		unlock()
+		if err != nil {
+			return 0, errors.New(err.Error()) // final even if the catalog is only busy, as that can last
+		}
 		for _, t := range chunk {
 			if err := backup.CheckTableName(prefix + t.Name); err != nil {
 				return 0, fmt.Errorf("with --prefix: %w", err)

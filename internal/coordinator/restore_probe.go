@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,10 +21,33 @@ const probeTimeout = 45 * time.Second
 
 // survey is a probe put to live nodes: can you read this backup, or how fast?
 type survey struct {
-	waiting map[string]*session
-	errors  map[string]string
-	rate    float64 // summed over the nodes that have answered
-	done    parallel.Signal
+	order    *pb.Probe
+	chosen   func(node string) bool
+	waiting  map[string]*session // that the order was sent on
+	answered map[string]bool
+	errors   map[string]string
+	rate     float64 // summed over the nodes that have answered
+	done     parallel.Signal
+}
+
+func newSurvey(order *pb.Probe, chosen func(node string) bool) *survey {
+	return &survey{
+		order: order, chosen: chosen, done: parallel.NewSignal(),
+		waiting: map[string]*session{}, answered: map[string]bool{}, errors: map[string]string{},
+	}
+}
+
+// ask sends the probe on the session of each chosen node that has not answered. A node that has
+// reconnected is asked again, since losing its session proves nothing about its access to the store.
+func (p *survey) ask(sessions map[string]*session) {
+	maps.DeleteFunc(p.waiting, func(node string, s *session) bool { return sessions[node] != s })
+	for node, s := range sessions {
+		if p.chosen(node) && !p.answered[node] && p.waiting[node] == nil {
+			p.waiting[node] = s
+			s.probes = append(s.probes, p.order)
+			s.wake.Send()
+		}
+	}
 }
 
 // answer records a node's result. The survey may be nil, if it is over.
@@ -31,6 +55,7 @@ func (p *survey) answer(node string, result *pb.ProbeResult) {
 	if p == nil || p.waiting[node] == nil {
 		return
 	}
+	p.answered[node] = true
 	if p.rate += result.Rate; result.Error != "" {
 		p.errors[node] = result.Error
 	}
@@ -39,19 +64,15 @@ func (p *survey) answer(node string, result *pb.ProbeResult) {
 	}
 }
 
-// probeNodes fails, naming the nodes, unless every chosen one that stays live can carry out the probe.
-// It returns the sum of their rates.
+// probeNodes fails, naming the nodes, unless every chosen one that is live at the end has carried
+// out the probe. It returns the sum of their rates.
 func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(node string) bool) (rate float64, err error) {
 	order = proto.CloneOf(order)
 	order.Id = rand.Uint64()
 	unlock := l.lock()
-	p := &survey{waiting: maps.Clone(l.sessions), errors: map[string]string{}, done: parallel.NewSignal()}
-	maps.DeleteFunc(p.waiting, func(node string, _ *session) bool { return !chosen(node) })
+	p := newSurvey(order, chosen)
 	l.probes[order.Id] = p
-	for _, s := range p.waiting {
-		s.probes = append(s.probes, order)
-		s.wake.Send()
-	}
+	p.ask(l.sessions)
 	unlock()
 	defer func() {
 		defer l.lock()()
@@ -73,13 +94,14 @@ func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(no
 
 func (l *leader) checkProbe(p *survey, late bool) (over bool, err error) {
 	defer l.lock()()
-	for node, s := range p.waiting {
-		switch {
-		case l.sessions[node] != s:
-			delete(p.waiting, node)
-		case late:
+	p.ask(l.sessions)
+	if late {
+		for node := range p.waiting {
 			p.answer(node, &pb.ProbeResult{Error: "the store did not answer"})
 		}
+	}
+	if len(p.waiting)+len(p.answered) == 0 {
+		return true, errors.New("the nodes went away before any had tried the store; `longshore nodes` shows which are down")
 	}
 	if len(p.waiting) > 0 || len(p.errors) == 0 {
 		return len(p.waiting) == 0, nil

@@ -1,10 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,7 +17,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// changePatience is how long a table change waits for a shard that is down, before it says so.
+// changePatience is how long a table change waits for a shard that is down or busy, before it says so.
 const changePatience = 15 * time.Second
 
 // ChangeTable implements api.AdminServer.
@@ -37,40 +37,53 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 		r.Since = l.view.Revision()
 		unlock()
 	}
-	for began := time.Now(); ctx.Err() == nil; {
+	return once(ctx, l, r.Token, func() (*api.ChangeTableResponse, error) {
+		return &api.ChangeTableResponse{}, l.changeTable(ctx, r)
+	})
+}
+
+// changeTable begins a change unless an earlier try has, and waits until it is complete.
+func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) error {
+	var busy error // why the catalog last put the change off
+	for began := time.Now(); ctx.Err() == nil && l.ctx.Err() == nil; {
 		commands, done, stuck := l.nextChange(r)
-		switch {
+		switch obstacle := cmp.Or(stuck, busy); {
 		case done:
-			return &api.ChangeTableResponse{}, nil
-		case stuck != nil && time.Since(began) > changePatience:
-			return nil, refusal(stuck)
+			return nil
+		case obstacle != nil && time.Since(began) > changePatience:
+			return l.giveUpChange(r, obstacle)
 		case len(commands) > 0:
 			l.naming.RLock()
-			err := l.propose(commands...)
+			busy = l.propose(commands...)
 			l.naming.RUnlock()
-			if err == nil {
-				continue
+			switch {
+			case errors.Is(busy, catalog.ErrBusy), errors.Is(busy, catalog.ErrStale):
+				parallel.Sleep(ctx, 20*time.Millisecond)
+			case errors.Is(busy, catalog.ErrForgotten):
+				return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "%v", busy)
+			case busy != nil:
+				return busy
 			}
-			if !errors.Is(err, catalog.ErrBusy) && !errors.Is(err, catalog.ErrStale) {
-				return nil, refusal(err)
-			}
-			parallel.Sleep(ctx, 20*time.Millisecond)
 		default:
+			busy = nil
 			wait, cancel := context.WithTimeout(ctx, beat)
 			_ = l.await(wait, func() bool { return l.changeDone(r) }) // the next pass sees what happened
 			cancel()
 		}
-		if l.ctx.Err() != nil {
-			return nil, l.notLeader()
-		}
 	}
-	return nil, ctx.Err()
+	return context.Canceled
+}
+
+// giveUpChange refuses a change that has not begun. One that has cannot be taken back, and says so.
+func (l *leader) giveUpChange(r *api.ChangeTableRequest, obstacle error) error {
+	if l.answer(r.Token).GetTable() != 0 {
+		return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "not finished: the change has begun, and will complete by itself, but is held up: %v", obstacle)
+	}
+	return api.Errorf(api.Reason_REASON_REFUSED, "unavailable: %v; nothing was changed", obstacle)
 }
 
 func checkChange(r *api.ChangeTableRequest) error {
-	if r.Token == 0 {
-		r.Token = rand.Uint64() | 1
-	}
+	r.Token = tokenOrNew(r.Token)
 	switch r.Action {
 	case api.ChangeTableRequest_ACTION_CREATE, api.ChangeTableRequest_ACTION_DROP:
 		return backup.CheckTableName(r.Name)
@@ -106,11 +119,12 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 		if s.Published && v.Lost(s) && !s.Lost {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
 		} else if v.Down(s) && !s.Lost {
-			stuck = fmt.Errorf("unavailable: shard %d of table %q cannot commit (%s); bring its nodes back, "+
-				"or give them up with `longshore recover --gone NODE`, then repeat the command", s.Id, r.Name, v.Note(s))
+			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); bring its nodes back, "+
+				"or give them up with `longshore recover --gone NODE`", s.Id, r.Name, v.Note(s))
 		}
 	}
-	if !begun {
+	// A drop or rename that began now would hide its table until the shard is back.
+	if !begun && (stuck == nil || r.Action == api.ChangeTableRequest_ACTION_CREATE) {
 		change := &pb.ChangeTable{Request: r}
 		if r.Action == api.ChangeTableRequest_ACTION_CREATE {
 			change.Nodes = balance.NewRound(v).Team(0)

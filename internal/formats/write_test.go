@@ -153,7 +153,7 @@ func (c *cluster) change(model tables, action api.ChangeTableRequest_Action, nam
 // forceCheckpoint lengthens the catalog's log with changes that are refused, and compress well.
 func (c *cluster) forceCheckpoint() {
 	name := strings.Repeat("x", backup.MaxTableName)
-	request := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_RENAME, Name: name, NewName: name, Token: 1}
+	request := &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_RENAME, Name: name, NewName: name}
 	c.until("every coordinator has a checkpoint", func() bool {
 		for range 100 {
 			if _, err := c.admin.ChangeTable(c.ctx, request); api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_TABLE {

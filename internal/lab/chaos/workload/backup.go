@@ -22,7 +22,7 @@ func (w *Workload) backUp(ctx context.Context, random *rand.Rand) error {
 	if random.IntN(2) == 0 {
 		request.RateLimit = int64(float64(w.live.backup.Summary.StoredBytes) * 4 / w.config.Duration.Seconds())
 	}
-	err := Retry(ctx, func() error {
+	err := retryCommand(ctx, &request.Token, func() error {
 		_, err := w.Admin.Backup(ctx, request)
 		w.record.Addf(history.Note, "submit %s of %d tables: %v", request.Id, len(tables), err)
 		return err

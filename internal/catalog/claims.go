@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A job writes its tables in batches, and may be stuck between two of them for as long as its
+// manifest cannot be read. Until the last batch, hashes of its names in its record reserve those
+// names and no others.
+
+// maxClaims is the most hashes that fit one log entry. A larger job reserves every name.
+const maxClaims = 1_500_000
+
+// Claims returns the value of JobRecord.Claims for a job that restores tables under a prefix.
+func Claims(prefix string, tables []backup.Table) []uint64 {
+	if len(tables) > maxClaims {
+		return nil
+	}
+	hashes := make([]uint64, len(tables))
+	for i, t := range tables {
+		hashes[i] = xxh3.HashString(prefix + t.Name)
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+// claimant returns the job that has yet to write its tables and may have one of this name, or nil.
+func (c *Catalog) claimant(text string) *pb.JobRecord {
+	for _, job := range c.unfinished {
+		if job.TablesWritten == job.Tables || !strings.HasPrefix(text, job.Request.GetPrefix()) {
+			continue
+		}
+		if _, found := slices.BinarySearch(job.Claims, xxh3.HashString(text)); found || len(job.Claims) == 0 {
+			return job
+		}
+	}
+	return nil
+}
+
+// MayClaim reports whether a job exists that has yet to write its tables, and may have one of this name.
+func (c *Catalog) MayClaim(text string) bool { return c.claimant(text) != nil }
+
+// CheckUnclaimed refuses a name that a job has reserved and not yet written.
+func (c *Catalog) CheckUnclaimed(text string) error {
+	if err := c.checkNoJobClaimsAll(); err != nil {
+		return err
+	}
+	if job := c.claimant(text); job != nil {
+		return fmt.Errorf("job %s is restoring a table named %q; wait for the job or cancel it", job.Id, text)
+	}
+	return nil
+}
+
+// checkNoJobClaimsAll fails while a job without hashes is writing its tables. Its prefix cannot
+// narrow that, because the logs of releases that had no hashes must replay as they did.
+func (c *Catalog) checkNoJobClaimsAll() error {
+	for _, job := range c.unfinished {
+		if job.TablesWritten < job.Tables && len(job.Claims) == 0 {
+			return fmt.Errorf("job %s is claiming its table names: %w", job.Id, ErrBusy)
+		}
+	}
+	return nil
+}

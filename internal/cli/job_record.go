@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// date writes a Unix time in milliseconds in RFC 3339 form, or a dash if it is zero.
+func date(unixMs int64) string {
+	if unixMs == 0 {
+		return "-"
+	}
+	return time.UnixMilli(unixMs).UTC().Format(time.RFC3339)
+}
+
+// summarizeRecord adds what an auditor needs: which backup, when, and what was asked for and left out.
+func summarizeRecord(f *facts, job *api.Job) {
+	if job.Repeated {
+		f.add("Repeat", "this command did nothing: the job had already ended")
+	}
+	if job.Digest != "" {
+		f.add("Digest", "%s", job.Digest)
+	}
+	f.add("Started", "%s", date(job.StartedUnixMs))
+	if job.EndedUnixMs != 0 {
+		f.add("Ended", "%s", date(job.EndedUnixMs))
+	}
+	s := job.Selection
+	if s == nil {
+		return
+	}
+	f.add("Selection", "%s", describeSelection(s))
+	if leftOut := s.NotSelected + s.Excluded; leftOut > 0 {
+		var causes []string
+		if s.NotSelected > 0 {
+			causes = append(causes, units.Count(s.NotSelected)+" not matched by --tables")
+		}
+		if s.Excluded > 0 {
+			causes = append(causes, fmt.Sprintf("%s by --exclude: %s", units.Count(s.Excluded), quoteNames(s.ExcludedNames, s.Excluded)))
+		}
+		f.add("Left out", "%s of the backup's %s; %s", units.Count(leftOut), counted(s.BackupTables, "table"), strings.Join(causes, "; "))
+	}
+}
+
+// describeSelection writes a selection as the flags that asked for it.
+func describeSelection(s *api.Selection) string {
+	var words []string
+	if len(s.Tables)+len(s.Exclude) == 0 {
+		words = append(words, "every table of the backup")
+	}
+	for _, pattern := range s.Tables {
+		words = append(words, "--tables "+shellWord(pattern))
+	}
+	for _, pattern := range s.Exclude {
+		words = append(words, "--exclude "+shellWord(pattern))
+	}
+	if s.Prefix != "" {
+		words = append(words, "with --prefix "+shellWord(s.Prefix))
+	}
+	return strings.Join(words, " ")
+}
+
+// quoteNames lists the first names of so many.
+func quoteNames(names []string, total int64) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = fmt.Sprintf("%q", name)
+	}
+	if more := total - int64(len(names)); more > 0 {
+		quoted = append(quoted, "and "+units.Count(more)+" more")
+	}
+	return strings.Join(quoted, ", ")
+}

@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func (l testLeader) tryOnce(token uint64, commands ...*pb.Command) error {
+	return errors.Join(l.catalog.Apply(l.catalog.Revision()+1, &pb.Batch{Token: token, Commands: commands})...)
+}
+
+// openRestore returns the command that opens a job with these tables.
+func (l testLeader) openRestore(id string, names ...string) *pb.Command {
+	var tables []backup.Table
+	for _, name := range names {
+		tables = append(tables, backup.Table{Name: name})
+	}
+	job := &pb.JobRecord{Id: id, Request: &api.RestoreRequest{}, Tables: int64(len(names)), Shards: 1, Claims: catalog.Claims("", tables)}
+	return &pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: l.catalog.NamesRevision()}}}
+}
+
+var refuse = &pb.Command{Kind: &pb.Command_Refuse{Refuse: &pb.Refusal{Reason: api.Reason_REASON_REFUSED, Message: "too few nodes"}}}
+
+func TestATryThatArrivesAfterARefusalChangesNothing(t *testing.T) {
+	l := newTestLeader(t)
+	late := l.request(drop, "first", "")
+	if err := errors.Join(l.tryOnce(1000, refuse), l.tryOnce(late.Token, refuse)); err != nil {
+		t.Fatal(err)
+	}
+	var checkpoint bytes.Buffer
+	if err := l.catalog.Capture()(&checkpoint); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	if l.catalog, err = catalog.Read(&checkpoint); err != nil {
+		t.Fatal(err)
+	}
+	if err := l.tryOnce(1000, l.openRestore("late", "t")); !errors.Is(err, catalog.ErrAnswered) || len(l.catalog.Jobs()) > 0 {
+		t.Errorf("a refused restore gave %v, and the jobs are %v", err, l.catalog.Jobs())
+	}
+	if err := l.change(late); !errors.Is(err, catalog.ErrAnswered) || l.catalog.Named("first").State != pb.TableRecord_READY {
+		t.Errorf("a refused drop gave %v, and the table is %v", err, l.catalog.Named("first"))
+	}
+}
+
+func TestAnAppliedCommandIsNeitherRefusedNorAppliedAgain(t *testing.T) {
+	l := newTestLeader(t)
+	job := l.openBackup("b")
+	pause := &pb.Command{Kind: &pb.Command_ControlJob{ControlJob: &pb.ControlJob{Job: job.Number, Action: api.ControlJobRequest_ACTION_PAUSE}}}
+	if err := errors.Join(l.tryOnce(1000, pause), l.act(job, api.ControlJobRequest_ACTION_RESUME)); err != nil {
+		t.Fatal(err)
+	}
+	if err := l.tryOnce(1000, pause); !errors.Is(err, catalog.ErrAnswered) || job.Held {
+		t.Errorf("a late try of the pause gave %v, and the job is %v", err, job)
+	}
+	if err := l.tryOnce(1000, refuse); !errors.Is(err, catalog.ErrAnswered) || l.answer(1000).Refusal != nil {
+		t.Errorf("refusing the pause gave %v, and its answer is %v", err, l.answer(1000))
+	}
+}
+
+func TestAnUnfinishedPlanReservesOnlyItsOwnNames(t *testing.T) {
+	l := newTestLeader(t)
+	l.apply(l.openRestore("stuck", "a", "c"))
+	l.mustChange(create, "b", "")
+	l.mustChange(rename, "first", "d")
+	if _, err := l.checkNames("", []backup.Table{{Name: "e"}}); err != nil {
+		t.Errorf("restoring another name gave %v", err)
+	}
+	l.apply(l.openRestore("other", "e"))
+
+	_, restoring := l.checkNames("", []backup.Table{{Name: "f"}, {Name: "c"}})
+	for _, err := range []error{restoring, l.change(l.request(create, "a", "")), l.change(l.request(rename, "b", "c"))} {
+		if api.ReasonOf(refusal(err)) != api.Reason_REASON_REFUSED || !strings.Contains(err.Error(), "job stuck") {
+			t.Errorf("taking one of the job's names gave %v", err)
+		}
+	}
+	if l.view.MayClaim("f") || !l.view.MayClaim("c") {
+		t.Error("clients are told the wrong names may be restored")
+	}
+}
+
+func TestANodeThatReconnectsIsProbedAgain(t *testing.T) {
+	l := newTestLeader(t)
+	l.sessions = map[string]*session{"node-0": {wake: parallel.NewSignal()}, "node-1": {wake: parallel.NewSignal()}}
+	p := newSurvey(&pb.Probe{}, func(string) bool { return true })
+	p.ask(l.sessions)
+	p.answer("node-0", &pb.ProbeResult{})
+	again := &session{wake: parallel.NewSignal()}
+	l.sessions["node-1"] = again
+	if over, err := l.checkProbe(p, false); over || len(again.probes) != 1 {
+		t.Fatalf("the probe is over (%v, %v), and was sent again %d times", over, err, len(again.probes))
+	}
+	p.answer("node-1", &pb.ProbeResult{Error: "denied"})
+	if _, err := l.checkProbe(p, false); err == nil || !strings.Contains(err.Error(), "node-1") {
+		t.Errorf("the probe gave %v", err)
+	}
+}

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// ListJobTables implements api.AdminServer.
+func (c *coordinator) ListJobTables(r *api.ListJobTablesRequest, stream grpc.ServerStreamingServer[api.ListJobTablesResponse]) error {
+	l, job, err := c.job(stream.Context(), r.Id)
+	if err != nil {
+		return err
+	}
+	if job.Backup != nil {
+		return refusal(fmt.Errorf("job %s is a backup; `longshore inspect URL --list` lists its tables", job.Id))
+	}
+	for page := range slices.Chunk(l.jobTables(job), listChunk) {
+		if err := stream.Send(&api.ListJobTablesResponse{Tables: page}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// jobTables describes a restore's tables as of one moment, in the order of their names in the backup.
+func (l *leader) jobTables(job *pb.JobRecord) (tables []*api.JobTable) {
+	unlock := l.lock()
+	layout, abandoned := l.view.Layout(), l.view.Abandoned(job)
+	unlock()
+	for t := range layout.TablesOf(job) {
+		if t.State != pb.TableRecord_DROPPING {
+			tables = append(tables, describeJobTable(job, t, t.Name))
+		}
+	}
+	for _, t := range abandoned {
+		tables = append(tables, describeJobTable(job, t, ""))
+	}
+	slices.SortFunc(tables, func(a, b *api.JobTable) int { return strings.Compare(a.Name, b.Name) })
+	return tables
+}
+
+func describeJobTable(job *pb.JobRecord, t *pb.TableRecord, clusterName string) *api.JobTable {
+	table := &api.JobTable{
+		Name: strings.TrimPrefix(cmp.Or(t.RestoredName, t.Name), job.Request.Prefix), State: "restored", ClusterName: clusterName,
+		Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, OpenedUnixMs: t.OpenedMs, Reason: t.Reason,
+	}
+	if t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED {
+		table.State = strings.ToLower(t.State.String())
+	}
+	return table
+}

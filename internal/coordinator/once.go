@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// keptRefusalBytes bounds the message that the catalog keeps for a repeat of a refused command.
+const keptRefusalBytes = 1024
+
+// refusalReasons are the reasons that tell a caller that its command had no effect and never will.
+var refusalReasons = []api.Reason{
+	api.Reason_REASON_REFUSED, api.Reason_REASON_INVALID, api.Reason_REASON_NO_SUCH_TABLE, api.Reason_REASON_NO_SUCH_JOB,
+}
+
+// tokenOrNew returns token, or a random one for a request that has none.
+func tokenOrNew(token uint64) uint64 { return cmp.Or(token, rand.Uint64()|1) }
+
+// once runs one try of an operator's command, and makes its refusal final. An earlier try that the
+// client has given up may still be under way, here or on another coordinator, so the refusal is
+// committed under the command's token before it is returned. If that earlier try commits first, the
+// command is not refused.
+//
+// try must make its change under the same token, and succeed if the change has already been made.
+func once[Reply any](ctx context.Context, l *leader, token uint64, try func() (Reply, error)) (Reply, error) {
+	var none Reply
+	answer := l.answer(token)
+	if answer == nil {
+		reply, err := try()
+		if err = l.explain(ctx, err); !slices.Contains(refusalReasons, api.ReasonOf(err)) {
+			return reply, err
+		}
+		message := status.Convert(err).Message()
+		refuse := &pb.Refusal{Reason: api.ReasonOf(err), Message: sendable(message[:min(len(message), keptRefusalBytes)])}
+		if l.proposeOnce(token, &pb.Command{Kind: &pb.Command_Refuse{Refuse: refuse}}) == nil {
+			return none, err
+		}
+		if answer = l.answer(token); answer == nil {
+			return none, l.notLeader()
+		}
+	}
+	if answer.Refusal != nil {
+		return none, api.Errorf(answer.Refusal.Reason, "%s", answer.Refusal.Message)
+	}
+	reply, err := try()
+	if err = l.explain(ctx, err); slices.Contains(refusalReasons, api.ReasonOf(err)) {
+		return none, api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN,
+			"outcome unknown: the command was accepted, but its result cannot be found: %s", status.Convert(err).Message())
+	}
+	return reply, err
+}
+
+// changeOnce commits the commands that decide returns, unless an earlier try with this token has been applied.
+func (l *leader) changeOnce(token uint64, decide func() ([]*pb.Command, error)) error {
+	if answer := l.answer(token); answer != nil && answer.Refusal == nil {
+		return nil
+	}
+	commands, err := decide()
+	if err != nil {
+		return err
+	}
+	return l.proposeOnce(token, commands...)
+}
+
+// explain turns the error of a try into one for its caller. A try that was cut short refuses nothing.
+func (l *leader) explain(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case l.ctx.Err() != nil:
+		return l.notLeader()
+	case ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return refusal(err)
+}
+
+// answer returns the catalog's answer to the command with this token, or nil.
+func (l *leader) answer(token uint64) *pb.Answer {
+	defer l.rlock()()
+	return l.view.Answer(token)
+}
