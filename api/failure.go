@@ -19,6 +19,7 @@ var reasonCodes = map[Reason]codes.Code{
 	Reason_REASON_WRONG_NODE:      codes.Unavailable,
 	Reason_REASON_OUTCOME_UNKNOWN: codes.Unknown,
 	Reason_REASON_INVALID:         codes.InvalidArgument,
+	Reason_REASON_DISK_FULL:       codes.ResourceExhausted,
 }
 
 // Errorf returns a gRPC status error that carries reason.

@@ -41,6 +41,8 @@ const (
 	// The request is well formed, but the cluster's state forbids it.
 	Reason_REASON_REFUSED     Reason = 9
 	Reason_REASON_NO_SUCH_JOB Reason = 10
+	// Nothing was done: the disks that hold the key are too full for a put. Gets and deletes still work.
+	Reason_REASON_DISK_FULL Reason = 20
 )
 
 // Enum value maps for Reason.
@@ -57,6 +59,7 @@ var (
 		8:  "REASON_INVALID",
 		9:  "REASON_REFUSED",
 		10: "REASON_NO_SUCH_JOB",
+		20: "REASON_DISK_FULL",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -70,6 +73,7 @@ var (
 		"REASON_INVALID":         8,
 		"REASON_REFUSED":         9,
 		"REASON_NO_SUCH_JOB":     10,
+		"REASON_DISK_FULL":       20,
 	}
 )
 
@@ -1155,7 +1159,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12\x18\n" +
-	"\acreated\x18\b \x01(\bR\acreated*\x8f\x02\n" +
+	"\acreated\x18\b \x01(\bR\acreated*\xa5\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +
@@ -1168,7 +1172,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x0eREASON_INVALID\x10\b\x12\x12\n" +
 	"\x0eREASON_REFUSED\x10\t\x12\x16\n" +
 	"\x12REASON_NO_SUCH_JOB\x10\n" +
-	"2\x80\x02\n" +
+	"\x12\x14\n" +
+	"\x10REASON_DISK_FULL\x10\x142\x80\x02\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.longshore.v1.GetRequest\x1a\x19.longshore.v1.GetResponse\x12:\n" +
 	"\x03Put\x12\x18.longshore.v1.PutRequest\x1a\x19.longshore.v1.PutResponse\x12C\n" +

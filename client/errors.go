@@ -30,6 +30,9 @@ var (
 	ErrOutcomeUnknown = errors.New("unavailable: outcome unknown")
 	// ErrInvalid means that a name, key, value or pattern is malformed or too long.
 	ErrInvalid = errors.New("invalid request")
+	// ErrDiskFull means that a put was refused, and changed nothing, because the
+	// disks that hold its key are nearly full. Gets and deletes still work.
+	ErrDiskFull = errors.New("disk full")
 	// ErrClosed means that the client was closed before the request.
 	ErrClosed = errors.New("the client is closed")
 )
@@ -41,6 +44,7 @@ var sentinels = map[api.Reason]error{
 	api.Reason_REASON_UNAVAILABLE:     ErrUnavailable,
 	api.Reason_REASON_OUTCOME_UNKNOWN: ErrOutcomeUnknown,
 	api.Reason_REASON_INVALID:         ErrInvalid,
+	api.Reason_REASON_DISK_FULL:       ErrDiskFull,
 }
 
 // failure is the cluster's message, matching the sentinel for its reason.

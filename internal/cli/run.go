@@ -1,7 +1,7 @@
 // Package cli is the longshore command line, with one file for each command.
 //
 // Results go to stdout, and progress and logs to stderr. The exit status is 0 for success, 1 for
-// failure and 2 for bad usage.
+// failure and 2 for bad usage. A crash ends the process with SIGABRT.
 package cli
 
 import (
@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -26,6 +27,9 @@ const (
 // Main runs the process's command line and returns its exit status. The first interrupt cancels the
 // command's context, and a second ends the process.
 func Main() int {
+	// A panic would exit with status 2, which service managers are told means bad usage and no
+	// restart. This makes it end the process with SIGABRT instead.
+	debug.SetTraceback("crash")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)

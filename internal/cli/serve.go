@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -90,6 +91,7 @@ func (f *serveFlags) complete() error {
 
 func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (err error) {
 	local.KeepLock()
+	syscall.Umask(0o077) // Pebble makes its files with the widest mode that the umask allows
 	limits.FitRuntime()
 	config := f.config
 	if config.Folder, err = env.folder(); err != nil {

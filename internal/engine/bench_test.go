@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 func cpuTime() time.Duration {
@@ -48,7 +49,7 @@ func BenchmarkLoad(b *testing.B) {
 				check(b, e.Sweep())
 				loadShard := func() error {
 					first := uint64(next.Add(int64(shape.files)))
-					lease, pack := must(e.Claim(keys.TablesSpan(first, uint64(shape.files)))), must(e.CreatePack(int64(len(packed))))
+					lease, pack := must(e.Claim(keys.TablesSpan(first, uint64(shape.files)))), must(e.CreatePack(space.Loads, int64(len(packed))))
 					must(pack.WriteAt(packed, 0))
 					own := append([]File(nil), files...)
 					for i := range own {

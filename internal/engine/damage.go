@@ -23,7 +23,7 @@ const (
 	backgroundErrorPause = 50 * time.Millisecond
 )
 
-// isDamage reports whether err is about what the disk holds. The alternative is that the
+// isDamage reports whether an error from reading a table is about what the disk holds. The alternative is that the
 // operating system refused an operation, which may work later. Pebble marks only some of the
 // former, so they are found by ruling out the latter.
 func isDamage(err error) bool {
@@ -36,7 +36,7 @@ func isDamage(err error) bool {
 	_, errno := errors.AsType[syscall.Errno](err)
 	_, path := errors.AsType[*fs.PathError](err)
 	_, link := errors.AsType[*os.LinkError](err)
-	return !errno && !path && !link && !errors.Is(err, errorfs.ErrInjected)
+	return !errno && !path && !link && !errors.Is(err, ErrDiskFull) && !errors.Is(err, errorfs.ErrInjected)
 }
 
 // readError describes an error that Pebble returned from reading span.
@@ -110,6 +110,9 @@ func (d *Disk) backgroundErrorHandler() func(error) {
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	return func(err error) {
 		warnings.Do(func() { d.log.Warn("background work on the database failed", "error", err.Error()) })
+		if isOutOfSpace(err) {
+			d.releaseReserve()
+		}
 		d.pause(backgroundErrorPause)
 	}
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // reopenWatching opens an engine whose damage reports go to the returned channel.
@@ -294,7 +295,7 @@ func TestForeignTablesAreRefused(t *testing.T) {
 		"a range deletion":   table(backup.WriterOptions(), true),
 		"text":               bytes.Repeat([]byte("text"), 100),
 	} {
-		pack := must(e.CreatePack(int64(len(file))))
+		pack := must(e.CreatePack(space.Loads, int64(len(file))))
 		must(pack.WriteAt(file, 0))
 		files := []File{{Table: 1, Size: int64(len(file)), FirstKey: []byte("k"), LastKey: []byte("k")}}
 		for _, err := range []error{lease.Attach(pack, files), lease.AttachCopy(pack, files)} {

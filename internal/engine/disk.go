@@ -12,11 +12,14 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // What a data directory holds.
@@ -56,6 +59,14 @@ type Disk struct {
 	noteSync      sync.Mutex
 	syncedNotes   int64 // how many of them are known to be durable
 
+	size        int64        // of the file system, when the disk was opened
+	measureData func() int64 // nil if the disk stores no tables
+	dataBytes   atomic.Int64 // what it last returned
+	reserved    atomic.Int64 // the size of the reserve file, or 0 if this run has not made or has deleted it
+
+	answers          atomic.Int64 // counts the writes and syncs that have returned
+	frozen, readOnly atomic.Bool
+
 	fullWarnings rate.Sometimes
 	broken       chan struct{}
 	markBroken   sync.Once
@@ -74,7 +85,8 @@ func OpenDisk(cfg Config) (*Disk, error) {
 }
 
 func newDisk(cfg Config) *Disk {
-	d := &Disk{fs: cfg.FS, dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
+	d := &Disk{dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
+	d.fs = countingFS{cfg.FS, &d.answers}
 	d.fullWarnings.Interval = time.Minute
 	d.beginClose = sync.OnceFunc(func() { close(d.closing) })
 	return d
@@ -114,12 +126,14 @@ func (d *Disk) open(foreign string, openRest func(fresh bool) error) (err error)
 	if err := d.checkFormat(); err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", d.dir, err), d.lock.Close())
 	}
-	err = d.openOnce(openRest)
-	if isDamage(err) {
+	if err = d.prepare(); err == nil {
+		err = d.openOnce(openRest)
+	}
+	if provesCorruption(err) {
 		// Damage stays, and a fault that only looked like it does not.
 		err = d.openOnce(openRest)
 	}
-	if isDamage(err) {
+	if provesCorruption(err) {
 		if err = d.setAside(err); err == nil {
 			err = d.openOnce(openRest)
 		}
@@ -128,6 +142,15 @@ func (d *Disk) open(foreign string, openRest func(fresh bool) error) (err error)
 		return errors.Join(fmt.Errorf("open %s: %w", d.dir, err), d.lock.Close())
 	}
 	return nil
+}
+
+// prepare measures the disk, and frees its reserve if the databases may need that in order to open.
+func (d *Disk) prepare() error {
+	usage, err := d.Usage()
+	if d.size = usage.Total; usage.Above(space.Writes) {
+		d.releaseReserve()
+	}
+	return err
 }
 
 // checkOwner keeps a mistaken path from being taken for a damaged disk.
@@ -157,7 +180,7 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 		return err
 	}
 	if slices.Contains(names, damagedFile) {
-		return errors.New("damage was found in an earlier run")
+		return corruptionf("damage was found in an earlier run")
 	}
 	fresh := slices.Contains(names, unfinishedFile) || !slices.Contains(names, logDir) && !slices.Contains(names, dataDir)
 	if fresh {
@@ -219,41 +242,32 @@ func (d *Disk) openDB(name string, options *pebble.Options, fresh bool) (db *peb
 			return nil, err
 		}
 		if !slices.ContainsFunc(files, isWriteAheadLog) {
-			return nil, errors.New("its write-ahead log is missing")
+			return nil, corruptionf("its write-ahead log is missing")
 		}
 	}
 	options.ErrorIfNotExists = !fresh
+	if err := errors.Join(d.makeDir(d.path(name)), d.makePrivate(d.path(name))); err != nil {
+		return nil, err
+	}
 	return pebble.Open(d.path(name), options)
 }
 
-func isWriteAheadLog(name string) bool { return strings.HasSuffix(name, walSuffix) }
-
-// setAside moves the disk's contents into a new folder. The marker goes last, so a crash half-way
-// leads here again.
-func (d *Disk) setAside(cause error) error {
-	if err := d.mark(damagedFile); err != nil {
+// makePrivate closes a folder to other users. Earlier releases left the databases' folders open to them.
+func (d *Disk) makePrivate(path string) error {
+	dir, err := d.fs.OpenDir(path)
+	if err != nil {
 		return err
 	}
-	aside := d.path("damaged-" + time.Now().UTC().Format("20060102-150405.000000"))
-	if err := d.makeDir(aside); err != nil {
-		return err
-	}
-	for _, name := range []string{logDir, dataDir, packDir, CheckpointDir} {
-		err := d.fs.Rename(d.path(name), d.fs.PathJoin(aside, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+	if fd := dir.Fd(); fd != vfs.InvalidFd {
+		// Only a folder's owner may change its mode, and some file systems have no modes.
+		if err := syscall.Fchmod(int(fd), dirMode); err != nil {
+			d.log.Warn("cannot close a folder to other users", "folder", path, "error", err)
 		}
 	}
-	if err := errors.Join(SyncDir(d.fs, aside), SyncDir(d.fs, d.dir)); err != nil {
-		return err
-	}
-	if err := d.fs.Remove(d.path(damagedFile)); err != nil {
-		return err
-	}
-	d.log.Error("the disk is damaged, so it starts empty; delete the old contents once the cluster is healthy",
-		"cause", cause.Error(), "moved_to", aside)
-	return SyncDir(d.fs, d.dir)
+	return dir.Close()
 }
+
+func isWriteAheadLog(name string) bool { return strings.HasSuffix(name, walSuffix) }
 
 // mark durably makes an empty file.
 func (d *Disk) mark(name string) error {
@@ -275,6 +289,9 @@ func (d *Disk) logDamaged(info pebble.DataCorruptionInfo) {
 
 func (d *Disk) readIdentity() error {
 	value, closer, err := d.db.Get([]byte(identityKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return corruptionf("the disk's identity is missing")
+	}
 	if err != nil {
 		return fmt.Errorf("read the disk's identity: %w", err)
 	}

@@ -14,17 +14,15 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/space"
 )
 
 // Errors that a caller can act on.
@@ -60,6 +58,9 @@ type Engine struct {
 	leases        leaseMap
 	janitor       *janitor
 
+	promising sync.Mutex   // held to check for room and add to promised
+	promised  atomic.Int64 // bytes of open packs that are yet to be written
+
 	// Loads into untouched leases share Pebble's syncs through these.
 	externalIngests batcher[pebble.ExternalFile]
 	localIngests    batcher[string]
@@ -72,8 +73,8 @@ type Engine struct {
 }
 
 // Open opens the engine in cfg.Dir, creating it if need be. If either database is corrupt or has
-// lost files, everything is set aside and the engine starts empty, under a new DiskID. On a full
-// disk it fails or waits for room.
+// lost files, everything is set aside and the engine starts empty, under a new DiskID. Any other
+// error leaves the stored data as it was. On a full disk it uses the reserve, and then fails or waits for room.
 func Open(cfg Config) (*Engine, error) {
 	e := &Engine{onDamage: cfg.OnDamage}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
@@ -121,6 +122,7 @@ func (e *Engine) openData(fresh bool) error {
 		return errors.Join(err, data.Close(), packs.Close())
 	}
 	e.data, e.packs = data, packs
+	e.measureData = func() int64 { return data.Metrics().Total().TablesSize }
 	e.tableOptions = options.MakeWriterOptions(bottomLevel, data.TableFormat())
 	e.readerOptions = options.MakeReaderOptions()
 	return nil
@@ -174,41 +176,6 @@ func (e *Engine) Compact(ctx context.Context) error {
 	}
 	defer e.leave()
 	return e.data.Compact(ctx, everything.Start, everything.End, true)
-}
-
-// Usage measures the file system. One with no size, such as one in memory, has plenty of room.
-func (d *Disk) Usage() (space.Usage, error) {
-	usage, err := d.fs.GetDiskUsage(d.dir)
-	if errors.Is(err, vfs.ErrUnsupported) {
-		return space.Usage{Total: math.MaxInt64 >> 16}, nil
-	}
-	if err != nil {
-		return space.Usage{}, fmt.Errorf("measure free space in %s: %w", d.dir, err)
-	}
-	return space.Usage{Total: int64(usage.UsedBytes + usage.AvailBytes), Used: int64(usage.UsedBytes)}, nil
-}
-
-// FreeDisk returns the bytes that packs and snapshots may still take. It leaves out a reserve for
-// logs and compactions. A file system with no size, such as one in memory, has plenty.
-func (e *Engine) FreeDisk() (int64, error) {
-	usage, err := e.fs.GetDiskUsage(e.dir)
-	if errors.Is(err, vfs.ErrUnsupported) {
-		return math.MaxInt64 >> 16, nil
-	}
-	if err != nil {
-		return 0, fmt.Errorf("measure free space in %s: %w", e.dir, err)
-	}
-	reserve := min(usage.TotalBytes/50, 1<<30)
-	return max(int64(usage.AvailBytes)-int64(reserve), 0), nil
-}
-
-// checkRoom refuses bytes that would eat into the reserve.
-func (e *Engine) checkRoom(size int64) error {
-	free, err := e.FreeDisk()
-	if err == nil && size > free {
-		return fmt.Errorf("%w: %s has room for %d bytes and needs %d", ErrDiskFull, e.dir, free, size)
-	}
-	return err
 }
 
 func keyRange(span keys.Span) pebble.KeyRange {

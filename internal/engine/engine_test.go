@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 func TestLateLoadCannotTouchTheNextOwner(t *testing.T) {
@@ -81,7 +82,7 @@ func TestReadersShareFewDescriptors(t *testing.T) {
 	t.Parallel()
 	e := openSwept(t, vfs.NewMem())
 	for i := range 2 * packOpenFiles {
-		pack, got := must(e.CreatePack(smallPack+1)), []byte{0}
+		pack, got := must(e.CreatePack(space.Loads, smallPack+1)), []byte{0}
 		must(pack.WriteAt([]byte{byte(i)}, 0))
 		if must(pack.ReadAt(got, 0)); got[0] != byte(i) {
 			t.Fatalf("pack %d holds %d", i, got[0])
@@ -96,7 +97,7 @@ func TestSmallPacksShareAFileButNoBytes(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
 	e := openSwept(t, disk)
-	first, second := must(e.CreatePack(3)), must(e.CreatePack(3))
+	first, second := must(e.CreatePack(space.Loads, 3)), must(e.CreatePack(space.Loads, 3))
 	must(second.WriteAt([]byte("def"), 0))
 	must(first.WriteAt([]byte("abc"), 0))
 	if _, err := first.WriteAt([]byte("xy"), 2); err == nil {
@@ -121,7 +122,7 @@ func TestEachLargePartOfAPackIsAFile(t *testing.T) {
 	e := openSwept(t, disk)
 	data := randomTables(1, 1, 3, 2000, 200)
 	packed, files := backupFiles(data, 2000)
-	pack := must(e.CreatePack(files[0].Size, files[1].Size, files[2].Size))
+	pack := must(e.CreatePack(space.Loads, files[0].Size, files[1].Size, files[2].Size))
 	for _, f := range files {
 		must(pack.WriteAt(packed[f.Offset:f.Offset+f.Size], f.Offset))
 	}
@@ -257,7 +258,7 @@ func TestSpoiltStreamsAreRefused(t *testing.T) {
 		flipped := bytes.Clone(stream.Bytes())
 		flipped[i] ^= 4
 		for _, spoilt := range [][]byte{flipped, stream.Bytes()[:i]} {
-			if _, err := e.Stage(t.Context(), bytes.NewReader(spoilt)); err == nil {
+			if _, err := e.Stage(t.Context(), bytes.NewReader(spoilt), space.Loads); err == nil {
 				t.Fatalf("a stream spoilt at byte %d was accepted", i)
 			}
 		}
@@ -310,7 +311,7 @@ func TestLargestPairsAndEmptyValues(t *testing.T) {
 	}
 	var stream bytes.Buffer
 	check(t, must(lease.View()).Stream(t.Context(), &stream))
-	check(t, lease.Install(must(e.Stage(t.Context(), &stream))))
+	check(t, lease.Install(must(e.Stage(t.Context(), &stream, space.Loads))))
 	expect(t, lease, data)
 }
 

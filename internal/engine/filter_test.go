@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // mistakenFilter is a bloom filter under the usual name that hashes other bytes than the keys.
@@ -38,7 +39,7 @@ func TestAWrongFilterInABackupFileHidesNoKey(t *testing.T) {
 	lease := must(e.Claim(keys.TableSpan(1)))
 	// Pebble reads no filter on the bottom level. A tombstone keeps the file above it.
 	check(t, e.data.Delete(keys.Encode(1, userKey(1)), pebble.NoSync))
-	pack := must(e.CreatePack(object.Size()))
+	pack := must(e.CreatePack(space.Loads, object.Size()))
 	must(pack.WriteAt(object.Data(), 0))
 	check(t, lease.Attach(pack, []File{{Table: 1, Size: object.Size(), FirstKey: userKey(0), LastKey: userKey(pairs - 1)}}))
 	check(t, pack.Close())

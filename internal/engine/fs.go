@@ -10,15 +10,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const fullDiskRetry = 250 * time.Millisecond
+const (
+	fullDiskRetry = 250 * time.Millisecond
+	// compactionWrites is the category under which Pebble creates a compaction's tables.
+	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+)
 
 // Pebble makes a MANIFEST or catalog, makes a marker that points to it and removes the old marker, all
 // before it syncs the folder. A power cut must not keep a later step alone, so these names are synced at once.
 var switchedName = regexp.MustCompile(`^(MANIFEST-|REMOTE-OBJ-CATALOG-|marker\.)`)
 
 // databaseFS adapts a file system for Pebble's journals: its write-ahead logs, MANIFEST and
-// catalog. Pebble treats a failed write to one as fatal, so on a full disk they wait for room
-// instead. They are not preallocated either, which would cost an idle node 13 MB.
+// catalog. Pebble treats a failed write to one as fatal, so on a full or read-only disk they
+// wait instead. They are not preallocated either, which would cost an idle node 13 MB.
 type databaseFS struct {
 	vfs.FS
 	disk  *Disk
@@ -29,7 +33,11 @@ func (f databaseFS) Unwrap() vfs.FS { return f.FS }
 
 func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasSuffix(name, ".sst") {
-		return f.FS.Create(name, category)
+		file, err := f.FS.Create(name, category)
+		if err == nil && category == compactionWrites {
+			file = &yieldingFile{File: file, disk: f.disk, delay: compactionRetry}
+		}
+		return file, err
 	}
 	if err := f.disk.unseal(name); err != nil {
 		return nil, err
@@ -67,7 +75,13 @@ func (f databaseFS) Remove(name string) error {
 // Link is how a staged table is ingested.
 func (f databaseFS) Link(oldName, newName string) error {
 	for {
-		if err := f.FS.Link(oldName, newName); !f.disk.waitForRoom(err) {
+		err := f.FS.Link(oldName, newName)
+		if errors.Is(err, syscall.EPERM) {
+			// This is Linux's answer for a file system without hard links. Pebble copies the
+			// table instead, except after an error about permission.
+			return errors.ErrUnsupported
+		}
+		if !f.disk.waitForRoom(err) {
 			return err
 		}
 	}
@@ -117,14 +131,20 @@ func (d *Disk) createPatiently(path string, category vfs.DiskWriteCategory) (vfs
 	}
 }
 
-// waitForRoom pauses and reports true if err is a full disk and the write is worth repeating.
-// While the disk is being closed, the caller gets the error instead.
+// waitForRoom pauses and reports true if err is a full or read-only disk, and the write is worth
+// repeating. While the disk is being closed, the caller gets the error instead.
 func (d *Disk) waitForRoom(err error) bool {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if isOutOfSpace(err) {
+		d.releaseReserve()
+	} else if !errors.Is(err, syscall.EROFS) {
 		return false
 	}
-	d.fullWarnings.Do(func() { d.log.Warn("the disk is full; writes wait until there is room", "dir", d.dir) })
+	d.fullWarnings.Do(func() { d.log.Warn("writes wait until the disk takes them", "dir", d.dir, "error", err) })
 	return d.pause(fullDiskRetry)
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // pause sleeps, and reports false as soon as the disk is closing.

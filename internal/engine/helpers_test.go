@@ -19,6 +19,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 const testDir = "/node"
@@ -110,7 +111,7 @@ func backupFiles(data contents, perFile int) (packed []byte, files []File) {
 
 func newPack(e *Engine, data contents, perFile int) (*Pack, []File) {
 	packed, files := backupFiles(data, perFile)
-	pack := must(e.CreatePack(int64(len(packed))))
+	pack := must(e.CreatePack(space.Loads, int64(len(packed))))
 	for _, f := range slices.Backward(files) {
 		must(pack.WriteAt(packed[f.Offset:f.Offset+f.Size], f.Offset))
 	}

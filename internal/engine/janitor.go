@@ -194,9 +194,6 @@ func (l *Lease) rewrite(span keys.Span) error {
 		if span = span.Intersect(l.Span()); isEmpty(span) {
 			return nil
 		}
-		if err := e.checkRoom(rewriteStep); err != nil {
-			return err
-		}
 		l.writing.Lock()
 		defer l.writing.Unlock()
 		staging := &staging{engine: e}

@@ -154,7 +154,7 @@ func (d *Disk) checkJournal(note journalNote) error {
 			return k == kind && n > number
 		})
 		if isWriteAheadLog(note.name) && !replaced {
-			return fmt.Errorf("%s is missing", note.name)
+			return corruptionf("%s is missing", note.name)
 		}
 		return nil
 	}
@@ -173,7 +173,7 @@ func (d *Disk) checkSynced(dir string, note journalNote) error {
 	sum := crc32.New(castagnoli)
 	length, err := io.Copy(sum, io.LimitReader(file, note.length))
 	if err == nil && (length != note.length || sum.Sum32() != note.sum) {
-		err = fmt.Errorf("%s no longer holds the %d bytes that were synced", note.name, note.length)
+		err = corruptionf("%s no longer holds the %d bytes that were synced", note.name, note.length)
 	}
 	return errors.Join(err, file.Close())
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 const modelTables, modelKeys = 12, 40
@@ -215,7 +216,7 @@ func (m *model) install() {
 	for _, view := range views {
 		var stream bytes.Buffer
 		check(m, view.Stream(m.Context(), &stream))
-		staged := must(m.engine.Stage(m.Context(), &stream))
+		staged := must(m.engine.Stage(m.Context(), &stream, space.Loads))
 		lease := m.pick()
 		old := lease.Span()
 		possible := old.Overlaps(view.Span()) && !m.overlaps(view.Span(), lease)

@@ -46,10 +46,17 @@ func (d *Disk) baseOptions() *pebble.Options {
 	return options
 }
 
+// memTableSize limits a memtable to a share of a small disk, so that it can still be flushed
+// once client writes have stopped at space.Writes.
+func (d *Disk) memTableSize(usual int64) uint64 {
+	const diskPerMemTable, least = 200, 256 << 10
+	return uint64(min(usual, max(d.size/diskPerMemTable, least)))
+}
+
 func (d *Disk) logOptions() *pebble.Options {
 	options := d.baseOptions()
 	options.CacheSize = logCacheSize
-	options.MemTableSize = logMemTableSize
+	options.MemTableSize = d.memTableSize(logMemTableSize)
 	options.MaxOpenFiles = logOpenFiles
 	options.EventListener.DataCorruption = d.logDamaged
 	options.EnsureDefaults()
@@ -60,7 +67,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options := e.baseOptions()
 	options.FS = &databaseFS{FS: e.fs, disk: e.Disk, noted: true}
 	options.CacheSize = dataCacheSize
-	options.MemTableSize = dataMemTableSize
+	options.MemTableSize = e.memTableSize(dataMemTableSize)
 	options.MaxOpenFiles = dataOpenFiles
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) }
 	options.Levels[0].FilterPolicy = ownFilter{bloom.FilterPolicy(10)} // lower levels inherit it

@@ -7,9 +7,12 @@ import (
 	"io/fs"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // Pack is local room for backup files, side by side. Its bytes stay on disk while it is open or
@@ -21,6 +24,8 @@ type Pack struct {
 	engine *Engine
 	parts  []packPart // in order; at least one
 	size   int64
+	// unwritten is the pack's part of Engine.promised. Bytes that are written twice can make it negative.
+	unwritten atomic.Int64
 
 	mu     sync.RWMutex // shared by every use, so that Close waits for them
 	closed bool
@@ -33,8 +38,9 @@ type packPart struct {
 	base       int64 // the part's place in file
 }
 
-// CreatePack starts a pack with parts of the given sizes, or fails with ErrDiskFull.
-func (e *Engine) CreatePack(parts ...int64) (*Pack, error) {
+// CreatePack starts a pack with parts of the given sizes, and sets room aside for it. It fails with
+// ErrDiskFull if that would take the disk past limit.
+func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
 	if err := e.enter(); err != nil {
 		return nil, err
 	}
@@ -50,9 +56,10 @@ func (e *Engine) CreatePack(parts ...int64) (*Pack, error) {
 		p.parts[i] = packPart{start: p.size, end: p.size + size}
 		p.size += size
 	}
-	if err := e.checkRoom(p.size); err != nil {
+	if err := e.promise(p.size, limit); err != nil {
 		return nil, err
 	}
+	p.unwritten.Store(p.size)
 	for i, size := range parts {
 		p.parts[i].file, p.parts[i].base = e.packs.allocate(size)
 	}
@@ -66,6 +73,12 @@ func (p *Pack) locate(offset, size int64) (*packFile, int64, error) {
 		return nil, 0, fmt.Errorf("%d bytes at %d are outside the part from %d to %d of a pack", size, offset, part.start, part.end)
 	}
 	return part.file, part.base + offset - part.start, nil
+}
+
+// account gives back the room that was set aside for up to size bytes.
+func (p *Pack) account(size int64) {
+	before := p.unwritten.Add(-size) + size
+	p.engine.promised.Add(-min(size, max(before, 0)))
 }
 
 // whileOpen runs use while the pack cannot be closed.
@@ -86,6 +99,7 @@ func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
 	}
 	err = p.whileOpen(func() error {
 		n, err = file.writer.WriteAt(b, at)
+		p.account(int64(n))
 		return err
 	})
 	return n, err
@@ -102,6 +116,7 @@ func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
 	}
 	err = p.whileOpen(func() error {
 		n, err = file.writer.writeDirect(b, at)
+		p.account(int64(n))
 		return err
 	})
 	return n, err
@@ -147,6 +162,7 @@ func (p *Pack) Close() (err error) {
 		return nil
 	}
 	p.closed = true
+	p.account(p.size)
 	defer p.engine.janitor.packClosed()
 	for _, part := range p.parts {
 		err = errors.Join(err, p.engine.packs.release(part.file))

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 func TestColdWritesReadBackWhateverTheirAlignment(t *testing.T) {
@@ -16,7 +18,7 @@ func TestColdWritesReadBackWhateverTheirAlignment(t *testing.T) {
 	for name, fs := range map[string]vfs.FS{"disk": vfs.Default, "memory": vfs.NewMem()} {
 		cfg := testConfig(fs)
 		cfg.Dir = t.TempDir()
-		pack := must(open(t, cfg).CreatePack(100, size))
+		pack := must(open(t, cfg).CreatePack(space.Loads, 100, size))
 		// Each round overwrites what the last left in the page cache.
 		for round, c := range []struct{ skew, chunk int }{{0, 1 << 20}, {1, 1 << 20}, {0, 100_000}, {0, 1 << 20}} {
 			data := want[c.skew:][:size]

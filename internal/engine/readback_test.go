@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // readBackAgrees checks that a read-back of each span sums what the database's iterator shows, and
@@ -98,7 +99,7 @@ func TestReadBackOfOddFiles(t *testing.T) {
 				}
 				check(t, out.Close())
 				e, size := openSwept(t, vfs.NewMem()), int64(len(object.Data()))
-				lease, pack := must(e.Claim(keys.TableSpan(1))), must(e.CreatePack(size))
+				lease, pack := must(e.Claim(keys.TableSpan(1))), must(e.CreatePack(space.Loads, size))
 				must(pack.WriteAt(object.Data(), 0))
 				check(t, errors.Join(lease.Attach(pack, []File{{1, 0, size, userKey(1), userKey(8)}}), pack.Close()))
 				readBackAgrees(t, lease, everything)

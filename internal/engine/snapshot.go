@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage"
 
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // A view travels as frames: a kind, a length, a payload, and the CRC-32C of all the frames so
@@ -55,28 +56,29 @@ type Staged struct {
 	spent   bool
 }
 
-// Stage stores a stream that View.Stream wrote, reading no further than its end.
-func (e *Engine) Stage(ctx context.Context, r io.Reader) (*Staged, error) {
+// Stage stores a stream that View.Stream wrote, reading no further than its end. It fails with
+// ErrDiskFull once the disk reaches limit.
+func (e *Engine) Stage(ctx context.Context, r io.Reader, limit space.Limit) (*Staged, error) {
 	staged := &Staged{staging: staging{engine: e}}
-	if err := staged.receive(ctx, &frameReader{r: r}); err != nil {
+	if err := staged.receive(ctx, &frameReader{r: r}, limit); err != nil {
 		staged.Discard()
 		return nil, fmt.Errorf("receive a snapshot: %w", err)
 	}
 	return staged, nil
 }
 
-func (s *Staged) receive(ctx context.Context, in *frameReader) error {
-	const roomCheckEvery = 4 << 20
+func (s *Staged) receive(ctx context.Context, in *frameReader, limit space.Limit) error {
+	e := s.staging.engine
 	var table objstorage.Writable
 	defer func() {
 		if table != nil {
 			table.Abort()
 		}
 	}()
-	for unchecked := roomCheckEvery; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		kind, payload, err := in.frame()
-		if unchecked += len(payload); err == nil && unchecked >= roomCheckEvery {
-			unchecked, err = 0, s.staging.engine.checkRoom(roomCheckEvery)
+		if err == nil && kind == frameTableBytes {
+			err = e.CheckRoom(e.promised.Load()+int64(len(payload)), limit)
 		}
 		if err == nil && kind == frameTableBytes && table == nil {
 			table, err = s.staging.create()

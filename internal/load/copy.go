@@ -208,7 +208,7 @@ func (l *Loader) copy(ctx context.Context, d *download, c *peerCopy, url string,
 // copyFile receives one file. Whatever goes wrong, the rest of it comes from the store, and the
 // backup is not blamed.
 func (l *Loader) copyFile(ctx context.Context, d *download, f *file, in io.Reader) error {
-	if err := d.pack.open(l.Engine); err != nil {
+	if err := l.openPack(d); err != nil {
 		return err
 	}
 	var untouched bool

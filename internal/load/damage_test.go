@@ -304,7 +304,7 @@ type crowdedFS struct {
 
 func (f crowdedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if f.full.Load() {
-		return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20}, nil
+		return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20, UsedBytes: 1<<30 - 1<<20}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // partSize is the size at which a part of a pack takes no further file, and at which a file gets a
@@ -30,14 +31,24 @@ func (p *pack) add(size int64) (begins bool) {
 	return begins
 }
 
-func (p *pack) open(e *engine.Engine) (err error) {
+// openPack makes a download's pack, unless it has one.
+func (l *Loader) openPack(d *download) (err error) {
+	p := d.pack
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.file == nil {
-		p.file, err = e.CreatePack(p.parts...)
+		p.file, err = l.Engine.CreatePack(l.DiskLimit(d.job.id), p.parts...)
 		p.troubled.Store(err != nil)
 	}
 	return err
+}
+
+// DiskLimit returns how full new replicas of a job's shards may make the disk.
+func (l *Loader) DiskLimit(job uint64) space.Limit {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j := l.jobs[job]
+	return space.ForJob(j != nil && j.order.GetEmergency())
 }
 
 func (p *pack) sync() error {
@@ -63,15 +74,11 @@ func (p *pack) failed(err error) error {
 // prepare readies the pack for a piece. After a failed write it first proves that the disk takes the
 // piece, so that waiting for a full disk downloads nothing.
 func (l *Loader) prepare(d *download, p piece) error {
-	if err := d.pack.open(l.Engine); err != nil || !d.pack.troubled.Load() {
+	if err := l.openPack(d); err != nil || !d.pack.troubled.Load() {
 		return err
 	}
-	free, err := l.Engine.FreeDisk()
-	if err != nil {
+	if err := l.Engine.CheckRoom(d.size-d.fetched.Load(), l.DiskLimit(d.job.id)); err != nil {
 		return err
-	}
-	if need := d.size - d.fetched.Load(); free < need {
-		return fmt.Errorf("%w: it has room for %d bytes and a shard needs %d more", engine.ErrDiskFull, free, need)
 	}
 	zeros := make([]byte, min(bufferSize, p.to-p.from))
 	if _, err := d.pack.file.WriteAt(zeros, p.file.offset+p.from); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 type metrics struct {
@@ -83,7 +84,7 @@ func (c census) Collect(out chan<- prometheus.Metric) {
 	}
 	out <- prometheus.MustNewConstMetric(leadersDesc, prometheus.GaugeValue, leaders)
 	out <- prometheus.MustNewConstMetric(revisionDesc, prometheus.GaugeValue, float64(revision))
-	if free, err := c.n.engine.FreeDisk(); err == nil {
-		out <- prometheus.MustNewConstMetric(freeDesc, prometheus.GaugeValue, float64(free))
+	if usage, err := c.n.engine.Usage(); err == nil {
+		out <- prometheus.MustNewConstMetric(freeDesc, prometheus.GaugeValue, float64(usage.Room(space.Loads)))
 	}
 }

@@ -83,15 +83,8 @@ func (n *node) Hello() *pb.Hello {
 
 // Vitals implements session.Node.
 func (n *node) Vitals() *pb.Report {
-	usage, err := n.engine.Usage()
-	if err != nil {
-		n.log.Debug("cannot read the disk's free space", "error", err)
-	}
-	disk := &pb.DiskReport{Total: usage.Total, Used: usage.Used}
-	if usage.Above(space.Writes) {
-		disk.State = pb.DiskReport_FULL
-	}
-	return &pb.Report{FreeBytes: usage.Room(space.Loads), Disk: disk, Jobs: n.loader.JobReports()}
+	usage := n.usage()
+	return &pb.Report{FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports()}
 }
 
 // Probe implements session.Node.

@@ -18,6 +18,8 @@ func serve(ctx context.Context, cfg process.Config) error {
 	defer n.close()
 	stopped := make(chan error, 1)
 	n.tasks.Go(func() { stopped <- n.server.Serve(cfg.Listener) })
+	n.tasks.Go(func() { n.engine.Watch(n.ctx) })
+	n.tasks.Go(n.deleteSetAside)
 	select {
 	case <-ctx.Done():
 		return nil

@@ -44,7 +44,7 @@ func (r *replica) Stage(ctx context.Context, stored []byte, body io.Reader) (rep
 	if _, err := r.inTheWay(state.Span, state); err != nil {
 		return nil, err
 	}
-	data, err := r.n.engine.Stage(ctx, body)
+	data, err := r.n.engine.Stage(ctx, body, r.snapshotLimit())
 	if err != nil {
 		return nil, err
 	}

@@ -1295,6 +1295,87 @@ func (x *ProbeResult) GetRate() float64 {
 	return 0
 }
 
+type AvailabilityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AvailabilityRequest) Reset() {
+	*x = AvailabilityRequest{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AvailabilityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AvailabilityRequest) ProtoMessage() {}
+
+func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AvailabilityRequest.ProtoReflect.Descriptor instead.
+func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+type AvailabilityResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every sealed shard has a leader and a running majority.
+	AllServing    bool `protobuf:"varint,1,opt,name=all_serving,json=allServing,proto3" json:"all_serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AvailabilityResponse) Reset() {
+	*x = AvailabilityResponse{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AvailabilityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AvailabilityResponse) ProtoMessage() {}
+
+func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AvailabilityResponse.ProtoReflect.Descriptor instead.
+func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AvailabilityResponse) GetAllServing() bool {
+	if x != nil {
+		return x.AllServing
+	}
+	return false
+}
+
 type ManifestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1305,7 +1386,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1398,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1411,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -1358,7 +1439,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1451,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1464,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -1407,7 +1488,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1500,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1513,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -1469,7 +1550,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1562,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1575,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *File) GetName() string {
@@ -1545,7 +1626,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1638,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1651,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -1603,7 +1684,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1696,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1709,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -1653,7 +1734,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1746,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1759,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -1833,7 +1914,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\x01R\x04rate\"=\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\x15\n" +
+	"\x13AvailabilityRequest\"7\n" +
+	"\x14AvailabilityResponse\x12\x1f\n" +
+	"\vall_serving\x18\x01 \x01(\bR\n" +
+	"allServing\"=\n" +
 	"\x0fManifestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"F\n" +
@@ -1863,10 +1948,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x012\xa5\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x012\x88\x02\n" +
 	"\aControl\x12E\n" +
 	"\aSession\x12\x1a.longshore.internal.Report\x1a\x1a.longshore.internal.Orders(\x010\x01\x12S\n" +
-	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x012a\n" +
+	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x01\x12a\n" +
+	"\fAvailability\x12'.longshore.internal.AvailabilityRequest\x1a(.longshore.internal.AvailabilityResponse2a\n" +
 	"\bReplicas\x12U\n" +
 	"\bChecksum\x12#.longshore.internal.ChecksumRequest\x1a$.longshore.internal.ChecksumResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
@@ -1883,36 +1969,38 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_pb_cluster_proto_goTypes = []any{
-	(DiskReport_State)(0),    // 0: longshore.internal.DiskReport.State
-	(ReplicaReport_State)(0), // 1: longshore.internal.ReplicaReport.State
-	(*Hello)(nil),            // 2: longshore.internal.Hello
-	(*Report)(nil),           // 3: longshore.internal.Report
-	(*DiskReport)(nil),       // 4: longshore.internal.DiskReport
-	(*ReplicaReport)(nil),    // 5: longshore.internal.ReplicaReport
-	(*Sizes)(nil),            // 6: longshore.internal.Sizes
-	(*Damage)(nil),           // 7: longshore.internal.Damage
-	(*JobReport)(nil),        // 8: longshore.internal.JobReport
-	(*Orders)(nil),           // 9: longshore.internal.Orders
-	(*Peer)(nil),             // 10: longshore.internal.Peer
-	(*JobOrder)(nil),         // 11: longshore.internal.JobOrder
-	(*Probe)(nil),            // 12: longshore.internal.Probe
-	(*FileRange)(nil),        // 13: longshore.internal.FileRange
-	(*ProbeResult)(nil),      // 14: longshore.internal.ProbeResult
-	(*ManifestRequest)(nil),  // 15: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),     // 16: longshore.internal.ManifestPart
-	(*TableFiles)(nil),       // 17: longshore.internal.TableFiles
-	(*File)(nil),             // 18: longshore.internal.File
-	(*ChecksumRequest)(nil),  // 19: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil), // 20: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),      // 21: longshore.internal.ReplicaSums
-	nil,                      // 22: longshore.internal.ReplicaSums.TablesEntry
-	(*Totals)(nil),           // 23: longshore.internal.Totals
-	(*api.Traffic)(nil),      // 24: longshore.v1.Traffic
-	(*Shard)(nil),            // 25: longshore.internal.Shard
-	(api.Source)(0),          // 26: longshore.v1.Source
-	(*api.Policy)(nil),       // 27: longshore.v1.Policy
+	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
+	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
+	(*Hello)(nil),                // 2: longshore.internal.Hello
+	(*Report)(nil),               // 3: longshore.internal.Report
+	(*DiskReport)(nil),           // 4: longshore.internal.DiskReport
+	(*ReplicaReport)(nil),        // 5: longshore.internal.ReplicaReport
+	(*Sizes)(nil),                // 6: longshore.internal.Sizes
+	(*Damage)(nil),               // 7: longshore.internal.Damage
+	(*JobReport)(nil),            // 8: longshore.internal.JobReport
+	(*Orders)(nil),               // 9: longshore.internal.Orders
+	(*Peer)(nil),                 // 10: longshore.internal.Peer
+	(*JobOrder)(nil),             // 11: longshore.internal.JobOrder
+	(*Probe)(nil),                // 12: longshore.internal.Probe
+	(*FileRange)(nil),            // 13: longshore.internal.FileRange
+	(*ProbeResult)(nil),          // 14: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),  // 15: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil), // 16: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),      // 17: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),         // 18: longshore.internal.ManifestPart
+	(*TableFiles)(nil),           // 19: longshore.internal.TableFiles
+	(*File)(nil),                 // 20: longshore.internal.File
+	(*ChecksumRequest)(nil),      // 21: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 22: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 23: longshore.internal.ReplicaSums
+	nil,                          // 24: longshore.internal.ReplicaSums.TablesEntry
+	(*Totals)(nil),               // 25: longshore.internal.Totals
+	(*api.Traffic)(nil),          // 26: longshore.v1.Traffic
+	(*Shard)(nil),                // 27: longshore.internal.Shard
+	(api.Source)(0),              // 28: longshore.v1.Source
+	(*api.Policy)(nil),           // 29: longshore.v1.Policy
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	2,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
@@ -1922,31 +2010,33 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	14, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
 	0,  // 5: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	1,  // 6: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	23, // 7: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	25, // 7: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	7,  // 8: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	6,  // 9: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	24, // 10: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	25, // 11: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	26, // 10: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	27, // 11: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
 	10, // 12: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
 	11, // 13: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
 	12, // 14: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	26, // 15: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	27, // 16: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	28, // 15: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	29, // 16: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
 	13, // 17: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	17, // 18: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	23, // 19: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	18, // 20: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	21, // 21: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	22, // 22: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	23, // 23: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	19, // 18: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	25, // 19: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	20, // 20: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	23, // 21: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	24, // 22: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	25, // 23: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
 	3,  // 24: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	15, // 25: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	19, // 26: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	9,  // 27: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	16, // 28: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	20, // 29: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	27, // [27:30] is the sub-list for method output_type
-	24, // [24:27] is the sub-list for method input_type
+	17, // 25: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	15, // 26: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	21, // 27: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	9,  // 28: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	18, // 29: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	16, // 30: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	22, // 31: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1964,7 +2054,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Session_FullMethodName  = "/longshore.internal.Control/Session"
-	Control_Manifest_FullMethodName = "/longshore.internal.Control/Manifest"
+	Control_Session_FullMethodName      = "/longshore.internal.Control/Session"
+	Control_Manifest_FullMethodName     = "/longshore.internal.Control/Manifest"
+	Control_Availability_FullMethodName = "/longshore.internal.Control/Availability"
 )
 
 // ControlClient is the client API for Control service.
@@ -36,6 +37,8 @@ type ControlClient interface {
 	// Manifest streams the tables and file entries of one loading shard. It
 	// fails with REFUSED if the shard is no longer loading at that epoch.
 	Manifest(ctx context.Context, in *ManifestRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ManifestPart], error)
+	// Availability tells a node whether the damaged data that it has set aside may still be needed.
+	Availability(ctx context.Context, in *AvailabilityRequest, opts ...grpc.CallOption) (*AvailabilityResponse, error)
 }
 
 type controlClient struct {
@@ -78,6 +81,16 @@ func (c *controlClient) Manifest(ctx context.Context, in *ManifestRequest, opts 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_ManifestClient = grpc.ServerStreamingClient[ManifestPart]
 
+func (c *controlClient) Availability(ctx context.Context, in *AvailabilityRequest, opts ...grpc.CallOption) (*AvailabilityResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AvailabilityResponse)
+	err := c.cc.Invoke(ctx, Control_Availability_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -91,6 +104,8 @@ type ControlServer interface {
 	// Manifest streams the tables and file entries of one loading shard. It
 	// fails with REFUSED if the shard is no longer loading at that epoch.
 	Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error
+	// Availability tells a node whether the damaged data that it has set aside may still be needed.
+	Availability(context.Context, *AvailabilityRequest) (*AvailabilityResponse, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedControlServer) Session(grpc.BidiStreamingServer[Report, Order
 }
 func (UnimplementedControlServer) Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error {
 	return status.Error(codes.Unimplemented, "method Manifest not implemented")
+}
+func (UnimplementedControlServer) Availability(context.Context, *AvailabilityRequest) (*AvailabilityResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Availability not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -146,13 +164,36 @@ func _Control_Manifest_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_ManifestServer = grpc.ServerStreamingServer[ManifestPart]
 
+func _Control_Availability_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AvailabilityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Availability(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Availability_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Availability(ctx, req.(*AvailabilityRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Control_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "longshore.internal.Control",
 	HandlerType: (*ControlServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Availability",
+			Handler:    _Control_Availability_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Session",

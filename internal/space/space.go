@@ -33,6 +33,9 @@ func ForJob(emergency bool) Limit {
 // As in df, blocks that are reserved for root count as neither. The zero Usage has no room.
 type Usage struct{ Total, Used int64 }
 
+// Free returns the bytes that are not in use.
+func (u Usage) Free() int64 { return u.Total - u.Used }
+
 // Room returns the bytes that can be added before the disk reaches limit.
 func (u Usage) Room(limit Limit) int64 { return max(u.at(limit)-u.Used, 0) }
 

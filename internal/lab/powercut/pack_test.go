@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // A cold write goes through a second descriptor and past the page cache, and is no safer for that.
@@ -15,7 +16,7 @@ func TestCutLosesColdWritesUntilTheirPackIsSynced(t *testing.T) {
 	const size = 1 << 20
 	dir := filepath.Join(t.TempDir(), "data")
 	e := must(engine.Open(engine.Config{FS: must(Open(dir)), Dir: dir, Log: slog.New(slog.DiscardHandler)}))
-	pack := must(e.CreatePack(2*size, 2*size))
+	pack := must(e.CreatePack(space.Loads, 2*size, 2*size))
 	kept, lost := bytes.Repeat([]byte("k"), size), bytes.Repeat([]byte("l"), size)
 	must(pack.WriteCold(kept, 0))
 	must(pack.WriteCold(kept, 2*size))

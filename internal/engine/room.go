@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// A database cannot open, or record a deletion, without writing. So the disk holds a reserve file that
+// has blocks and no contents, and deletes it when something else has used up the free space.
+const (
+	reserveFile = "RESERVE"
+	// The reserve has room to flush the memtables, plus a share of the data for the MANIFEST and for
+	// a compaction. On a small disk it is a share of the disk instead.
+	baseReserve        = 16 << 20
+	dataPerReserveByte = 1000
+	diskPerReserveByte = 50
+
+	// spareCheckBytes is how much of a table is written between two looks at the free space.
+	spareCheckBytes = 256 << 10
+	// compactionRetry spaces the attempts of a compaction that has no room.
+	compactionRetry = time.Second
+)
+
+// Usage measures the file system. One with no size, such as one in memory, has plenty of room.
+func (d *Disk) Usage() (space.Usage, error) {
+	usage, err := d.fs.GetDiskUsage(d.dir)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return space.Usage{Total: math.MaxInt64 >> 16}, nil
+	}
+	if err != nil {
+		return space.Usage{}, fmt.Errorf("measure free space in %s: %w", d.dir, err)
+	}
+	return space.Usage{Total: int64(usage.UsedBytes + usage.AvailBytes), Used: int64(usage.UsedBytes)}, nil
+}
+
+// CheckRoom fails with ErrDiskFull if size more bytes would take the disk past limit.
+func (d *Disk) CheckRoom(size int64, limit space.Limit) error {
+	usage, err := d.Usage()
+	if err == nil && size > usage.Room(limit) {
+		return fmt.Errorf("%w: %s is %d%% full, and %s more would take it past %d%%", ErrDiskFull, d.dir, usage.Percent(), units.Size(size), limit)
+	}
+	return err
+}
+
+// promise sets room aside for a pack. The file system counts a pack's bytes only once they are written.
+func (e *Engine) promise(size int64, limit space.Limit) error {
+	if size == 0 {
+		return nil
+	}
+	e.promising.Lock()
+	defer e.promising.Unlock()
+	err := e.CheckRoom(e.promised.Load()+size, limit)
+	if err == nil {
+		e.promised.Add(size)
+	}
+	return err
+}
+
+func (d *Disk) reserveSize(usage space.Usage) int64 {
+	return min(baseReserve+d.dataBytes.Load()/dataPerReserveByte, usage.Total/diskPerReserveByte)
+}
+
+// adjustReserve gives the reserve up if the disk needs it, and takes it back once there is room to spare.
+func (d *Disk) adjustReserve() error {
+	usage, err := d.Usage()
+	switch size := d.reserveSize(usage); {
+	case err != nil:
+		return err
+	case usage.Free() < size:
+		d.releaseReserve()
+	case usage.Room(space.Emergency) >= size && size > d.reserved.Load():
+		d.reserved.Store(size) // first, so that a release in the meantime is not forgotten
+		file, err := d.fs.OpenReadWrite(d.path(reserveFile), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			d.reserved.Store(0)
+			return err
+		}
+		return errors.Join(file.Preallocate(0, size), file.Close())
+	}
+	return nil
+}
+
+func (d *Disk) releaseReserve() {
+	switch err := d.fs.Remove(d.path(reserveFile)); {
+	case err == nil:
+		d.log.Warn("the disk is full; using its reserve for reads, deletes and drops", "dir", d.dir)
+	case !errors.Is(err, fs.ErrNotExist):
+		d.log.Debug("cannot delete the reserve file", "error", err)
+	}
+	d.reserved.Store(0)
+}
+
+// yieldingFile is a table whose writes fail with ErrDiskFull before they take the disk's last
+// bytes, which are left for the databases' logs.
+type yieldingFile struct {
+	vfs.File
+	disk    *Disk
+	delay   time.Duration // before a write is refused
+	allowed int           // bytes that may be written before the next check
+}
+
+func (f *yieldingFile) Write(p []byte) (int, error) {
+	if len(p) > f.allowed {
+		usage, err := f.disk.Usage()
+		if err != nil {
+			return 0, err
+		}
+		spare := usage.Free() - f.disk.reserveSize(usage)/2
+		if spare < int64(len(p)) {
+			f.disk.pause(f.delay)
+			return 0, fmt.Errorf("%w: the last %s of %s are kept for logs", ErrDiskFull, units.Size(usage.Free()), f.disk.dir)
+		}
+		f.allowed = int(min(spare, spareCheckBytes))
+	}
+	f.allowed -= len(p)
+	return f.File.Write(p)
+}

@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	probeFile = "PROBE"
+	// Watch counts ticks and reads no clock, so that a paused process does not blame its disk.
+	watchTick   = time.Second
+	probeTicks  = 5  // between test writes
+	frozenTicks = 20 // without one finished write or sync, while a test write waits
+)
+
+// Frozen reports whether the disk has stopped answering. A disk that is slow or busy is not
+// frozen for as long as any write or sync finishes now and then. It needs Watch.
+func (d *Disk) Frozen() bool { return d.frozen.Load() }
+
+// ReadOnly reports whether the file system refused the last test write as read-only. It needs Watch.
+func (d *Disk) ReadOnly() bool { return d.readOnly.Load() }
+
+// Watch tests the disk with a small write every few seconds, and maintains its reserve. It
+// returns when ctx ends, and must do so before Close.
+func (d *Disk) Watch(ctx context.Context) {
+	ticker := time.NewTicker(watchTick)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		probed := make(chan error, 1)
+		go func() { probed <- d.probe() }()
+		d.awaitProbe(probed, ticker.C)
+		for range probeTicks {
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (d *Disk) awaitProbe(probed <-chan error, ticks <-chan time.Time) {
+	for seen, quiet := d.answers.Load(), 0; ; {
+		select {
+		case err := <-probed:
+			d.setFault(&d.frozen, false, "frozen")
+			d.setFault(&d.readOnly, errors.Is(err, syscall.EROFS), "read-only")
+			return
+		case <-ticks:
+			if answers := d.answers.Load(); answers != seen {
+				seen, quiet = answers, 0
+			} else {
+				quiet++
+			}
+			d.setFault(&d.frozen, quiet >= frozenTicks, "frozen")
+		}
+	}
+}
+
+func (d *Disk) setFault(flag *atomic.Bool, present bool, fault string) {
+	switch was := flag.Swap(present); {
+	case present && !was:
+		d.log.Error("the disk is "+fault, "dir", d.dir)
+	case was && !present:
+		d.log.Info("the disk is no longer "+fault, "dir", d.dir)
+	}
+}
+
+// probe overwrites one byte, which takes no more space, and syncs it.
+func (d *Disk) probe() error {
+	if d.measureData != nil {
+		d.dataBytes.Store(d.measureData())
+	}
+	if err := d.adjustReserve(); err != nil {
+		d.log.Debug("cannot keep a reserve on the disk", "error", err)
+	}
+	file, err := d.fs.OpenReadWrite(d.path(probeFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt([]byte{0}, 0); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// countingFS counts the writes and syncs that have returned.
+type countingFS struct {
+	vfs.FS
+	answers *atomic.Int64
+}
+
+func (f countingFS) Unwrap() vfs.FS { return f.FS }
+
+func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.count(f.FS.Create(name, category))
+}
+
+func (f countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.count(f.FS.OpenReadWrite(name, category, options...))
+}
+
+func (f countingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.count(f.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (f countingFS) count(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return countingFile{file, f.answers}, nil
+}
+
+type countingFile struct {
+	vfs.File
+	answers *atomic.Int64
+}
+
+func (f countingFile) Write(p []byte) (int, error) {
+	defer f.answers.Add(1)
+	return f.File.Write(p)
+}
+
+func (f countingFile) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.answers.Add(1)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f countingFile) Sync() error {
+	defer f.answers.Add(1)
+	return f.File.Sync()
+}
+
+func (f countingFile) SyncData() error {
+	defer f.answers.Add(1)
+	return f.File.SyncData()
+}
+
+func (f countingFile) SyncTo(length int64) (bool, error) {
+	defer f.answers.Add(1)
+	return f.File.SyncTo(length)
+}

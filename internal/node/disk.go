@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/space"
+)
+
+// usage measures the disk. One that cannot be measured has no room for loads, and is not full.
+func (n *node) usage() space.Usage {
+	usage, err := n.engine.Usage()
+	if err != nil {
+		n.log.Debug("cannot read the disk's free space", "error", err)
+	}
+	return usage
+}
+
+func (n *node) diskReport(usage space.Usage) *pb.DiskReport {
+	report := &pb.DiskReport{Total: usage.Total, Used: usage.Used}
+	switch {
+	case n.engine.Frozen():
+		report.State = pb.DiskReport_FROZEN
+	case n.engine.ReadOnly():
+		report.State = pb.DiskReport_READ_ONLY
+	case usage.Above(space.Writes):
+		report.State = pb.DiskReport_FULL
+	}
+	return report
+}
+
+// snapshotLimit returns how full a snapshot for r may make the disk. One that brings a lagging
+// replica up to date replaces that replica's data, so it needs the room only for a moment.
+func (r *replica) snapshotLimit() space.Limit {
+	if r.state.Load() != nil {
+		return space.Writes
+	}
+	r.n.mu.RLock()
+	job := r.n.orders.records[r.shard].GetJob()
+	r.n.mu.RUnlock()
+	return r.n.loader.DiskLimit(job)
+}
+
+// deleteSetAside frees the space of damaged contents that were set aside, once every shard serves
+// without them. It does not wait for third copies, which may need that very space.
+func (n *node) deleteSetAside() {
+	const askEvery = 3 * time.Second
+	err := n.engine.DeleteSetAside(func() error {
+		control := pb.NewControlClient(rpc.NewLeader(n.pool, n.cfg.Folder.Coordinators))
+		for parallel.Sleep(n.ctx, askEvery) {
+			// Once this run has orders, the catalog no longer counts the last run's replicas as running.
+			if !n.awaitRevision(n.ctx, 1) {
+				continue
+			}
+			ctx, cancel := context.WithTimeout(n.ctx, askEvery)
+			response, _ := control.Availability(ctx, &pb.AvailabilityRequest{}) // after an error, ask again
+			cancel()
+			if response.GetAllServing() {
+				return nil
+			}
+		}
+		return n.ctx.Err()
+	})
+	if err != nil && n.ctx.Err() == nil {
+		n.log.Warn("cannot delete the damaged contents that were set aside", "error", err)
+	}
+}
