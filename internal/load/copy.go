@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/load/pace"
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/parallel"
 )
 

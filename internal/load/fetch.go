@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/load/pace"
+	"github.com/longshore-db/longshore/internal/pace"
 )
 
 // firstPatience is how long the tables that are wanted first may stand still before others pass them.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

@@ -18,8 +18,8 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/load/pace"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/load/pace"
+	"github.com/longshore-db/longshore/internal/pace"
 )
 
 const (

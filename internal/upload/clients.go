@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/load/pace"
+	"github.com/longshore-db/longshore/internal/pace"
 )
 
 // yieldEvery is how often the rate that clients leave is reconsidered.

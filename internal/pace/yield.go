@@ -15,9 +15,9 @@ const (
 	// What the share of bandwidth loses, or regains, in a step.
 	yieldDown, yieldUp = 0.04, 0.01
 	// Clients may be slow for some other reason, so downloads give up at most price times the share
-	// of late requests, and keep minShare.
+	// of late requests, and keep minYield.
 	price    = 4
-	minShare = 0.5
+	minYield = 0.5
 	// Past freeShare of the rate that there was, the limit is lifted.
 	freeShare = 1.2
 	// Downloads slower than harmless, in bytes a second, are not what makes clients wait.
@@ -81,7 +81,7 @@ func (y *Yield) Tick(dt time.Duration, rate float64) {
 		if rate > max(y.full, harmless) {
 			y.full, y.share = rate, 1
 		}
-		y.share = max(y.share-yieldDown, 1-price*y.recently/y.recentAll, minShare)
+		y.share = max(y.share-yieldDown, 1-price*y.recently/y.recentAll, minYield)
 	case y.share < freeShare:
 		y.share += yieldUp
 	default:

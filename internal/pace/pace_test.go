@@ -131,7 +131,7 @@ func TestYieldTradesBandwidthForLatency(t *testing.T) {
 	for range 100 {
 		y.Observe(2*time.Millisecond, false)
 	}
-	for _, c := range []struct{ slowAbove, low, high float64 }{{2, 0.99, 1.01}, {0.9, 0.85, 0.9}, {0, minShare - 0.01, minShare + 0.05}, {2, 0.99, 1.01}} {
+	for _, c := range []struct{ slowAbove, low, high float64 }{{2, 0.99, 1.01}, {0.9, 0.85, 0.9}, {0, minYield - 0.01, minYield + 0.05}, {2, 0.99, 1.01}} {
 		run(&y, c.slowAbove, 20*time.Second)
 		if got := run(&y, c.slowAbove, 20*time.Second); got < c.low || got > c.high {
 			t.Errorf("with clients slow above %.1f of the link, used %.2f of it", c.slowAbove, got)
@@ -149,13 +149,13 @@ func TestYieldingThatBeginsInALullEnds(t *testing.T) {
 		for at := tick; at < 40*time.Second; at += tick {
 			y.Observe(time.Second, true)
 			y.Tick(tick, rate)
-			if limit := y.Rate(); limit > 0 && limit < minShare*harmless {
+			if limit := y.Rate(); limit > 0 && limit < minYield*harmless {
 				t.Fatalf("after a lull at %v B/s, the limit is %v B/s", lull, limit)
 			} else if at > 2*time.Second {
 				rate = cmp.Or(limit, link)
 			}
 		}
-		if rate < minShare*link {
+		if rate < minYield*link {
 			t.Errorf("40 s after a lull at %v B/s, the rate is %v B/s", lull, rate)
 		}
 	}
