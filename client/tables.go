@@ -18,7 +18,7 @@ const (
 	StateRestoring   = "restoring"
 	StateReady       = "ready"
 	StateFailed      = "failed"      // its restore met a damaged file
-	StateUnavailable = "unavailable" // it was ready, and one of its shards has no leader
+	StateUnavailable = "unavailable" // it was ready, and one of its shards cannot be read
 )
 
 // relistPause separates the tries of a listing that broke.
@@ -30,9 +30,11 @@ type Table struct {
 	// ID is never reused: a table that is dropped and restored again has a new one.
 	ID    uint64
 	State string
-	// Keys, Bytes and Checksum are as restored. Later writes do not change them.
+	// Keys, Bytes and Checksum are the backup's. Later writes do not change them.
 	Keys, Bytes, Checksum uint64
-	// Reason says why the table failed.
+	// Created says that the table came from no backup, so those three say nothing about it.
+	Created bool
+	// Reason says why the table failed or is unavailable.
 	Reason string
 }
 
@@ -55,7 +57,7 @@ func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, e
 			}
 			for _, t := range tables {
 				l.request.After = t.Name
-				table := Table{Name: t.Name, ID: t.Id, State: t.State, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Reason: t.Reason}
+				table := Table{Name: t.Name, ID: t.Id, State: t.State, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created, Reason: t.Reason}
 				if !yield(table, nil) {
 					return
 				}

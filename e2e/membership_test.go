@@ -166,8 +166,8 @@ func TestEmptyAndOldDisks(t *testing.T) {
 func TestRecoverEndsTheWaitForALostNode(t *testing.T) {
 	o := newOperator(t)
 	s := o.restored(3, small)
-	o.fail("recover", "--gone", "node-3").says("live")
-	o.fail("recover", "--gone", "nobody").says("nobody")
+	o.fail("recover", "--yes", "--gone", "node-3").says("live")
+	o.fail("recover", "--yes", "--gone", "nobody").says("nobody")
 	o.kill("node-3")
 	o.overwrite(s, "new")
 	o.kill("node-2")
@@ -184,7 +184,7 @@ func TestRecoverEndsTheWaitForALostNode(t *testing.T) {
 	}
 	o.must(waits())
 
-	o.run("recover", "--gone", "node-3").says("may lose")
+	o.run("recover", "--yes", "--gone", "node-3").says("may lose")
 	o.overwrite(s, "newer")
 	o.up(4)
 	o.awaitWhole()
@@ -196,7 +196,7 @@ func TestACoordinatorIsReplaced(t *testing.T) {
 	s := o.restored(3, small)
 	o.kill("coordinator-2", "coordinator-3")
 	o.must(o.processes().Start("coordinator-2"))
-	o.run("recover", "--gone", "coordinator-3").says("may lose")
+	o.run("recover", "--yes", "--gone", "coordinator-3").says("may lose")
 	o.run("table", "create", "after")
 	s.contents["after"] = map[string]string{}
 	coordinators := func(want ...string) {
@@ -255,7 +255,7 @@ func TestALostMajority(t *testing.T) {
 	o.wipe(victims[0])
 	o.must(o.processes().Start(victims[0]))
 	o.eventually(func() error { return unless(len(o.tablesIn("unavailable")) > 0, "no table is unavailable") })
-	o.run("recover", "--gone", victims[1]).says("majority")
+	o.run("recover", "--yes", "--gone", victims[1]).says("majority")
 	o.eventually(func() error {
 		shards := o.shards()
 		return unless(!slices.ContainsFunc(shards, func(s shard) bool {

@@ -17,7 +17,7 @@ func TestTheCatalogIsRebuiltFromOneSurvivor(t *testing.T) {
 	o.restore(s.url, "--prefix", "forgotten/")
 	o.overwrite(s, "new")
 	survivor := filepath.Join(o.dir, "coordinator-3")
-	o.fail("recover", "--catalog", filepath.Join(o.dir, "coordinator-1"))
+	o.fail("recover", "--yes", "--catalog", filepath.Join(o.dir, "coordinator-1"))
 	o.run("down", "--dir", o.dir)
 	o.wipe("coordinator-1")
 	o.wipe("coordinator-2")
@@ -29,9 +29,9 @@ func TestTheCatalogIsRebuiltFromOneSurvivor(t *testing.T) {
 	o.must(stuck.cmd.Process.Signal(os.Interrupt))
 	stuck.exits(1).says("not ready", "recover")
 	o.run("down", "--dir", o.dir)
-	o.fail("recover", "--catalog", filepath.Join(o.dir, "node-1"))
-	o.fail("recover", "--catalog", filepath.Join(o.work, "mistyped"))
-	o.run("recover", "--catalog", survivor).says("may lose")
+	o.fail("recover", "--yes", "--catalog", filepath.Join(o.dir, "node-1"))
+	o.fail("recover", "--yes", "--catalog", filepath.Join(o.work, "mistyped"))
+	o.run("recover", "--yes", "--catalog", survivor).says("may lose")
 
 	o.up(4)
 	o.awaitWhole()
@@ -70,7 +70,7 @@ func TestARebuildFromAStaleSurvivor(t *testing.T) {
 			o.run("down", "--dir", o.dir)
 			o.wipe("coordinator-1")
 			o.wipe("coordinator-2")
-			o.run("recover", "--catalog", filepath.Join(o.dir, "coordinator-3"))
+			o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, "coordinator-3"))
 			o.up(4)
 
 			reads := map[string]*command{}
@@ -120,7 +120,7 @@ func TestAMissedSplitHarmsNoNeighbour(t *testing.T) {
 	o.run("down", "--dir", o.dir)
 	o.wipe("coordinator-1")
 	o.wipe("coordinator-2")
-	o.run("recover", "--catalog", filepath.Join(o.dir, "coordinator-3"))
+	o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, "coordinator-3"))
 	o.up(3)
 
 	o.run("table", "drop", "growing")

@@ -33,7 +33,7 @@ type Balancer struct {
 	// the call: the catalog checks each command when it is applied, as it must anyway.
 	Yield func()
 
-	ailing  map[uint64]struct{}  // shards with a ruined replica
+	ailing  map[uint64]struct{}  // shards with a ruined or unreadable replica
 	cramped map[uint64]time.Time // since when a joiner's node has had no room for it, by replica
 	frozen  map[uint64]time.Time // since when, by shard
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
@@ -57,7 +57,7 @@ func New() *Balancer {
 func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	delete(b.ailing, s.Id)
 	for _, r := range s.Replicas {
-		if v.Ruined(s, r) || r.Abandoned {
+		if v.Ruined(s, r) || r.Abandoned || v.Unreadable(s, r) {
 			b.ailing[s.Id] = struct{}{}
 		}
 	}
@@ -68,6 +68,9 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	_, report := v.Leader(s)
 	if s.State != pb.Shard_SEALED || report == nil {
 		return nil
+	}
+	if command := leadFromSoundReplica(v, s); command != nil {
+		return command
 	}
 	stored, logical := v.Sizes(s)
 	if !s.Settled && report.DoneGen == s.Gen {

@@ -89,6 +89,9 @@ func Owns(job *pb.JobRecord, s *pb.Shard) bool {
 
 func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, p patience) bool {
 	v := r.View
+	if mayReplaceUnreadable(v, s, replica) || !s.Published && v.AllUnreadable(s) {
+		return true
+	}
 	return v.Ruined(s, replica) || replica.Abandoned || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > p.with(s, v.Status(replica.Node).Missed)
 }
 
@@ -96,7 +99,7 @@ func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, p patience) bool {
 // holds no client data yet, it starts again from the backup.
 func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 	v := r.View
-	if s.State == pb.Shard_SEALED && !v.Serves(s) {
+	if s.State == pb.Shard_SEALED && (!v.Serves(s) || v.AllUnreadable(s)) {
 		return r.rebuild(s)
 	}
 	t := r.Best(s, from, func(t *Target) float64 {
@@ -110,6 +113,12 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		}
 		return float64(t.Replicas)
 	})
+	if t == nil && mayReplaceUnreadable(v, s, from) {
+		// The other members are a majority without it, so its own node may delete it to make way.
+		if i := slices.IndexFunc(r.Targets, func(t *Target) bool { return t.Name == from.Node }); i >= 0 {
+			t = r.Targets[i]
+		}
+	}
 	if t == nil {
 		return r.abandon(s, from)
 	}
@@ -137,7 +146,7 @@ func (r *Round) abandon(s *pb.Shard, lost *pb.Replica) bool {
 func (r *Round) rebuild(s *pb.Shard) bool {
 	v := r.View
 	// An election takes a moment; only a shard that cannot hold one is given up.
-	stuck := v.Lost(s) || slices.ContainsFunc(s.Members(), func(m *pb.Replica) bool { return v.Away(m.Node) > 2*JobPatience })
+	stuck := v.Lost(s) || v.AllUnreadable(s) || slices.ContainsFunc(s.Members(), func(m *pb.Replica) bool { return v.Away(m.Node) > 2*JobPatience })
 	if s.Published || !stuck || v.Job(s.Job).GetState() != pb.JobRecord_RUNNING {
 		return false
 	}

@@ -174,6 +174,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.move(k.Move)
 	case *pb.Command_Abandon:
 		return c.abandon(k.Abandon)
+	case *pb.Command_Salvage:
+		return c.salvage(k.Salvage)
 	case *pb.Command_Lead:
 		return c.lead(k.Lead)
 	case *pb.Command_Settle:

@@ -194,6 +194,7 @@ func (c *Catalog) settle(cmd *pb.Settle) error {
 	}
 	fences := s.Fences
 	s.Settled, s.Lost, s.Leaving, s.Fences = true, false, nil, nil
+	s.Survivor = nil
 	if s.Reshaping() && len(fences) > 0 { // they were waived, and may have come too late for the order
 		s.Fences, fences = fences, nil
 		c.order(s)

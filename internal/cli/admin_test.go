@@ -129,7 +129,7 @@ func TestRecoverSaysWhatMayBeLostFirst(t *testing.T) {
 	risk := &api.RecoverResponse{Risks: []string{"recent writes to shard 4"}}
 	f := newFakeAdmin(t, risk, risk, &api.RecoverResponse{})
 	f.run(t, "recover", "--gone", "n", "--dry-run").want(0, "shard 4")
-	f.run(t, "recover", "--gone", "n").want(0, "shard 4", "goes on without n")
+	f.run(t, "recover", "--gone", "n", "--yes").want(0, "shard 4", "goes on without n")
 	for i, dryRun := range []bool{true, true, false} {
 		if want := (&api.RecoverRequest{Gone: "n", DryRun: dryRun}); !proto.Equal(f.requests[i], want) {
 			t.Errorf("request %d is %v, want %v", i, f.requests[i], want)

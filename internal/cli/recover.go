@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -23,29 +22,33 @@ import (
 func newRecoverCommand(env *environment) *cobra.Command {
 	var (
 		gone, survivor string
+		shards         []string
 		dryRun, yes    bool
 	)
 	command := &cobra.Command{
-		Use:   "recover (--gone NAME | --catalog DIR)",
-		Short: "Go on without a node or coordinator that will never return",
+		Use:   "recover (--gone NAME | --shard ID | --catalog DIR)",
+		Short: "Go on without machines or disks that will never return",
 		Long: `Declare that a node or coordinator will never return, so that nothing waits for it any longer.
+Make sure that the process is stopped for good. To retire one that still works, use "longshore node remove".
 
-The command first says what may be lost and, on a terminal, asks before it acts. Make sure that the
-process is stopped for good. To retire one that still works, use "longshore node remove".
+If two of a shard's three disks are lost, --shard rebuilds it from the copy that is left.
 
 If two of the three coordinators' disks are lost, stop every process of the cluster, pass the data
 folder of the coordinator that is left as --catalog, and start them all again. Run that as the user
-who owns the folder.`,
-		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --catalog /var/lib/longshore/coordinator",
+who owns the folder.
+
+The command first says what may be lost, and asks before it acts. Without a terminal it needs --yes.`,
+		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --shard all\n  longshore recover --catalog /var/lib/longshore/coordinator",
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
-			if (gone == "") == (survivor == "") {
-				return usagef("pass either --gone NAME or --catalog DIR")
+			if len(slices.DeleteFunc([]string{gone, survivor, strings.Join(shards, ",")}, func(s string) bool { return s == "" })) != 1 {
+				return usagef("pass one of --gone NAME, --shard ID and --catalog DIR")
 			}
 			return nil
 		},
 	}
 	command.Flags().StringVar(&gone, "gone", "", "`name` of the node or coordinator")
+	command.Flags().StringSliceVar(&shards, "shard", nil, "rebuild the shard with this `id` from its last copy (repeatable), or all that need it")
 	command.Flags().StringVar(&survivor, "catalog", "", "rebuild the catalog from the stopped coordinator in this data `folder`")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only say what may be lost")
 	command.Flags().BoolVar(&yes, "yes", false, "do not ask")
@@ -77,6 +80,15 @@ who owns the folder.`,
 		if gone != "" {
 			return giveUp(command, args)
 		}
+		if survivor == "" {
+			request, err := shardsToRecover(shards)
+			if err != nil {
+				return err
+			}
+			return env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+				return env.recoverShards(ctx, a, request, dryRun, yes)
+			})(command, args)
+		}
 		report := "Rebuilding the catalog from one coordinator may lose data:\n  " + strings.Join(coordinator.RebuildRisks, "\n  ")
 		result := object{{"catalog", survivor}, {"dry_run", dryRun}, {"risks", coordinator.RebuildRisks}}
 		if dryRun {
@@ -91,30 +103,6 @@ who owns the folder.`,
 		return env.result(result, "The catalog is rebuilt. Start every process again; the other coordinators copy it.")
 	}
 	return command
-}
-
-// agree says what may be lost and, on a terminal, asks whether to go on.
-func (env *environment) agree(ctx context.Context, report string, yes bool) error {
-	env.logf("%s", report)
-	if !yes && isTerminal(env.stdin) && !env.confirm(ctx) {
-		return errors.New("not confirmed; nothing was changed")
-	}
-	return nil
-}
-
-func (env *environment) confirm(ctx context.Context) bool {
-	env.logf("Type yes to go on.")
-	answer := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(env.stdin).ReadString('\n')
-		answer <- strings.TrimSpace(line)
-	}()
-	select {
-	case line := <-answer:
-		return line == "yes"
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // recoverEverywhere sends request to every coordinator, since there may be no leader until they

@@ -21,19 +21,34 @@ func newTableCommand(env *environment) *cobra.Command {
 		Example: "  longshore table create users",
 		Args:    cobra.ExactArgs(1),
 		RunE:    env.changesTable(api.ChangeTableRequest_ACTION_CREATE, "Created"),
-	}, &cobra.Command{
-		Use:     "drop NAME",
-		Short:   "Remove a table and all its data",
-		Example: "  longshore table drop users",
-		Args:    cobra.ExactArgs(1),
-		RunE:    env.changesTable(api.ChangeTableRequest_ACTION_DROP, "Dropped"),
-	}, &cobra.Command{
+	}, newTableDropCommand(env), &cobra.Command{
 		Use:     "rename OLD NEW",
 		Short:   "Give a table a name that is free, atomically",
 		Example: "  longshore table rename orders old/orders\n  longshore table rename check/orders orders",
 		Args:    cobra.ExactArgs(2),
 		RunE:    env.changesTable(api.ChangeTableRequest_ACTION_RENAME, "Renamed"),
 	})
+	return command
+}
+
+func newTableDropCommand(env *environment) *cobra.Command {
+	var yes bool
+	command := &cobra.Command{
+		Use:     "drop NAME",
+		Short:   "Remove a table and all its data",
+		Long:    "Remove a table and all its data. On a terminal, the command asks first.",
+		Example: "  longshore table drop users",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if !yes && isTerminal(env.stdin) && isTerminal(env.stderr) {
+				if err := env.agree(command.Context(), "Dropping "+printable(args[0])+" deletes all its data, and cannot be undone.", false); err != nil {
+					return err
+				}
+			}
+			return env.changesTable(api.ChangeTableRequest_ACTION_DROP, "Dropped")(command, args)
+		},
+	}
+	command.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	return command
 }
 

@@ -10,13 +10,14 @@ import (
 )
 
 // tableRow is a table under --json. A checksum is text, because 64 bits do not fit every reader's numbers.
+// The three figures are null for a table that came from no backup.
 type tableRow struct {
-	Name     string `json:"name"`
-	State    string `json:"state"`
-	Keys     uint64 `json:"keys"`
-	Bytes    uint64 `json:"bytes"`
-	Checksum string `json:"checksum"`
-	Reason   string `json:"reason,omitempty"`
+	Name     string  `json:"name"`
+	State    string  `json:"state"`
+	Keys     *uint64 `json:"keys"`
+	Bytes    *uint64 `json:"bytes"`
+	Checksum *string `json:"checksum"`
+	Reason   string  `json:"reason,omitempty"`
 }
 
 func newTablesCommand(env *environment) *cobra.Command {
@@ -24,20 +25,27 @@ func newTablesCommand(env *environment) *cobra.Command {
 	var globs []string
 	command := &cobra.Command{
 		Use:   "tables",
-		Short: "List tables, with their state and restored size",
-		Long:  "List tables. Keys, bytes and checksum are as restored: later writes do not change them.",
+		Short: "List tables, with their state and their size in the backup",
+		Long: `List tables. Keys, bytes and checksum are the backup's: later writes do not change them, and a
+table that began empty shows none. "longshore verify" counts what a table holds now.`,
 		Example: `  longshore tables
   longshore tables --tables 'billing/*' --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.withClient(env, func(c *client.Client) error {
-				list := env.list("NAME", "STATE", "KEYS", "BYTES", "CHECKSUM")
+				list := env.list("NAME", "STATE", "BACKUP KEYS", "BACKUP BYTES", "BACKUP CHECKSUM")
 				for t, err := range c.Tables(command.Context(), globs...) {
 					if err != nil {
 						return err
 					}
-					row := tableRow{t.Name, t.State, t.Keys, t.Bytes, fmt.Sprintf("%016x", t.Checksum), t.Reason}
-					cells := []any{t.Name, t.State, units.Count(t.Keys), units.Size(int64(t.Bytes)), row.Checksum}
+					row := tableRow{Name: t.Name, State: t.State, Reason: t.Reason}
+					if !t.Created {
+						row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
+					}
+					cells := []any{t.Name, t.State, "-", "-", "-"}
+					if t.Keys > 0 {
+						cells = []any{t.Name, t.State, units.Count(t.Keys), units.Size(int64(t.Bytes)), *row.Checksum}
+					}
 					if t.Reason != "" {
 						cells = append(cells, t.Reason)
 					}

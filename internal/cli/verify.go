@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,8 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		Long: `Have every replica read its tables back, and compare the replicas' checksums with each other.
 
 The exit status is 1 if a replica disagrees or does not answer. A table that clients have written
-to since it was restored no longer equals its backup, which is shown and is not a fault.`,
+to since it was restored no longer equals its backup, which is shown and is not a fault.
+Damage that is found is shown too, even if it has been repaired by the end.`,
 		Example: "  longshore verify\n  longshore verify --tables 'orders*' --json",
 		Args:    cobra.NoArgs,
 		RunE: env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
@@ -35,7 +37,7 @@ to since it was restored no longer equals its backup, which is shown and is not 
 }
 
 func (env *environment) printVerified(pages []*api.VerifyResponse) error {
-	var total, bad, asRestored int
+	var total, bad, asRestored, repaired int
 	var notRestored int64
 	list := env.list("TABLE", "KEYS", "BYTES", "CHECKSUM", "RESULT")
 	for _, page := range pages {
@@ -49,6 +51,10 @@ func (env *environment) printVerified(pages []*api.VerifyResponse) error {
 				asRestored++
 				result = "replicas agree, and equal the backup"
 			}
+			if len(table.Damage) > 0 && table.Problem == "" {
+				repaired++
+				result += "; damage was found and repaired in " + strings.Join(table.Damage, ", ")
+			}
 			err := list.row(append(objectOf(table), member{"ok", table.Problem == ""}), table.Name, units.Count(table.Keys),
 				units.Size(int64(table.Bytes)), fmt.Sprintf("%016x", table.Checksum), cmp.Or(table.Problem, result))
 			if err != nil {
@@ -61,6 +67,9 @@ func (env *environment) printVerified(pages []*api.VerifyResponse) error {
 	}
 	if notRestored > 0 {
 		env.logf("Tables left out because they are not restored: %s. See `longshore tables`.", units.Count(notRestored))
+	}
+	if repaired > 0 {
+		env.logf("Damaged copies of %s were found, and have been repaired. Check the disks that the rows name.", counted(repaired, "table"))
 	}
 	if bad > 0 {
 		return fmt.Errorf("%s of %s could not be verified; each row says why, and `longshore shards` shows the replicas",

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -132,7 +134,7 @@ func (l *leader) describeTables(tables []*pb.TableRecord) (*api.ListTablesRespon
 	}
 	response := &api.ListTablesResponse{}
 	for _, t := range tables {
-		table := &api.Table{Id: t.Id, Name: t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}
+		table := &api.Table{Id: t.Id, Name: t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Job == 0}
 		table.State, table.Reason = l.tableState(t)
 		response.Tables = append(response.Tables, table)
 	}
@@ -151,8 +153,8 @@ func (l *leader) tableState(t *pb.TableRecord) (state, reason string) {
 		return "unavailable", "being renamed"
 	}
 	for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
-		if l.view.Down(s) {
-			return "unavailable", l.view.Note(s)
+		if l.view.Unavailable(s) || l.view.AllUnreadable(s) {
+			return "unavailable", fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(l.view.Note(s), "it has no leader"))
 		}
 	}
 	return "ready", ""

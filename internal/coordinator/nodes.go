@@ -31,7 +31,8 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 		h, status := l.view.Holding(n.Name), l.view.Status(n.Name)
 		node := &api.Node{
 			Name: n.Name, Role: api.RoleNode, Zone: n.Zone, Address: n.Address, State: strings.ToLower(n.State.String()),
-			Live: status.Live, Replicas: int64(h.Replicas), Leaders: int64(h.Leaders), StoredBytes: h.Bytes, FreeBytes: status.Free,
+			Live: status.Live, Replicas: int64(h.Replicas), Leaders: int64(h.Leaders), FreeBytes: status.Free,
+			StoredBytes: l.view.StoredBytes(n.Name), PlannedBytes: h.Bytes,
 		}
 		if rate, current := status.Rate(); current {
 			node.Rate = rate
@@ -111,6 +112,9 @@ func nodeStateCommand(name string, state pb.NodeRecord_State) *pb.Command {
 // Recover implements api.AdminServer. Any coordinator can give up on another
 // coordinator; only the leader can give up on a node.
 func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.RecoverResponse, error) {
+	if len(r.Shards) > 0 || r.AllShards {
+		return c.recoverShards(ctx, r)
+	}
 	for _, m := range c.quorum.Members(ctx) {
 		if m.Name != r.Gone {
 			continue
@@ -148,11 +152,13 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	if v.Status(name).Live {
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
 	}
-	var waiting, frail, doomed int
+	var waiting, frail, doomed, last int
 	for id := range v.Holding(name).Shards {
 		s := v.Shard(id)
 		switch others := v.Voters(s, name); {
 		case !s.Published || v.Serves(s):
+		case others == 0:
+			last++
 		case others < 2:
 			doomed++
 		case slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node != name && !v.Status(r.Node).Live }):
@@ -168,7 +174,10 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 		risks = append(risks, fmt.Sprintf("%d shards have another node away. Unless it returns with its disk as it was, they lose their majority, or writes that only it and %s held.", frail, name))
 	}
 	if doomed > 0 {
-		risks = append(risks, fmt.Sprintf("%d shards will have lost their majority. Their tables stay unavailable until they are dropped and restored again.", doomed))
+		risks = append(risks, fmt.Sprintf("%d shards will have lost their majority. Their tables stay unavailable until `longshore recover --shard all` rebuilds them from the copy that is left.", doomed))
+	}
+	if last > 0 {
+		risks = append(risks, fmt.Sprintf("%s has the last copy of %d shards, whose data will be lost. If its disk can be read, start it and run `longshore recover --shard all` instead.", name, last))
 	}
 	return risks, nil
 }

@@ -57,7 +57,7 @@ func (l *leader) describeShard(s *pb.Shard) *api.Shard {
 		shard.State = "damaged"
 	case v.Serves(s):
 		shard.State = "serving"
-	case v.Down(s):
+	case v.Unavailable(s):
 		shard.State = "unavailable"
 	default:
 		shard.State = "electing"

@@ -163,6 +163,8 @@ type summed struct {
 	span     keys.Span
 	replicas []*pb.ReplicaSums
 	problem  string
+	// damage describes the damaged replicas that this try, or an earlier one, met.
+	damage []string
 }
 
 // sumSpan sums a span, in several parts if it has been split meanwhile.
@@ -179,14 +181,22 @@ func (l *leader) sumSpan(ctx context.Context, rest keys.Span) (parts []summed, e
 
 // persist repeats a try until it has no problem, or patience runs out.
 func persist(ctx context.Context, try func() summed) summed {
+	var damage []string
 	for spent := time.Duration(0); ; {
 		began := time.Now()
 		part := try()
+		damage = union(damage, part.damage)
+		part.damage = damage
 		if part.problem == "" || spent >= verifyPatience || !parallel.Sleep(ctx, tick) {
 			return part
 		}
 		spent += min(time.Since(began), longestTry)
 	}
+}
+
+// union returns the sorted texts that are in either list.
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // sumFirst asks the shard at the start of span for its part.
@@ -208,6 +218,11 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 	request := &pb.ChecksumRequest{Shard: shard.Id, Start: part.span.Start, End: part.span.End}
 	response, err := pb.NewReplicasClient(l.pool.Conn(address)).Checksum(ctx, request)
 	part.replicas = response.GetReplicas()
+	for _, r := range part.replicas {
+		if r.Damaged {
+			part.damage = append(part.damage, fmt.Sprintf("shard %d on %s", shard.Id, r.Node))
+		}
+	}
 	switch i := slices.IndexFunc(part.replicas, func(r *pb.ReplicaSums) bool { return r.Error != "" }); {
 	case err != nil:
 		part.problem = fmt.Sprintf("shard %d: %v", shard.Id, err)
@@ -224,6 +239,7 @@ func (v *verification) add(part summed) {
 	i, _ := slices.BinarySearchFunc(v.records, first, func(t *pb.TableRecord, id uint64) int { return cmp.Compare(t.Id, id) })
 	for ; i < len(v.records) && v.records[i].Id <= last; i++ {
 		id, result := v.records[i].Id, v.results[i]
+		result.Damage = union(result.Damage, part.damage)
 		if part.problem != "" {
 			result.Problem = part.problem
 			continue

@@ -16,7 +16,7 @@ func (c *cluster) rebuildFrom(survivor string) {
 			c.must(os.RemoveAll(c.Cluster.DataDir(p.Name)))
 		}
 	}
-	c.run("recover", "--catalog", c.Cluster.DataDir(survivor))
+	c.run("recover", "--yes", "--catalog", c.Cluster.DataDir(survivor))
 	c.must(c.Cluster.Up(c.ctx))
 }
 

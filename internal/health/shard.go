@@ -45,7 +45,7 @@ func (v *View) Leader(s *pb.Shard) (leader *pb.Replica, report *pb.ReplicaReport
 	return leader, report
 }
 
-// Healthy reports whether a shard has a leader, all its replicas running, and no order pending.
+// Healthy reports whether a shard has a leader, all its replicas running and readable, and no order pending.
 func (v *View) Healthy(s *pb.Shard) bool {
 	if s.State != pb.Shard_SEALED || !s.Settled {
 		return false
@@ -53,7 +53,7 @@ func (v *View) Healthy(s *pb.Shard) bool {
 	led := false
 	for _, r := range s.Replicas {
 		report := v.Report(s, r)
-		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned {
+		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned || report.Unreadable != "" {
 			return false
 		}
 		led = led || report.Leading
@@ -80,7 +80,7 @@ func (v *View) Lost(s *pb.Shard) bool {
 			voters++
 		}
 	}
-	return s.State == pb.Shard_SEALED && voters <= catalog.Copies/2
+	return s.State == pb.Shard_SEALED && voters <= catalog.Copies/2 && !v.ledAlone(s)
 }
 
 // Serves reports whether a sealed shard can answer clients, as far as is known.
@@ -94,7 +94,7 @@ func (v *View) Serves(s *pb.Shard) bool {
 			running++
 		}
 	}
-	return running > catalog.Copies/2
+	return running > catalog.Copies/2 || v.ledAlone(s)
 }
 
 // Sizes returns a shard's latest known sizes.
@@ -119,7 +119,7 @@ func (v *View) OtherEnd(s *pb.Shard) []byte {
 // Note says in words what a shard waits for or is busy with; empty if nothing.
 func (v *View) Note(s *pb.Shard) string {
 	if v.Lost(s) {
-		return "has lost its majority; drop its tables and restore them again"
+		return v.lostNote(s)
 	}
 	var notes, awaited []string
 	for _, r := range s.Members() {
@@ -128,6 +128,8 @@ func (v *View) Note(s *pb.Shard) string {
 			notes = append(notes, strings.TrimSuffix(fmt.Sprintf("the replica on %s is lost: %s", r.Node, report.GetNote()), ": "))
 		case !v.nodes[r.Node].Live:
 			notes = append(notes, r.Node+" is away")
+		case report.GetUnreadable() != "":
+			notes = append(notes, fmt.Sprintf("the replica on %s must be replaced: %s", r.Node, report.Unreadable))
 		case report.GetState() == pb.ReplicaReport_JOINING:
 			notes = append(notes, "copying to "+r.Node)
 		case report.GetState() == pb.ReplicaReport_RECOVERING:
@@ -158,7 +160,7 @@ func (v *View) Down(s *pb.Shard) bool {
 			able++
 		}
 	}
-	return s.State == pb.Shard_SEALED && able <= catalog.Copies/2
+	return s.State == pb.Shard_SEALED && able <= catalog.Copies/2 && !v.ledAlone(s)
 }
 
 // Holders returns a shard's replicas as they stand: until its replacement has

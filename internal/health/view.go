@@ -33,6 +33,8 @@ type View struct {
 	jobs  map[uint64]*Flow
 	dirty map[uint64]struct{} // shards to look at again
 
+	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
+
 	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
 }
 
@@ -68,7 +70,7 @@ func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
 		Catalog: c, Now: now, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
-		inherited: map[uint64]*api.Traffic{},
+		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{},
 	}
 	for _, job := range c.Jobs() {
 		v.inheritTraffic(job)
@@ -96,6 +98,8 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 	v.count(after, 1)
 	if after != nil {
 		v.Touch(after.Id)
+	} else {
+		delete(v.unserved, before.Id)
 	}
 }
 
@@ -183,6 +187,7 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 		}
 		delete(v.dirty, id)
 		if s := v.Shard(id); s != nil {
+			v.noteService(s)
 			shards = append(shards, s)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
@@ -63,7 +64,7 @@ func (c *checksums) Checksum(ctx context.Context, request *pb.ChecksumRequest) (
 		}
 		answer := &pb.ReplicaSums{Node: voter.Node, Tables: sums[i].GetTables()}
 		if errs[i] != nil {
-			answer.Error = status.Convert(errs[i]).Message()
+			answer.Error, answer.Damaged = status.Convert(errs[i]).Message(), status.Code(errs[i]) == codes.DataLoss
 		}
 		response.Replicas = append(response.Replicas, answer)
 	}

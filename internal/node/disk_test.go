@@ -13,7 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-func TestACorruptFileBreaksOneReplica(t *testing.T) {
+func TestACorruptFileIsReportedByOneReplica(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
 	c.serve(2, 2, 1)
@@ -29,9 +29,12 @@ func TestACorruptFileBreaksOneReplica(t *testing.T) {
 		}
 	}
 	c.start("a")
-	c.awaitState(1, pb.ReplicaReport_BROKEN, "a") // once it leads again, it reads the shard to measure it
+	// Once it leads again, it reads the shard to measure it.
+	c.await("a reports the damage", func() bool { return c.reports["a"][1].GetUnreadable() != "" })
+	c.change(func() { c.shards[1].Leader = c.shards[1].Replicas[1].Id })
 	c.expect("t1", want)
 	c.awaitState(2, pb.ReplicaReport_RUNNING, "a")
+	c.agree(2, 0)
 	c.move(1, "a", "a")
 	c.agree(1, 20)
 }

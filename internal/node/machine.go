@@ -106,6 +106,7 @@ func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err e
 		if err := r.lease.DropTable(table); err != nil {
 			return nil, fmt.Errorf("drop table %d: %w", table, err)
 		}
+		r.unreadable.Store(nil) // the damage may have gone with the table; if not, it is found again
 	}
 	if change.Right != nil {
 		if effect.Spawn, err = r.split(order.Split.Right, change.Right); err != nil {

@@ -3,9 +3,13 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/engine"
@@ -79,6 +83,7 @@ func newMarks(n *node) *marks {
 	return &marks{n: n, summing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
 }
 
+// Sum fails with the code DataLoss if the replica's data is damaged.
 func (m *marks) Sum(request *pb.SumRequest, stream pb.Marks_SumServer) error {
 	m.n.mu.RLock()
 	r := m.n.named(request.Shard)
@@ -88,6 +93,9 @@ func (m *marks) Sum(request *pb.SumRequest, stream pb.Marks_SumServer) error {
 	}
 	if status := r.status(); status.Phase == replication.Broken {
 		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the replica is broken: %v", status.Err)
+	}
+	if cause := r.unreadable.Load(); cause != nil {
+		return status.Error(codes.DataLoss, *cause)
 	}
 	watch := r.watches.add(request.Mark)
 	defer func() {
@@ -127,7 +135,9 @@ func (m *marks) sum(ctx context.Context, view *engine.View, span keys.Span) (*pb
 		return nil, ctx.Err()
 	}
 	tables, err := view.Totals(ctx, span)
-	if err != nil {
+	if errors.Is(err, engine.ErrDamaged) {
+		return nil, status.Error(codes.DataLoss, err.Error())
+	} else if err != nil {
 		return nil, err
 	}
 	response := &pb.SumResponse{Tables: map[uint64]*pb.Totals{}}

@@ -124,6 +124,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.work.start()
 	client := &session.Client{Control: control, Node: n, Outbox: n.outbox, Log: cfg.Log}
 	n.tasks.Go(func() { client.Run(n.ctx) })
+	scrubber := newScrubber(n)
+	n.tasks.Go(func() { n.scrub(scrubber) })
 	n.log.Info("node started", "address", cfg.Advertise, "replicas", len(stored))
 	return n, nil
 }
@@ -165,7 +167,7 @@ func (n *node) claimStored() ([]*replica, error) {
 	return all, nil
 }
 
-// damaged breaks whatever depends on a corrupt or missing file.
+// damaged marks whatever depends on a corrupt or missing file, so that it is replaced.
 func (n *node) damaged(span keys.Span, cause error) {
 	select {
 	case <-n.opened:
@@ -174,7 +176,7 @@ func (n *node) damaged(span keys.Span, cause error) {
 	}
 	n.loader.Corrupt(span)
 	for _, r := range n.overlapping(span) {
-		r.fail(cause)
+		r.markUnreadable(cause)
 	}
 }
 

@@ -114,7 +114,7 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) bool {
 // tend gives a replica its record, reports on it, and leads if it should.
 func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
 	if g := r.group.Load(); g != nil {
-		g.Want(n.want(record))
+		n.order(g, record)
 	}
 	status := r.status()
 	if status.Phase == replication.Broken {
@@ -132,6 +132,7 @@ func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
 		Shard: r.shard, Replica: r.id, State: reportStates[status.Phase], WaitingFor: status.WaitingFor,
 		Term: status.Term, Leading: status.Leading, FrozenGen: r.durable.Load().FrozenGen(),
 	}
+	r.describeCopy(record, status, report)
 	if status.Phase == replication.Broken {
 		report.Note, report.FrozenGen = status.Err.Error(), 0
 	}
@@ -166,9 +167,11 @@ func (n *node) want(record *pb.Shard) replication.Want {
 		Gen: record.Gen, Members: members(record.Replicas), Leaving: members(record.Leaving),
 		Leader: record.Leader, Gone: n.orders.gone,
 	}
-	if i := slices.IndexFunc(record.Replicas, (*pb.Replica).GetAbandoned); i >= 0 {
-		want.Leaving = append(want.Leaving, want.Members[i])
-		want.Members = slices.Delete(want.Members, i, i+1)
+	for i, r := range slices.Backward(record.Replicas) {
+		if r.Abandoned {
+			want.Leaving = append(want.Leaving, want.Members[i])
+			want.Members = slices.Delete(want.Members, i, i+1)
+		}
 	}
 	if len(record.Leaving) > 1 {
 		want.Zones = map[string]string{}
@@ -197,7 +200,7 @@ func (n *node) retire(r *replica) (done bool) {
 	if parent != nil {
 		// The right half of a split serves before the catalog has heard of it.
 		if g != nil {
-			g.Want(n.want(parent))
+			n.order(g, parent)
 		}
 		return true
 	}

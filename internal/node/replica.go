@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +27,8 @@ type replica struct {
 	group atomic.Pointer[replication.Group]
 	// fault, once set, is why the replica is broken.
 	fault atomic.Pointer[error]
+	// unreadable, once set, describes damage in the replica's pairs. Its log is whole, so it still votes.
+	unreadable atomic.Pointer[string]
 	// durable follows state, once that is on disk. Only it may be reported.
 	durable atomic.Pointer[shard.State]
 	// child is the right half of a split, until its group has started.
@@ -70,6 +73,15 @@ func (r *replica) fail(cause error) {
 		r.n.log.Warn("the replica cannot start and must be replaced", "shard", r.shard, "replica", r.id, "error", cause)
 	}
 	r.n.work.kick(r.shard)
+}
+
+// markUnreadable reports damage in the replica's pairs to the coordinator, which replaces the replica
+// when the shard can spare its vote. Breaking it at once would take the majority from a shard that
+// has two damaged copies and a whole one.
+func (r *replica) markUnreadable(cause error) {
+	if r.unreadable.CompareAndSwap(nil, new(strings.ToValidUTF8(cause.Error(), "?"))) {
+		r.n.work.kick(r.shard)
+	}
 }
 
 // status is the group's, with what the replica itself knows.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,8 +24,7 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 	}
 	var best *raftLog
 	for _, l := range logs {
-		whole := l.record.Installing == nil && l.record.Applied <= l.last().index && findSeat(l.record.Roster.GetSeats(), l.replica) != nil
-		if l.group == group && whole && (best == nil || best.last().before(l.last())) {
+		if l.group == group && l.whole() && (best == nil || best.last().before(l.last())) {
 			best = l
 		}
 	}
@@ -34,10 +34,44 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 	if gen <= best.record.Roster.Gen {
 		return Member{}, fmt.Errorf("group %d is already at gen %d; give a higher one", group, best.record.Roster.Gen)
 	}
-	self := []Member{memberOf(findSeat(best.record.Roster.Seats, best.replica))}
-	best.record.Roster = &wire.Roster{Seats: seatsFor(self, asFounder), Gen: gen, Wanted: seatsFor(self, asLearner), Settled: gen}
-	best.record.RosterIndex, best.record.Broken = best.last().index, ""
-	best.record.FloorTerm, best.record.FloorIndex = 0, 0
-	best.hard = hardState{term: best.hard.term + forcedTerms, commit: best.last().index}
-	return self[0], catch(func() { write(db, pebble.Sync, best.putRecord) })
+	self := best.makeSoleMember(gen)
+	return self, catch(func() { write(db, pebble.Sync, best.putRecord) })
+}
+
+// whole reports whether the log belongs to a member that has data.
+func (l *raftLog) whole() bool {
+	return l.record.Installing == nil && l.record.Applied <= l.last().index && findSeat(l.record.Roster.GetSeats(), l.replica) != nil
+}
+
+// makeSoleMember rewrites a whole log's record, which the caller stores.
+func (l *raftLog) makeSoleMember(gen uint64) Member {
+	self := []Member{memberOf(findSeat(l.record.Roster.Seats, l.replica))}
+	l.record.Roster = &wire.Roster{Seats: seatsFor(self, asFounder), Gen: gen, Wanted: seatsFor(self, asLearner), Settled: gen}
+	l.record.RosterIndex, l.record.Broken = l.last().index, ""
+	l.record.FloorTerm, l.record.FloorIndex = 0, 0
+	l.hard = hardState{term: l.hard.term + forcedTerms, commit: l.last().index}
+	return self[0]
+}
+
+// ForceSoleMember does for a running replica what the function of that name does for a stopped
+// host, without blocking. It does nothing to a replica that is empty or broken, or that has already
+// reached gen, so it may be repeated.
+func (g *Group) ForceSoleMember(gen uint64) {
+	g.post(func() { g.replica.forceSoleMember(gen) })
+}
+
+func (r *replica) forceSoleMember(gen uint64) {
+	if !r.active() || !r.log.whole() || r.roster().Gen >= gen {
+		return
+	}
+	r.logger().Warn("going on as the only member, on an operator's order")
+	r.node = nil // whatever it had not flushed is lost, as in a crash
+	r.observe()
+	r.failRequests(errors.New("the group is being rebuilt"))
+	r.log.makeSoleMember(gen)
+	r.write(pebble.Sync, r.log.putRecord)
+	r.standing, r.recovery, r.verdict = trusted, nil, verdict{}
+	r.askAlarm, r.electAlarm, r.eager = alarm{}, alarm{}, true
+	r.rosterChanged()
+	r.startNode()
 }

@@ -11,15 +11,16 @@ const OLD = 5;
 export function showTables({ value: found, age, error }) {
   if (!found) return fill(byId("found"), printable(error) || "Listing the tables…");
   fill(byId("table-count"), tally(found.states));
+  // The figures are the backup's. A table that began empty may hold data by now, so it shows none.
   const rows = found.rows.map((table) =>
     el(
       "tr",
       "",
       el("td", "", named(table.name), table.reason && el("p", "quiet name", printable(table.reason))),
       el("td", "", pill(table.state)),
-      el("td", "number", count(table.keys)),
-      el("td", "number", size(table.bytes)),
-      el("td", "number quiet", el("code", "", table.checksum)),
+      el("td", "number", table.keys ? count(table.keys) : "–"),
+      el("td", "number", table.keys ? size(table.bytes) : "–"),
+      el("td", "number quiet", el("code", "", table.keys ? table.checksum : "–")),
     ),
   );
   fill(byId("tables"), ...rows);

@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// recoverShards rebuilds lost shards from their last copies. Its answer lists those that do not
+// serve yet, and the caller repeats the call until there are none.
+func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) (*api.RecoverResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.informed(ctx); err != nil {
+		return nil, err
+	}
+	unlock := l.rlock()
+	response, commands, err := planSalvage(l.view, r)
+	unlock()
+	if err != nil || r.DryRun {
+		return response, refusal(err)
+	}
+	for _, entry := range entries(commands) {
+		if err := l.propose(entry...); err != nil {
+			return nil, refusal(err)
+		}
+	}
+	return response, nil
+}
+
+func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverResponse, commands []*pb.Command, err error) {
+	response = &api.RecoverResponse{}
+	ids := slices.Clone(r.Shards)
+	if r.AllShards {
+		for s := range v.ShardsFrom(nil) {
+			if s.Published && v.Lost(s) && !v.Absorbing(s) {
+				ids = append(ids, s.Id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		s := v.Shard(id)
+		if !r.DryRun && (s == nil || !v.Lost(s)) { // an earlier call has done its work
+			if s != nil && !v.Serves(s) {
+				response.Shards = append(response.Shards, id)
+			}
+			continue
+		}
+		last, err := survivorOf(v, id)
+		if err != nil && !r.AllShards {
+			return nil, nil, err
+		} else if err != nil {
+			response.Risks = append(response.Risks, "Left as it is: "+err.Error()+".")
+			continue
+		}
+		response.Shards = append(response.Shards, id)
+		response.Risks = append(response.Risks, salvageRisk(v, s, last))
+		if s.Survivor.GetReplica() != last.Id || s.Survivor.Incarnation != v.Node(last.Node).Incarnation || len(s.Leaving) > 0 {
+			commands = append(commands, &pb.Command{Kind: &pb.Command_Salvage{Salvage: &pb.Salvage{At: catalog.At(s), Replica: last.Id}}})
+		}
+	}
+	if r.AllShards && len(ids) == 0 {
+		err = errors.New("no shard has lost its majority; for a node that will never return, first run `longshore recover --gone NAME`")
+	}
+	return response, commands, err
+}
+
+// survivorOf returns the replica that a shard can be rebuilt from, or why there is none.
+func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
+	s := v.Shard(id)
+	switch {
+	case s == nil:
+		return nil, fmt.Errorf("there is no shard %d; `longshore shards` lists them", id)
+	case !v.Lost(s):
+		return nil, fmt.Errorf("shard %d has not lost its majority; start any of its nodes that are away, or first give them up with `longshore recover --gone NAME`", id)
+	case v.Absorbing(s):
+		return nil, fmt.Errorf("shard %d is being merged into shard %d; recover that one", id, s.Freeze.Left)
+	}
+	last := v.LastCopy(s)
+	if !s.Published || last == nil || !v.Status(last.Node).Live {
+		return nil, fmt.Errorf("shard %d %s", id, v.Note(s))
+	}
+	if v.Report(s, last) == nil {
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %s has not yet reported on shard %d", last.Node, id)
+	}
+	return last, nil
+}
+
+func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica) string {
+	risk := fmt.Sprintf("Shard %d goes on from its copy on %s. Writes that only the lost replicas had received are lost.", s.Id, last.Node)
+	if v.Unreadable(s, last) {
+		risk += " That copy is damaged: what can be read of it will be served, but it cannot be copied."
+	}
+	return risk
+}

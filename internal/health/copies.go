@@ -1,0 +1,90 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// electionTime is how long a shard may go without a leader before it counts as unavailable. It
+// covers a handover, and reports that are still on their way.
+const electionTime = 3 * time.Second
+
+// Unreadable reports whether a replica has found damage in its data. Such a replica still votes.
+func (v *View) Unreadable(s *pb.Shard, r *pb.Replica) bool {
+	return v.Report(s, r).GetUnreadable() != ""
+}
+
+// Sound reports whether a replica runs and knows of no damage, and so can lead and fill others.
+func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool { return v.Runs(s, r) && !v.Unreadable(s, r) }
+
+// AllUnreadable reports whether every copy of a shard that is left has damage, so that none can fill a new one.
+func (v *View) AllUnreadable(s *pb.Shard) bool {
+	damaged := false
+	for _, r := range s.Members() {
+		if v.Unreadable(s, r) {
+			damaged = true
+		} else if !v.Ruined(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
+			return false
+		}
+	}
+	return damaged
+}
+
+// ledAlone reports whether a shard's leader is its only voter, and so needs no other to commit.
+func (v *View) ledAlone(s *pb.Shard) bool {
+	_, report := v.Leader(s)
+	return report.GetOnlyVoter()
+}
+
+// LastCopy returns the member of a lost shard that has its data, or nil. One that has not reported is
+// taken to have it.
+func (v *View) LastCopy(s *pb.Shard) *pb.Replica {
+	members := s.Members()
+	i := slices.IndexFunc(members, func(r *pb.Replica) bool {
+		report := v.Report(s, r)
+		return !v.Ruined(s, r) && !r.Abandoned && (report == nil || report.CoversSpan && report.State != pb.ReplicaReport_JOINING)
+	})
+	if i < 0 {
+		return nil
+	}
+	return members[i]
+}
+
+// lostNote says what can be done about a shard that has lost its majority.
+func (v *View) lostNote(s *pb.Shard) string {
+	const lost = "has lost its majority"
+	switch last := v.LastCopy(s); {
+	case !s.Published:
+		return lost + ", and is loaded again from the backup"
+	case last == nil:
+		return lost + ", and no whole copy is left; drop its tables and restore them again"
+	case !v.nodes[last.Node].Live:
+		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
+	default:
+		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its last copy, on %s", lost, s.Id, last.Node)
+	}
+}
+
+// noteService records since when a shard has not served. It is called for each shard that has changed.
+func (v *View) noteService(s *pb.Shard) {
+	if s.State != pb.Shard_SEALED || v.Serves(s) {
+		delete(v.unserved, s.Id)
+	} else if _, known := v.unserved[s.Id]; !known {
+		v.unserved[s.Id] = v.Now
+	}
+}
+
+// Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a
+// leader for longer than an election takes, for whatever reason.
+func (v *View) Unavailable(s *pb.Shard) bool {
+	since, unserved := v.unserved[s.Id]
+	return v.Down(s) || unserved && v.Now.Sub(since) > electionTime && !v.Serves(s)
+}
+
+// StoredBytes returns the bytes of a node's replicas, without what a restore has yet to load.
+func (v *View) StoredBytes(node string) int64 {
+	return max(0, v.Holding(node).Bytes-v.nodes[node].Backlog())
+}

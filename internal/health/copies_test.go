@@ -1,0 +1,35 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A shard whose replicas all run, but cannot reach each other, is not Down: no node is away.
+func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
+	v := New(catalog.New(), time.Unix(0, 0))
+	s := &pb.Shard{Id: 1, State: pb.Shard_SEALED}
+	for i, name := range []string{"a", "b", "c"} {
+		r := &pb.Replica{Id: uint64(i + 1), Node: name}
+		v.Apply(r.Id, &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: name}}}}})
+		v.NodeChanged(name)
+		v.Connect(name)
+		v.nodes[name].reports[s.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_RUNNING}
+		s.Replicas = append(s.Replicas, r)
+	}
+	v.noteService(s)
+	if v.Unavailable(s) {
+		t.Error("an election that has just begun counts as an outage")
+	}
+	v.Now = v.Now.Add(2 * electionTime)
+	if !v.Unavailable(s) {
+		t.Error("a shard with no leader counts as available")
+	}
+	v.nodes["b"].reports[s.Id].Leading = true
+	if v.Unavailable(s) {
+		t.Error("a shard with a leader counts as unavailable")
+	}
+}

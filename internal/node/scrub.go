@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/parallel"
+)
+
+// The scrubber reads every stored file in the background, so that damage is found while the other
+// replicas can still repair it. See journal/damage-at-rest.md.
+const (
+	scrubRate = 10e6 // bytes a second
+	// scrubLeastRead is what a smaller read counts as, which bounds the operations a second on small files.
+	scrubLeastRead = 32 << 10
+	// After a pass, the scrubber rests scrubRestFactor times as long as it took, and at least scrubLeastRest.
+	scrubRestFactor = 9
+	scrubLeastRest  = time.Minute
+)
+
+// scrubKey is where the log database holds the number of the last file that the present pass has
+// checked. A pass over a full disk takes most of a day, so it must outlast a restart.
+var scrubKey = []byte("nscrub")
+
+type scrubber struct {
+	engine  *engine.Engine
+	limiter *rate.Limiter
+	read    prometheus.Counter
+	passes  prometheus.Counter
+}
+
+func newScrubber(n *node) *scrubber {
+	with := promauto.With(prometheus.WrapRegistererWithPrefix("longshore_node_scrub_", n.server.Metrics()))
+	return &scrubber{
+		engine: n.engine, limiter: rate.NewLimiter(scrubRate, 1<<20),
+		read:   with.NewCounter(prometheus.CounterOpts{Name: "read_bytes_total", Help: "Bytes that the background check has read."}),
+		passes: with.NewCounter(prometheus.CounterOpts{Name: "passes_total", Help: "Completed background checks of all stored files."}),
+	}
+}
+
+// scrub checks all stored files again and again, until the node closes.
+func (n *node) scrub(s *scrubber) {
+	for rest := time.Duration(0); parallel.Sleep(n.ctx, rest); {
+		began := time.Now()
+		if err := s.pass(n.ctx); err != nil && n.ctx.Err() == nil {
+			n.log.Warn("the background check could not read some files", "error", err)
+		}
+		rest = max(scrubLeastRest, scrubRestFactor*time.Since(began))
+	}
+}
+
+// pass checks the files that exist now, from where the last pass was cut short. A file that cannot
+// be read for a reason other than damage does not keep the others from being checked.
+func (s *scrubber) pass(ctx context.Context) error {
+	files, err := s.engine.StoredFiles()
+	if err != nil {
+		return err
+	}
+	failure, last := s.engine.CheckLog(ctx, s.pace), s.position()
+	for _, file := range files {
+		if file.Number <= last {
+			continue
+		}
+		if err := s.engine.CheckFile(ctx, file, s.pace); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			failure = fmt.Errorf("file %d: %w", file.Number, err)
+		}
+		if err := s.setPosition(file.Number); err != nil {
+			return err
+		}
+	}
+	if failure == nil {
+		s.passes.Inc()
+	}
+	return errors.Join(failure, s.setPosition(0))
+}
+
+func (s *scrubber) pace(ctx context.Context, bytes int) error {
+	s.read.Add(float64(bytes))
+	for left := max(bytes, scrubLeastRead); left > 0; left -= s.limiter.Burst() {
+		if err := s.limiter.WaitN(ctx, min(left, s.limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// position returns 0 if none is stored or it cannot be read, which only makes the pass start over.
+func (s *scrubber) position() (number uint64) {
+	if value, closer, err := s.engine.LogDB().Get(scrubKey); err == nil {
+		defer closer.Close()
+		_, _ = binary.Decode(value, binary.BigEndian, &number)
+	}
+	return number
+}
+
+func (s *scrubber) setPosition(number uint64) error {
+	return s.engine.LogDB().Set(scrubKey, binary.BigEndian.AppendUint64(nil, number), pebble.NoSync)
+}
