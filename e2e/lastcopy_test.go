@@ -82,14 +82,18 @@ func TestAShardIsRebuiltFromItsLastCopy(t *testing.T) {
 	o.kill(first.Replicas...)
 	o.wipe(emptied)
 	o.must(o.processes().Start(emptied))
-	o.eventually(func() error { return unless(o.start("recover", "--gone", gone, "--yes").status() == 0, "%s is live", gone) })
+	o.eventually(func() error {
+		return unless(o.start("recover", "--gone", gone, "--yes").status() == 0, "%s is live", gone)
+	})
 	o.eventually(func() error {
 		note := o.shards()[0].Note
 		return unless(strings.Contains(note, "start "+last), "the note is %q", note)
 	})
 	o.fail("recover", "--shard", id, "--yes").says("start " + last)
 	o.must(o.processes().Start(last))
-	o.eventually(func() error { return unless(o.start("recover", "--shard", id, "--dry-run").status() == 0, "no copy yet") })
+	o.eventually(func() error {
+		return unless(o.start("recover", "--shard", id, "--dry-run").status() == 0, "no copy yet")
+	})
 	for _, shard := range o.shards() {
 		if strings.Contains(shard.Note, "drop") {
 			t.Fatalf("a drop is advised while a copy exists: %+v", shard)

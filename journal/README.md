@@ -30,6 +30,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [The balancer](balancer.md)
 - [Old disks](old-disks.md)
 - [Holes in a database](holes.md)
+- [Finding and repairing damage that nobody reads](damage-at-rest.md)
 - [Idle groups](idle-groups.md)
 - [Replication, read against the Raft library and Pebble](audit-raft.md)
 - [How coordinators found their group and rejoin it](coordinator-membership.md)
