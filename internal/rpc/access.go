@@ -7,8 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/internal/trust"
@@ -19,7 +17,7 @@ import (
 func roleFor(method string) trust.Role {
 	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
 	switch service {
-	case "longshore.v1.KV", "longshore.v1.Directory", "grpc.health.v1.Health",
+	case "longshore.v1.KV", "longshore.v1.Directory", "longshore.transport.Paths", "grpc.health.v1.Health",
 		"grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection":
 		return trust.Client
 	case "longshore.v1.Admin":
@@ -29,13 +27,7 @@ func roleFor(method string) trust.Role {
 }
 
 func authorize(ctx context.Context, method string) error {
-	var have trust.Role
-	if caller, ok := peer.FromContext(ctx); ok {
-		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
-			have = trust.PeerRole(&info.State)
-		}
-	}
-	if need := roleFor(method); !have.May(need) {
+	if have, need := callerOf(ctx).role, roleFor(method); !have.May(need) {
 		return status.Error(codes.PermissionDenied, refusal(method, have, need))
 	}
 	return nil

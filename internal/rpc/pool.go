@@ -2,26 +2,23 @@ package rpc
 
 import (
 	"context"
-	"fmt"
+	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
 
+	"github.com/longshore-db/longshore/internal/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/trust"
 )
 
 const (
-	// keepaliveTime is the least that gRPC allows. Watch notices a silent peer sooner.
-	keepaliveTime  = 10 * time.Second
-	connectTimeout = 5 * time.Second
-	idleTimeout    = time.Minute
+	idleTimeout = time.Minute
 	// idlePerPeer keeps a burst of parallel file copies from paying for new handshakes.
 	idlePerPeer = 32
 )
@@ -29,22 +26,29 @@ const (
 // DialFunc opens a connection, as net.Dialer.DialContext does.
 type DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
 
-// Pool holds a process's connections to nodes and coordinators. It is safe for concurrent use.
+// Pool holds a process's connections to nodes and coordinators. It checks that each address leads
+// to the member that advertises it, replaces connections that go silent, and reaches a member
+// through another while the direct path is broken. It is safe for concurrent use.
 type Pool struct {
-	dial    DialFunc
-	options []grpc.DialOption
-	http    *http.Client
+	folder *trust.Folder
+	dial   DialFunc
+	http   *http.Client
 
-	mu     sync.RWMutex
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+
+	mu     sync.RWMutex // taken after a link's own lock, never before
 	links  map[string]*link
-	closed bool
+	faults map[string]Fault // by address
+	self   Member           // zero in a client
+	log    *slog.Logger
 }
 
-// link is the gRPC connection to one address.
-type link struct {
-	conn    *grpc.ClientConn
-	reads   atomic.Uint64 // rises whenever bytes arrive
-	probing atomic.Bool
+// A Fault is a broken direct path from this process to an address that it is using.
+type Fault struct {
+	Address string
+	Cause   string
+	Via     string // the address of the member that relays instead, or "" if none can
 }
 
 // NewPool returns a pool that dials with dial, or directly if that is nil.
@@ -52,99 +56,83 @@ func NewPool(folder *trust.Folder, dial DialFunc) *Pool {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	httpTLS := folder.ClientTLS()
-	httpTLS.NextProtos = []string{protocolHTTP}
-	return &Pool{
-		dial:  dial,
-		links: map[string]*link{},
-		options: []grpc.DialOption{
-			grpc.WithTransportCredentials(credentials.NewTLS(folder.ClientTLS())),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
-			grpc.WithReadBufferSize(readBuffer),
-			grpc.WithStaticStreamWindowSize(streamWindow),
-			grpc.WithStaticConnWindowSize(connectionWindow),
-			grpc.WithIdleTimeout(idleTimeout),
-			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveTime, Timeout: keepaliveTime}),
-			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
-				MinConnectTimeout: connectTimeout,
-			}),
+	p := &Pool{folder: folder, dial: dial, links: map[string]*link{}, faults: map[string]Fault{}, log: slog.New(slog.DiscardHandler)}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.http = &http.Client{Transport: watchedTransport{p, &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			conn, _, err := p.link(addr).connect(ctx, rpcpb.Opening_HTTP)
+			return conn, err
 		},
-		http: &http.Client{Transport: &http.Transport{
-			DialContext:         dial,
-			TLSClientConfig:     httpTLS,
-			TLSHandshakeTimeout: handshakeTimeout,
-			MaxIdleConnsPerHost: idlePerPeer,
-			IdleConnTimeout:     idleTimeout,
-			DisableCompression:  true,
-		}},
-	}
+		MaxIdleConnsPerHost: idlePerPeer,
+		IdleConnTimeout:     idleTimeout,
+		DisableCompression:  true,
+	}}}
+	return p
 }
 
-// Conn returns the shared connection to addr, which dials on first use and again after a break.
-// Callers do not close it.
-func (p *Pool) Conn(addr string) *grpc.ClientConn { return p.link(addr).conn }
-
-func (p *Pool) link(addr string) *link {
-	p.mu.RLock()
-	l := p.links[addr]
-	p.mu.RUnlock()
-	if l != nil {
-		return l
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if l = p.links[addr]; l == nil {
-		l = p.newLink(addr)
-		p.links[addr] = l
-		if p.closed {
-			_ = l.conn.Close()
-		}
-	}
-	return l
-}
-
-func (p *Pool) newLink(addr string) *link {
-	l := new(link)
-	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-		conn, err := p.dial(ctx, "tcp", addr)
-		if err != nil {
-			return nil, err
-		}
-		return countedConn{conn, &l.reads}, nil
-	})
-	// The address goes only to the dialer, so no address can make this fail.
-	conn, err := grpc.NewClient("passthrough:///"+trust.ServerName, append([]grpc.DialOption{dialer}, p.options...)...)
-	if err != nil {
-		panic(fmt.Sprintf("rpc: bad dial options: %v", err))
-	}
-	l.conn = conn
-	return l
-}
+// Conn returns the shared gRPC connection to addr, which dials on first use and again after a break.
+func (p *Pool) Conn(addr string) grpc.ClientConnInterface { return p.link(addr) }
 
 // HTTP returns the client for a Server's handlers, at https://ADDRESS/PATH.
 func (p *Pool) HTTP() *http.Client { return p.http }
 
-// Close ends every gRPC call and closes the idle HTTP connections.
-func (p *Pool) Close() {
+// Identify opens a new connection to addr, through a relay if need be, and returns who answers.
+func (p *Pool) Identify(ctx context.Context, addr string) (Member, error) {
+	conn, member, err := p.link(addr).connect(ctx, rpcpb.Opening_CHECK)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return member, err
+}
+
+// Reach asks the member at from whether it can open a direct connection to the one at to.
+// The error has the code FailedPrecondition if it has tried and cannot.
+func (p *Pool) Reach(ctx context.Context, from, to string) error {
+	_, err := rpcpb.NewPathsClient(p.Conn(from)).Reach(ctx, &rpcpb.ReachRequest{Address: to})
+	return err
+}
+
+// Faults returns the broken paths, in order of address.
+func (p *Pool) Faults() []Fault {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(p.faults), func(a, b Fault) int { return strings.Compare(a.Address, b.Address) })
+}
+
+// link returns the link to addr, which it makes on first use.
+func (p *Pool) link(addr string) *link {
+	if l := p.existing(addr); l != nil {
+		return l
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.closed = true
-	for _, l := range p.links {
-		_ = l.conn.Close()
+	l := p.links[addr]
+	if l == nil {
+		l = newLink(p, addr)
+		p.links[addr] = l
+		if p.ctx.Err() != nil {
+			_ = l.channel.Load().Close()
+		}
 	}
-	p.http.CloseIdleConnections()
+	return l
 }
 
-type countedConn struct {
-	net.Conn
-	reads *atomic.Uint64
+func (p *Pool) existing(addr string) *link {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.links[addr]
 }
 
-func (c countedConn) Read(buffer []byte) (int, error) {
-	n, err := c.Conn.Read(buffer)
-	if n > 0 {
-		c.reads.Add(1)
+func (p *Pool) allLinks() []*link {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return slices.Collect(maps.Values(p.links))
+}
+
+// Close ends every call and closes every connection.
+func (p *Pool) Close() {
+	p.cancel()
+	for _, l := range p.allLinks() {
+		l.close()
 	}
-	return n, err
 }

@@ -68,7 +68,7 @@ func registerEmpty(s *rpc.Server, service protoreflect.ServiceDescriptor) (metho
 	return methods
 }
 
-func call(t *testing.T, conn *grpc.ClientConn, method string) codes.Code {
+func call(t *testing.T, conn grpc.ClientConnInterface, method string) codes.Code {
 	return status.Code(conn.Invoke(patience(t), method, &emptypb.Empty{}, &emptypb.Empty{}))
 }
 
@@ -96,7 +96,7 @@ func TestEachRoleReachesOnlyItsOwnCalls(t *testing.T) {
 		folders.Node:     {"/longshore.internal.", "/files/"},
 	} {
 		allowed := func(path string) bool {
-			return slices.ContainsFunc(append(own, "/longshore.v1.KV/", "/longshore.v1.Directory/", "/healthz"),
+			return slices.ContainsFunc(append(own, "/longshore.v1.KV/", "/longshore.v1.Directory/", "/longshore.transport.Paths/", "/healthz"),
 				func(prefix string) bool { return strings.HasPrefix(path, prefix) })
 		}
 		pool := newPool(t, folder, nil)

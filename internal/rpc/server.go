@@ -26,6 +26,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/limits"
+	"github.com/longshore-db/longshore/internal/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/trust"
 )
 
@@ -44,6 +47,8 @@ const (
 
 	protocolGRPC = "h2"
 	protocolHTTP = "http/1.1"
+	// protocolOpening begins with an rpcpb.Opening, which says what follows. Pools offer it.
+	protocolOpening = "longshore"
 )
 
 // Server serves gRPC and HTTP/1.1 on one port, to holders of the cluster's certificates.
@@ -57,6 +62,14 @@ type Server struct {
 	registry *prometheus.Registry
 	calls    *prometheus.CounterVec
 	refused  prometheus.Counter
+	crowded  prometheus.Counter
+	slots    slots
+	// Requests that nodes forward have a budget of their own. In a shared one, forwarders could
+	// take all of it and wait for each other.
+	fromClients, fromNodes *budget
+
+	self Member // zero, and pool nil, until Introduce
+	pool *Pool
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -69,11 +82,14 @@ type Server struct {
 func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s := &Server{tls: folder.ServerTLS(), log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.slots.descriptors = limits.Descriptors
+	s.fromClients, s.fromNodes = newBudget(limits.Memory()), newBudget(limits.Memory())
 	// curl and Prometheus offer both protocols and want the handlers; gRPC clients offer only h2.
-	s.tls.NextProtos = []string{protocolHTTP, protocolGRPC}
+	s.tls.NextProtos = []string{protocolOpening, protocolHTTP, protocolGRPC}
 
 	s.grpc = grpc.NewServer(
 		grpc.Creds(handshaken{}),
+		grpc.ForceServerCodecV2(newReplyCodec()),
 		grpc.UnaryInterceptor(s.guardCall),
 		grpc.StreamInterceptor(s.guardStream),
 		grpc.MaxRecvMsgSize(MaxMessage),
@@ -90,6 +106,7 @@ func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 
 	s.http = &http.Server{
 		Handler:           s.mux,
+		ConnContext:       withCaller,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * idleTimeout,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
@@ -107,6 +124,9 @@ func (s *Server) registerMetrics(folder *trust.Folder) {
 	}, []string{"method", "code"})
 	s.refused = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "longshore_tls_handshake_failures_total", Help: "Connections that did not present a valid certificate.",
+	})
+	s.crowded = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "longshore_connections_refused_total", Help: "Connections closed because their role had used up its share of descriptors.",
 	})
 	metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "longshore_certificate_expiry_timestamp_seconds", Help: "When this process's certificate expires.",
@@ -126,13 +146,26 @@ func (s *Server) registerOperations() {
 
 // RegisterService implements grpc.ServiceRegistrar. A service's name decides which role may call it.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
+	if desc.ServiceName == api.KV_ServiceDesc.ServiceName {
+		desc = s.admitting(desc)
+	}
 	s.grpc.RegisterService(desc, impl)
+}
+
+// Introduce tells the server and the process's pool which member they belong to. The server then
+// names it to callers and relays for them through the pool, and the pool logs its broken paths.
+func (s *Server) Introduce(self Member, pool *Pool) {
+	s.self, s.pool = self, pool
+	rpcpb.RegisterPathsServer(s, paths{pool: pool})
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.self, pool.log = self, s.log
 }
 
 // Handle serves an http.ServeMux pattern to callers that may act as role.
 func (s *Server) Handle(pattern string, role trust.Role, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if have := trust.PeerRole(r.TLS); !have.May(role) {
+		if have := callerOf(r.Context()).role; !have.May(role) {
 			http.Error(w, refusal(r.URL.Path, have, role), http.StatusForbidden)
 			return
 		}
@@ -165,7 +198,8 @@ func (s *Server) Serve(listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.running.Go(func() { s.admit(conn, grpcQueue, httpQueue) })
+			stranger := s.slots.accept(conn)
+			s.running.Go(func() { s.welcome(stranger, grpcQueue, httpQueue) })
 		case s.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -174,24 +208,6 @@ func (s *Server) Serve(listener net.Listener) error {
 			s.log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptPause)
 		}
-	}
-}
-
-// admit checks a caller's certificate and hands the connection to the server for its protocol.
-func (s *Server) admit(raw net.Conn, grpcQueue, httpQueue *queue) {
-	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
-	defer cancel()
-	conn := tls.Server(raw, s.tls)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		s.refused.Inc()
-		s.log.Debug("TLS handshake failed", "peer", raw.RemoteAddr().String(), "error", err)
-		_ = raw.Close()
-		return
-	}
-	if conn.ConnectionState().NegotiatedProtocol == protocolGRPC {
-		grpcQueue.put(conn)
-	} else {
-		httpQueue.put(conn)
 	}
 }
 

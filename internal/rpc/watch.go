@@ -3,9 +3,12 @@ package rpc
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/longshore-db/longshore/internal/rpc/rpcpb"
 )
 
 // ErrSilent is the cause with which Watch cancels a context.
@@ -22,6 +25,7 @@ const (
 // Watch returns a context for gRPC calls to addr that is cancelled, with the cause ErrSilent, once
 // addr has sent nothing for about two seconds although it was asked to. So a call may take as long
 // as it needs, over however slow a link, and still soon leaves a paused or cut-off process.
+// The silent connection is then replaced, as soon as a new one can be made.
 // Call cancel when the calls are over.
 func (p *Pool) Watch(ctx context.Context, addr string) (_ context.Context, cancel context.CancelFunc) {
 	l := p.link(addr)
@@ -47,6 +51,7 @@ func (l *link) fallsSilent(ctx context.Context, reads uint64) bool {
 		if now := l.reads.Load(); now != reads {
 			reads, quiet = now, 0
 		} else if quiet++; quiet > ticksToQuit {
+			l.fellSilent(reads)
 			return true
 		}
 		if quiet >= ticksToAsk && l.probing.CompareAndSwap(false, true) {
@@ -65,5 +70,53 @@ func (l *link) probe(ctx context.Context) {
 	defer l.probing.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, ticksToQuit*watchTick)
 	defer cancel()
-	_, _ = grpc_health_v1.NewHealthClient(l.conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	_, _ = grpc_health_v1.NewHealthClient(l).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+}
+
+// Check tests the connections to addr in the background, and replaces them if they are silent. It
+// is for a caller that expects no answers, such as the sender of a one-way stream.
+func (p *Pool) Check(addr string) { p.link(addr).check(nil) }
+
+// check asks for an echo of payload, and notes if the connection stays silent instead.
+func (l *link) check(payload []byte) {
+	if !l.checking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer l.checking.Store(false)
+		ctx, cancel := context.WithCancel(l.pool.ctx)
+		defer cancel()
+		reads := l.reads.Load()
+		go func() {
+			defer cancel()
+			_, _ = rpcpb.NewPathsClient(l).Echo(ctx, &rpcpb.Padding{Padding: payload})
+		}()
+		l.fallsSilent(ctx, reads)
+	}()
+}
+
+// checkTransferEvery is how often the path is tested while an HTTP request has no answer.
+const checkTransferEvery = 3 * time.Second
+
+// watchedTransport tests the path under requests that take long, such as uploads. One that is slow
+// cannot be told from one that is stuck by looking at its own connection.
+type watchedTransport struct {
+	pool *Pool
+	*http.Transport
+}
+
+func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	answered := make(chan struct{})
+	defer close(answered)
+	go func() {
+		for ticks := time.Tick(checkTransferEvery); ; {
+			select {
+			case <-ticks:
+				t.pool.link(request.URL.Host).check(padding)
+			case <-answered:
+				return
+			}
+		}
+	}()
+	return t.Transport.RoundTrip(request)
 }
