@@ -16,6 +16,8 @@ type Backup struct {
 	Digest [32]byte
 	// Summary is what the root says about the whole backup.
 	Summary Summary
+	// Missing is what a partial backup lacks.
+	Missing Missing
 
 	src  Source
 	root *root
@@ -43,7 +45,7 @@ func Open(ctx context.Context, src Source) (*Backup, error) {
 	if err != nil {
 		return nil, invalid("%s: %w", RootName, err)
 	}
-	return &Backup{Digest: sha256.Sum256(data), Summary: r.summary(), src: src, root: r}, nil
+	return &Backup{Digest: sha256.Sum256(data), Summary: r.summary(), Missing: r.Missing, src: src, root: r}, nil
 }
 
 func (r *root) summary() Summary {

@@ -36,6 +36,7 @@ type root struct {
 	Checksum    hexChecksum `json:"checksum"`
 	TablePages  []tablePage `json:"table_pages"`
 	FilePages   []page      `json:"file_pages"`
+	Missing     Missing     `json:"missing_tables,omitzero"`
 }
 
 // A page is the root's reference to one compressed run of entries.
@@ -86,6 +87,9 @@ func parseRoot(data []byte) (*root, error) {
 func (r *root) link() error {
 	if !inRange(r.StoredBytes) || r.Keys > maxCount || r.Bytes > maxCount {
 		return errors.New("a total is out of range")
+	}
+	if err := r.Missing.check(); err != nil {
+		return err
 	}
 	names := map[string]bool{RootName: true}
 	var tables, owned, listed int64

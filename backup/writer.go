@@ -105,6 +105,9 @@ func Create(ctx context.Context, store Store, id string) (*Writer, error) {
 	}, nil
 }
 
+// SetMissing marks the backup as partial, unless m is zero.
+func (w *Writer) SetMissing(m Missing) { w.root.Missing = m }
+
 // AddTable adds a table and all its files.
 func (w *Writer) AddTable(name string, totals Totals, files []File) error {
 	for _, f := range files {
@@ -201,7 +204,7 @@ func (w *Writer) Commit(ctx context.Context) (*Backup, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("write %s: %w", RootName, err)
 	}
-	return &Backup{Digest: sha256.Sum256(data), Summary: w.root.summary(), src: w.store, root: &w.root}, nil
+	return &Backup{Digest: sha256.Sum256(data), Summary: w.root.summary(), Missing: w.root.Missing, src: w.store, root: &w.root}, nil
 }
 
 // finishRoot waits until every page is stored, and encodes the root.

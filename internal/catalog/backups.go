@@ -94,7 +94,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		b.Phase, b.Attempt, b.Cut = pb.BackupRecord_CUTTING, b.Attempt+1, step.Begin
 	case *pb.StepBackup_Taken_:
 		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
-		b.NotRestored = step.Taken.NotRestored
+		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
 		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now
 	case *pb.StepBackup_Abandon:
 		b.Restarts++

@@ -30,6 +30,7 @@ Every node and coordinator must be able to write to URL. An existing backup is n
 	flags.StringVar(&request.Url, "to", "", "`URL` of the new backup")
 	flags.StringArrayVar(&request.Tables, "tables", nil, "back up only tables that match this `glob` (repeatable)")
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster writes to the store, such as 500MB/s")
+	flags.BoolVar(&request.AllowPartial, "allow-partial", false, "leave out selected tables that are not restored yet, and record that in the backup")
 	flags.StringVar(&request.Id, "id", "", "the job's `name`; the same name attaches to that job")
 	follow.add(command)
 

@@ -17,20 +17,23 @@ const exportTimeout = time.Minute
 func newExportCommand(env *environment) *cobra.Command {
 	var flags dataFlags
 	var options export.Options
+	var allowPartial bool
 	command := &cobra.Command{
 		Use:   "export",
 		Short: "Print the pairs of ready tables, in the form that import reads",
 		Long: `Print the pairs of ready tables as JSON Lines, in order of table and key.
 
-Tables that are not restored yet are left out, and counted on stderr. If a ready
-table cannot be read to its end, the command fails. Import refuses the output of an
-export that failed or was killed. Writes made meanwhile may or may not appear.`,
+The command fails if a selected table is not restored yet (unless --allow-partial is
+given), or cannot be read to its end. Import refuses the output of an export that failed
+or was killed. Writes made meanwhile may or may not appear.`,
 		Example: `  longshore export > all.jsonl
   longshore export --tables 'billing/*' | longshore import - --to s3://backups/billing`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			skipped, example := 0, ""
-			options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
+			if allowPartial {
+				options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
+			}
 			out := pairs.NewGuard(env.stdout)
 			err := flags.withClient(env, func(c *client.Client) error { return export.Write(command.Context(), c, out, options) })
 			err = out.Finish(err)
@@ -42,5 +45,6 @@ export that failed or was killed. Writes made meanwhile may or may not appear.`,
 	}
 	flags.addTimeout(command, exportTimeout)
 	command.Flags().StringArrayVar(&options.Tables, "tables", nil, "only tables that match this `glob` (repeatable)")
+	command.Flags().BoolVar(&allowPartial, "allow-partial", false, "leave out selected tables that are not restored yet, and count them on stderr")
 	return command
 }

@@ -55,6 +55,7 @@ type inspection struct {
 
 type inspectReport struct {
 	backupReport
+	Missing *backup.Missing `json:"missing_tables,omitempty"`
 	Checked bool            `json:"checked"`
 	Damaged []damagedReport `json:"damaged,omitempty"`
 }
@@ -75,6 +76,10 @@ func (i inspection) run(ctx context.Context, env *environment, src backup.Source
 		return err
 	}
 	report := inspectReport{backupReport: reportBackup(url, b.Digest, backup.Summarize(tables)), Checked: i.check}
+	if b.Missing.Count > 0 {
+		report.Missing = &b.Missing
+		env.logf("%s", partialBackup(b.Missing))
+	}
 	if i.check {
 		err = b.Check(ctx, tables, func(table int, f backup.File, damage error) {
 			if damage != nil {
@@ -108,6 +113,9 @@ func (env *environment) describeBackup(r inspectReport, tables []backup.Table) e
 	} else if r.Checked {
 		verified = "the manifest and every data file"
 	}
+	if r.Missing != nil {
+		verified += fmt.Sprintf("\nPartial   lacks %v", *r.Missing)
+	}
 	err := env.result(r, "Backup    %s\nDigest    %s\nTables    %s\nFiles     %s (%s stored)\nKeys      %s (%s with their values)\nChecksum  %s\nVerified  %s",
 		printable(r.URL), r.Digest, units.Count(r.Tables), units.Count(r.Files), units.Size(r.StoredBytes),
 		units.Count(r.Keys), units.Size(int64(r.Bytes)), r.Checksum, verified)
@@ -140,4 +148,9 @@ func (env *environment) listBackupTables(tables []backup.Table) error {
 		}
 	}
 	return list.flush()
+}
+
+// partialBackup warns that a backup does not hold all that it was asked for.
+func partialBackup(m backup.Missing) string {
+	return fmt.Sprintf("This backup is partial: it lacks %v that the cluster had not restored when it was taken.", m)
 }

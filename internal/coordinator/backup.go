@@ -69,8 +69,8 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
 		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID()},
 	}
-	plan, err := cut.NewPlan(l.layout(), r.Tables)
-	if errors.Is(err, cut.ErrNothing) {
+	plan, err := cut.NewPlan(l.layout(), r)
+	if cut.Refused(err) {
 		return nil, err
 	} else if err == nil {
 		job.Tables, job.Shards = int64(len(plan.Tables)), plan.Shards
@@ -129,7 +129,7 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 	defer l.rlock()()
 	same := func(job *pb.JobRecord) bool {
 		o := job.Backup.GetRequest()
-		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables)
+		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && o.AllowPartial == r.AllowPartial
 	}
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !same(job) {

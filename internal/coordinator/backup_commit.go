@@ -60,7 +60,7 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientSto
 		return err
 	})
 	group.Go(func() (err error) {
-		commit, err = writePages(ctx, store, cut.WriterID(r.job.Backup), tables)
+		commit, err = writePages(ctx, store, r.job.Backup, tables)
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -71,13 +71,14 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientSto
 	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: commit}})
 }
 
-func writePages(ctx context.Context, store backup.Store, id string, tables []*cut.Table) (*pb.StepBackup_Commit, error) {
-	keeper := &rootKeeper{Store: store}
+func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord, tables []*cut.Table) (*pb.StepBackup_Commit, error) {
+	id, keeper := cut.WriterID(record), &rootKeeper{Store: store}
 	w, err := backup.Create(ctx, keeper, id)
 	if err != nil {
 		return nil, fatalIf(err, backup.ErrExists)
 	}
 	defer w.Abort()
+	w.SetMissing(backup.Missing{Count: record.NotRestored, Names: record.NotRestoredNames})
 	for _, t := range tables {
 		if err := w.AddTable(t.Name, t.Totals, t.Files); err != nil {
 			return nil, keeper.blame(err)

@@ -35,13 +35,14 @@ func (r *backupRun) cut(ctx context.Context) error {
 	r.naming.Lock()
 	defer r.naming.Unlock()
 	plan, held, err := r.takeCut(ctx)
-	if errors.Is(err, cut.ErrNothing) {
-		return err
+	if cut.Refused(err) {
+		return fatal{err}
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errNoCut, err)
 	}
 	taken := &pb.StepBackup_Taken{
-		Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes, NotRestored: plan.NotRestored,
+		Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes,
+		NotRestored: plan.NotRestored.Count, NotRestoredNames: plan.NotRestored.Names,
 	}
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: taken}}); err != nil {
 		return err
@@ -52,7 +53,7 @@ func (r *backupRun) cut(ctx context.Context) error {
 
 func (r *backupRun) takeCut(ctx context.Context) (*cut.Plan, []*cut.Held, error) {
 	b := r.job.Backup
-	plan, err := cut.NewPlan(r.layout(), b.Request.Tables)
+	plan, err := cut.NewPlan(r.layout(), b.Request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -164,7 +165,7 @@ func (r *backupRun) findCut(ctx context.Context) ([]*cut.Held, error) {
 	for deadline := time.Now().Add(searchPatience); ; parallel.Sleep(ctx, tick) {
 		var mu sync.Mutex
 		held := make([]*cut.Held, b.Pieces)
-		all, err := r.askNodes(ctx, func(ctx context.Context, name string, node pb.BackupsClient) error {
+		silent, err := r.askNodes(ctx, func(ctx context.Context, name string, node pb.BackupsClient) error {
 			stream, err := node.Pieces(ctx, &pb.CutName{Cut: b.Cut})
 			if err != nil {
 				return err
@@ -180,7 +181,7 @@ func (r *backupRun) findCut(ctx context.Context) ([]*cut.Held, error) {
 			return nil, err
 		case !slices.Contains(held, nil):
 			return held, nil
-		case all || time.Now().After(deadline):
+		case len(silent) == 0 || time.Now().After(deadline):
 			return nil, nil
 		}
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -138,7 +139,7 @@ func (r *backupRun) begin(ctx context.Context, store objstore.PatientStore) erro
 	if err := backup.CheckAbsent(ctx, store); err != nil {
 		return fatalIf(err, backup.ErrExists)
 	}
-	return fatalIf(r.cut(ctx), cut.ErrNothing)
+	return r.cut(ctx)
 }
 
 func fatalIf(err, target error) error {
@@ -154,17 +155,13 @@ func (r *backupRun) advance(step *pb.StepBackup) error {
 	return r.propose(&pb.Command{Kind: &pb.Command_StepBackup{StepBackup: step}})
 }
 
-// askNodes calls ask for every live node at once, and reports whether all the cluster's nodes answered.
-func (r *backupRun) askNodes(ctx context.Context, ask func(ctx context.Context, name string, node pb.BackupsClient) error) (all bool, err error) {
+// askNodes calls ask for every live node at once, and returns the cluster's nodes that are away or did not answer.
+func (r *backupRun) askNodes(ctx context.Context, ask func(ctx context.Context, name string, node pb.BackupsClient) error) (silent []string, err error) {
 	if err := r.informed(ctx); err != nil {
-		return false, err
+		return nil, err
 	}
-	var live []string
 	unlock := r.rlock()
-	all = len(r.view.Absent()) == 0
-	for name := range r.sessions {
-		live = append(live, name)
-	}
+	live, silent := slices.Sorted(maps.Keys(r.sessions)), r.view.Absent()
 	unlock()
 	errs := make([]error, len(live))
 	var calls sync.WaitGroup
@@ -176,7 +173,12 @@ func (r *backupRun) askNodes(ctx context.Context, ask func(ctx context.Context, 
 		})
 	}
 	calls.Wait()
-	return all && errors.Join(errs...) == nil, ctx.Err()
+	for i, name := range live {
+		if errs[i] != nil {
+			silent = append(silent, name)
+		}
+	}
+	return silent, ctx.Err()
 }
 
 // reach returns a node's service, and a context that ends if the node falls silent.

@@ -18,6 +18,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
@@ -31,6 +32,12 @@ const pieceTables = 1024
 // ErrNothing means that a backup's patterns do not select what they should. Waiting will not help.
 var ErrNothing = errors.New("nothing to back up")
 
+// ErrPartial means that a selected table has no data to back up, and the request does not allow that.
+var ErrPartial = errors.New("the backup would be incomplete")
+
+// Refused reports whether an error of NewPlan is the request's own, so that trying again will not help.
+func Refused(err error) bool { return errors.Is(err, ErrNothing) || errors.Is(err, ErrPartial) }
+
 var allTables = keys.TablesSpan(0, math.MaxUint64)
 
 // Plan is what one attempt backs up.
@@ -40,24 +47,25 @@ type Plan struct {
 	Pieces []*pb.Piece
 	Shards int64
 	Bytes  int64 // an estimate, made by Place
-	// NotRestored counts the tables that match, and have no data to back up yet.
-	NotRestored int64
+	// NotRestored lists the tables that match, and have no data to back up yet.
+	NotRestored backup.Missing
 
 	layout *catalog.Catalog // that it was made from
 	match  func(name string) bool
 	shares []float64 // each piece's part of its shard's size
 }
 
-// NewPlan plans a backup of the ready tables that match any pattern, or of all
-// if there is none. Unless the error is ErrNothing, it is worth trying again.
-func NewPlan(layout *catalog.Catalog, patterns []string) (*Plan, error) {
-	globs, err := backup.CompileGlobs(patterns)
+// NewPlan plans a backup of the ready tables that match any of the request's patterns,
+// or of all if there is none. Unless the error is Refused, it is worth trying again.
+func NewPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, error) {
+	patterns := r.Tables
+	globs, err := layout.Globs(patterns)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNothing, err)
 	}
 	match := func(name string) bool { return len(patterns) == 0 || name != "" && globs.Match(name) }
 	p := &Plan{layout: layout, match: match}
-	var names []string
+	var names, notRestored []string
 	for t := range layout.TablesIn(allTables) {
 		switch {
 		case t.State == pb.TableRecord_RENAMING && (match(t.Name) || match(t.NewName)):
@@ -65,7 +73,7 @@ func NewPlan(layout *catalog.Catalog, patterns []string) (*Plan, error) {
 		case t.State == pb.TableRecord_READY && match(t.Name):
 			p.Tables, names = append(p.Tables, t), append(names, t.Name)
 		case (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && match(t.Name):
-			p.NotRestored++
+			notRestored = append(notRestored, t.Name)
 		}
 	}
 	if err := globs.CheckMatched(slices.Values(names)); err != nil {
@@ -73,6 +81,14 @@ func NewPlan(layout *catalog.Catalog, patterns []string) (*Plan, error) {
 	}
 	if len(names) == 0 {
 		return nil, fmt.Errorf("%w: the cluster has no table that is ready", ErrNothing)
+	}
+	slices.Sort(notRestored)
+	for _, name := range notRestored {
+		p.NotRestored.Add(name)
+	}
+	if len(notRestored) > 0 && !r.AllowPartial {
+		return nil, fmt.Errorf("%w: it would lack %v whose restore has failed or not finished; "+
+			"finish the restore, select other --tables, or pass --allow-partial", ErrPartial, p.NotRestored)
 	}
 	return p, p.divide(layout)
 }
@@ -126,9 +142,10 @@ func (p *Plan) Stands(layout *catalog.Catalog) error {
 		}
 	}
 	for t := range layout.TablesIn(allTables) {
-		was := p.layout.Table(t.Id) // one that was still being restored is counted as left out
+		was := p.layout.Table(t.Id) // one that was still being restored is already in NotRestored
 		isNew := was.GetName() != t.Name || was.GetState() == pb.TableRecord_CREATING
-		if isNew && t.State == pb.TableRecord_READY && p.match(t.Name) {
+		exists := t.State == pb.TableRecord_READY || t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED
+		if isNew && exists && p.match(t.Name) {
 			return fmt.Errorf("table %q is new", t.Name)
 		}
 	}

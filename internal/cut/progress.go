@@ -36,6 +36,9 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 		Traffic:      proto.CloneOf(cmp.Or(job.Outcome.GetTraffic(), notes.Traffic)),
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
 	}
+	if b.NotRestored > 0 {
+		p.BackupLacks = &api.MissingTables{Count: b.NotRestored, Names: b.NotRestoredNames}
+	}
 	p.Phases = pb.Phases([]string{"cut", "copy", "commit"}, []int64{job.SubmittedMs, job.PlannedMs, job.LoadedMs}, end)
 	if job.LoadedMs != 0 {
 		p.TablesDone, p.ShardsDone, p.BytesDone = job.Tables, job.Shards, job.Bytes

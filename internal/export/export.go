@@ -38,6 +38,7 @@ type Options struct {
 	// match a table that is ready.
 	Tables []string
 	// Skipped, if set, is told of each selected table that is not restored yet.
+	// If it is nil, such a table fails the export.
 	Skipped func(client.Table)
 }
 
@@ -99,6 +100,9 @@ func (e *exporter) list(ctx context.Context, o Options) error {
 			err = e.start(ctx, table)
 		} else if err == nil && o.Skipped != nil {
 			o.Skipped(table)
+		} else if err == nil {
+			err = fmt.Errorf("%w: the restore of table %q has failed or not finished, so the export would be incomplete; "+
+				"finish the restore, select other --tables, or pass --allow-partial", client.ErrBeingRestored, table.Name)
 		}
 		if err != nil {
 			return err

@@ -65,6 +65,15 @@ func TestPrintsReadyTablesInOrder(t *testing.T) {
 	}
 }
 
+func ignore(client.Table) {}
+
+func TestATableThatIsNotRestoredFailsTheExport(t *testing.T) {
+	_, c, _ := start(t)
+	if err := Write(t.Context(), c, io.Discard, Options{}); !errors.Is(err, client.ErrBeingRestored) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestFailsRatherThanLeaveAGap(t *testing.T) {
 	cluster, c, want := start(t)
 	cluster.With(func(s *routetest.State) {
@@ -76,7 +85,7 @@ func TestFailsRatherThanLeaveAGap(t *testing.T) {
 		}
 	})
 	var out bytes.Buffer
-	err := Write(t.Context(), c, &out, Options{})
+	err := Write(t.Context(), c, &out, Options{Skipped: ignore})
 	if !errors.Is(err, client.ErrNoSuchTable) || !bytes.HasPrefix(want, out.Bytes()) {
 		t.Errorf("printed %d bytes, and ended with %v", out.Len(), err)
 	}
@@ -86,7 +95,7 @@ func TestEachGlobMustMatchAReadyTable(t *testing.T) {
 	_, c, _ := start(t)
 	for glob, want := range map[string]error{"absent": client.ErrNoSuchTable, "loading": client.ErrBeingRestored, "l*": nil} {
 		var out bytes.Buffer
-		if err := Write(t.Context(), c, &out, Options{Tables: []string{"large", glob}}); !errors.Is(err, want) || (out.Len() == 0) != (want != nil) {
+		if err := Write(t.Context(), c, &out, Options{Tables: []string{"large", glob}, Skipped: ignore}); !errors.Is(err, want) || (out.Len() == 0) != (want != nil) {
 			t.Errorf("%s: printed %d bytes, and ended with %v", glob, out.Len(), err)
 		}
 	}
@@ -96,7 +105,7 @@ func TestReportsAnOutputError(t *testing.T) {
 	_, c, _ := start(t)
 	reader, writer := io.Pipe()
 	_ = reader.Close()
-	if err := Write(t.Context(), c, writer, Options{}); !errors.Is(err, io.ErrClosedPipe) {
+	if err := Write(t.Context(), c, writer, Options{Skipped: ignore}); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("got %v", err)
 	}
 }

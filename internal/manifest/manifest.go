@@ -44,6 +44,8 @@ type Request struct {
 // concurrent use.
 type Manifest struct {
 	Digest [32]byte
+	// Missing is what the backup lacks, if it is partial.
+	Missing backup.Missing
 	// Tables are in plan order, to which the shards' positions refer.
 	Tables []backup.Table
 	Split  plan.Split
@@ -84,7 +86,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 		return nil, err
 	}
 
-	m := &Manifest{Digest: b.Digest}
+	m := &Manifest{Missing: b.Missing, Digest: b.Digest}
 	if r.SpoolPath != "" {
 		if m.spool, err = createSpool(r.SpoolFS, r.SpoolPath); err != nil {
 			return nil, err

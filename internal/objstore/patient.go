@@ -43,11 +43,6 @@ func (p PatientStore) Get(ctx context.Context, name string) (io.ReadCloser, erro
 	return r, nil
 }
 
-// Put stores an object, replacing any of that name.
-func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) error {
-	return retry(ctx, func(w *watchdog) error { return p.store.Put(w.ctx, name, watchedBody{body, w}) })
-}
-
 // PutNew stores an object, or fails with fs.ErrExist if another write has taken the name.
 func (p PatientStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
 	attempts := 0

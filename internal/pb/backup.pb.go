@@ -752,7 +752,9 @@ func (x *CutRequest) GetLead() bool {
 }
 
 type CutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From Release: a copy hangs, and may still write an object.
+	Writing       bool `protobuf:"varint,1,opt,name=writing,proto3" json:"writing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
 	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CutResponse) GetWriting() bool {
+	if x != nil {
+		return x.Writing
+	}
+	return false
 }
 
 type HeldPiece struct {
@@ -1411,8 +1420,9 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x03ADD\x10\x00\x12\a\n" +
 	"\x03ARM\x10\x01\x12\b\n" +
 	"\x04HOLD\x10\x02\x12\b\n" +
-	"\x04MARK\x10\x03\"\r\n" +
-	"\vCutResponse\"T\n" +
+	"\x04MARK\x10\x03\"'\n" +
+	"\vCutResponse\x12\x18\n" +
+	"\awriting\x18\x01 \x01(\bR\awriting\"T\n" +
 	"\tHeldPiece\x12/\n" +
 	"\x05piece\x18\x01 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x12\x16\n" +
 	"\x06copied\x18\x02 \x01(\bR\x06copied\"y\n" +

@@ -79,7 +79,7 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 		}
 	}()
 
-	meter := &meter{pulse: &pulse{}}
+	meter := &meter{pulse: &pulse{}, cut: c}
 	maker := &fileMaker{
 		order: first.Order, store: objstore.Patient(meter), window: newWindow(first.Order.FileSize, int(c.width.Load())),
 		pace: func(ctx context.Context, n int) error {
@@ -153,6 +153,7 @@ func sendTables(stream copyStream, tables []*pb.CopiedTable) error {
 type meter struct {
 	objstore.Store
 	pulse   *pulse
+	cut     *cut
 	mu      sync.Mutex
 	traffic *api.Traffic // since the last report
 	trouble string
@@ -161,6 +162,11 @@ type meter struct {
 func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error {
 	err := m.Store.Put(ctx, name, pulsedBody{body, m.pulse})
 	m.pulse.beat()
+	sent, _ := body.Seek(0, io.SeekCurrent) // it is in memory
+	size, _ := body.Seek(0, io.SeekEnd)
+	if err != nil && sent == size && !objstore.Lasting(err) && !errors.Is(err, objstore.ErrThrottled) {
+		m.cut.unanswered.Store(new(time.Now()))
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.traffic == nil {
@@ -169,7 +175,6 @@ func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error 
 	m.traffic.Requests++
 	switch {
 	case err == nil:
-		size, _ := body.Seek(0, io.SeekEnd) // it is in memory
 		m.traffic.StoreBytes += size
 		m.trouble = ""
 	case errors.Is(err, objstore.ErrThrottled):

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -21,6 +22,9 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
+
+// lateObjectWindow is how long an upload that got no answer is assumed to be able to arrive all the same.
+const lateObjectWindow = 30 * time.Second
 
 // A Replica is the node's part of one shard.
 type Replica interface {
@@ -62,9 +66,11 @@ type cut struct {
 	ctx      context.Context
 	end      context.CancelFunc // called under Server.mu, so that no user is added afterwards
 	users    sync.WaitGroup
-	closed   chan struct{}  // once it has no users
+	closed   chan struct{}  // once it can add no object to the store
 	writers  sync.WaitGroup // of copies; one that hangs outlasts its user
 	hung     atomic.Int32   // such writers
+	// unanswered is when the store last took a whole file and gave no answer, or nil.
+	unanswered atomic.Pointer[time.Time]
 
 	pins   map[uint64]*pin // by shard
 	pieces map[int64]*piece
@@ -124,12 +130,18 @@ func (s *Server) begin(id, revision uint64) *cut {
 	s.ending.Go(func() {
 		<-c.ctx.Done()
 		c.users.Wait()
-		s.mu.Lock()
-		delete(s.cuts, id)
-		s.mu.Unlock()
-		close(c.closed)
 		c.writers.Wait()
 		c.close()
+		var wait time.Duration
+		if at := c.unanswered.Load(); at != nil {
+			wait = time.Until(at.Add(lateObjectWindow))
+		}
+		time.AfterFunc(wait, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.cuts, id)
+			close(c.closed)
+		})
 	})
 	return c
 }
@@ -161,7 +173,7 @@ func (c *cut) watch(r Replica, mark uint64) *pin {
 func (s *Server) Pieces(name *pb.CutName, stream grpc.ServerStreamingServer[pb.HeldPiece]) error {
 	var held []*pb.HeldPiece
 	s.mu.Lock()
-	if c := s.cuts[name.Cut]; c != nil {
+	if c := s.cuts[name.Cut]; c != nil && c.ctx.Err() == nil {
 		for _, p := range c.pieces {
 			held = append(held, &pb.HeldPiece{Piece: p.Piece, Copied: p.copied})
 		}
@@ -183,7 +195,9 @@ func (s *Server) Release(ctx context.Context, name *pb.CutName) (*pb.CutResponse
 		c.end()
 	}
 	s.mu.Unlock()
-	if c != nil {
+	if c != nil && c.hung.Load() > 0 {
+		return &pb.CutResponse{Writing: true}, nil
+	} else if c != nil {
 		select {
 		case <-c.closed:
 		case <-ctx.Done():

@@ -1,0 +1,67 @@
+package objstore
+
+import (
+	"context"
+	"io"
+	"sync"
+)
+
+// Put stores an object, replacing any of that name.
+//
+// Ending ctx abandons an upload only while part of its body is unsent, because a store discards
+// those. Once the whole body is sent, Put waits for the answer. A caller that then deletes the
+// object therefore cannot be overtaken by its own upload, unless the store never answered.
+func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	size, err := body.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	return retry(ctx, func(outer *watchdog) error {
+		outer.timer.Stop()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		w := watch(context.WithoutCancel(ctx))
+		upload := &uploadBody{body: watchedBody{body, w}, ctx: ctx, size: size}
+		defer context.AfterFunc(ctx, func() {
+			if !upload.sent() {
+				w.cancel(nil)
+			}
+		})()
+		return w.end(p.store.Put(w.ctx, name, upload))
+	})
+}
+
+// uploadBody gives no more of a body once its context has ended.
+type uploadBody struct {
+	ctx  context.Context
+	size int64
+
+	mu     sync.Mutex // an HTTP client may go on reading after its request has failed
+	body   io.ReadSeeker
+	offset int64
+}
+
+func (b *uploadBody) sent() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.offset >= b.size
+}
+
+func (b *uploadBody) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.ctx.Err(); err != nil && b.offset < b.size {
+		return 0, err
+	}
+	n, err := b.body.Read(p)
+	b.offset += int64(n)
+	return n, err
+}
+
+func (b *uploadBody) Seek(offset int64, whence int) (_ int64, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.offset, err = b.body.Seek(offset, whence)
+	return b.offset, err
+}
