@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/units"
 )
@@ -30,6 +31,9 @@ func summarizeJob(job *api.Job) facts {
 		tables += fmt.Sprintf("; %s more left out, as not restored yet", units.Count(job.TablesLeftOut))
 	}
 	f.add("Tables", "%s", tables)
+	if lacks := job.BackupLacks; lacks != nil {
+		f.add("Partial", "the backup lacks %v that had not been restored when it was taken", backup.Missing{Count: lacks.Count, Names: lacks.Names})
+	}
 	f.add("Data", "%s of %s, in %s and %s",
 		units.Size(job.BytesDone), units.Size(job.Bytes), counted(job.Files, "file"), counted(job.Shards, "shard"))
 	summarizePace(&f, job)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/cut"
 )
 
@@ -20,7 +21,7 @@ func TestACutIsVoidIfItsTablesHaveChanged(t *testing.T) {
 	} {
 		l := newTestLeader(t)
 		l.mustChange(create, "other", "")
-		plan, err := cut.NewPlan(l.layout(), []string{"first*"})
+		plan, err := cut.NewPlan(l.layout(), &api.BackupRequest{Tables: []string{"first*"}})
 		if err != nil {
 			t.Fatal(err)
 		}

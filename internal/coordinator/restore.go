@@ -79,6 +79,9 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	}
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
 	job.SubmittedMs, job.Claims = submitted.UnixMilli(), catalog.Claims(r.Prefix, m.Tables)
+	if m.Missing.Count > 0 {
+		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
+	}
 	p, err := l.openJob(r, job, m)
 	if err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ func TestTablesThatAreNotRestoredAreNotLeftOutInSilence(t *testing.T) {
 	for _, args := range [][]string{
 		{"inspect", c.UploadURL("part")},
 		{"restore", c.UploadURL("part"), "--prefix", "again/", "--dry-run"},
+		{"restore", c.UploadURL("part"), "--prefix", "again/"},
 	} {
 		if said := c.run(args...); !strings.Contains(said, `lacks 1 table ("copy/a")`) {
 			t.Errorf("%v says\n%s", args, said)

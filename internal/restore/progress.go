@@ -34,6 +34,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		Phases:    pb.Phases([]string{"plan", "split", "load", "settle"}, []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, job.LoadedMs}, end),
 		RateLimit: job.RateLimit, Moved: job.Moved, ExemptNodes: slices.Clone(job.ExemptNodes),
 		Traffic: job.Outcome.GetTraffic(), Balance: job.Outcome.GetBalance(), SmallShards: job.Outcome.GetSmallShards(),
+		BackupLacks:  job.BackupLacks,
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
 	}
 	if job.State == pb.JobRecord_FAILED {
