@@ -42,6 +42,10 @@ type Config struct {
 	// SyncData makes durable all that machines have applied or installed. It is
 	// called concurrently, and may be nil if they are all Checkpointers.
 	SyncData func() error
+	// Full, if set, reports whether the disk is too full for the commands of which Grows
+	// reports true. Both are called often and concurrently, and must be quick.
+	Full  func() bool
+	Grows func(command []byte) bool
 	// OnChange, if set, is called when a replica's Status has changed, perhaps before
 	// the call that starts the replica has returned. It must not block.
 	OnChange func(*Group)
@@ -69,7 +73,9 @@ type Host struct {
 	beats           atomic.Int64
 	writes, applies waits
 	probing         atomic.Bool
-	stalled         atomic.Bool // some replica has waited too long for the disk
+	stalled         atomic.Bool  // some replica has waited too long for the disk
+	full            atomic.Bool  // what Config.Full last returned
+	appended        atomic.Int64 // bytes of entries since then
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

@@ -46,6 +46,8 @@ type follower struct {
 	commit uint64
 	// absent is whether its host last said that it is missing, recovering or broken.
 	absent bool
+	// skipped is whether replication to it has stopped because its disk is full.
+	skipped bool
 	// heartbeatAnswer stands for all its answers to heartbeats in this round.
 	heartbeatAnswer *raftpb.Message
 	// cancelSnapshot is set while a snapshot is on its way.
@@ -111,6 +113,7 @@ func (r *replica) lead() {
 		return
 	}
 	r.refreshProgress()
+	r.resumeSkipped()
 	for id, f := range l.followers {
 		if f.cancelSnapshot != nil && (r.seat(id) == nil || !r.live(id)) {
 			f.cancelSnapshot()
@@ -147,11 +150,11 @@ func (r *replica) needsNudge() bool {
 	}
 	roster := r.roster()
 	for _, s := range roster.Seats {
-		if s.Id == r.id || !r.live(s.Id) {
+		if s.Id == r.id || !r.live(s.Id) || r.leadership.of(s.Id).skipped {
 			continue
 		}
 		f := r.leadership.of(s.Id)
-		needed := roster.Settled != roster.Gen || s.Id == r.preferred()
+		needed := roster.Settled != roster.Gen || s.Id == r.preferredWithRoom()
 		if f.Match < r.log.last().index || f.commit < r.log.hard.commit || needed && !r.health(s.Id).caughtUp {
 			return true
 		}
@@ -172,7 +175,7 @@ func (r *replica) health(id uint64) health {
 		return health{up: true, caughtUp: true, run: r.run}
 	}
 	f := r.leadership.of(id)
-	up := r.live(id) && f.run != 0
+	up := r.live(id) && f.run != 0 && !f.skipped
 	near := f.State == tracker.StateReplicate && f.Match > 0 && f.Match+closeBehind >= r.log.hard.commit
 	return health{up: up, caughtUp: up && near, run: f.run}
 }
@@ -211,7 +214,7 @@ func (r *replica) handOver() {
 		}
 		return
 	}
-	next := successor(r.roster(), r.preferred(), r.id, r.health)
+	next := successor(r.roster(), r.preferredWithRoom(), r.id, r.health)
 	if next == raft.None || l.moving {
 		l.handOver = alarm{}
 		return

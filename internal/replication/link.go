@@ -121,7 +121,7 @@ func (p *peer) sendQueue(stream wire.Raft_LinkClient) error {
 func (p *peer) frame(data []byte) *wire.Frame {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	frame := &wire.Frame{WantsBeats: len(p.watchers) > 0, Deaf: !p.silence.heard(), Stalled: p.host.stalled.Load(), Data: data}
+	frame := &wire.Frame{WantsBeats: len(p.watchers) > 0, Deaf: !p.silence.heard(), Stalled: p.host.stalled.Load(), Full: p.host.full.Load(), Data: data}
 	if p.lost && p.connectedLocked() && p.queued < bulkQueue {
 		frame.Lost, p.lost = true, false
 		p.judgeLocked(true, false)

@@ -35,6 +35,7 @@ type peer struct {
 	host *Host
 	node string
 	live atomic.Bool
+	full atomic.Bool
 	wake parallel.Signal
 
 	ctx    context.Context // ends when the peer is forgotten
@@ -168,6 +169,7 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 	p.address = cmp.Or(frame.FromAddress, p.address)
 	p.silence.end(restarted)
 	p.wantsBeats, p.deaf, p.stalled = frame.WantsBeats, frame.Deaf, frame.Stalled
+	p.setFullLocked(frame.Full)
 	p.judgeLocked(lost || frame.Lost, restarted)
 }
 
@@ -178,6 +180,7 @@ func (p *peer) beat() bool {
 	defer p.mu.Unlock()
 	if p.local() {
 		p.stalled = p.host.stalled.Load()
+		p.setFullLocked(p.host.full.Load())
 		p.judgeLocked(false, false)
 		return true
 	}
@@ -265,6 +268,7 @@ func (h *Host) greet() {
 }
 
 func (h *Host) beat() {
+	h.judgeRoom()
 	wasStalled := h.stalled.Load()
 	h.judgeDisk(h.beats.Add(1))
 	if h.stalled.Load() != wasStalled {

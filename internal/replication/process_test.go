@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -21,6 +22,7 @@ import (
 
 // A process is one run of a host, with an owner that follows the cluster's records.
 type process struct {
+	full    atomic.Bool
 	cluster *cluster
 	node    string
 	addr    string
@@ -80,6 +82,7 @@ func (c *cluster) boot(node string, fs *vfs.MemFS) *process {
 			}
 			return c.resolve(other)
 		},
+		Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
 		SyncData: func() error { return p.data.LogData(nil, pebble.Sync) },
 	})
 	c.check(err)

@@ -58,6 +58,7 @@ func (r *replica) flush() bool {
 			r.log.hard = hard
 			r.log.putHard(b)
 		})
+		r.host.noteAppended(ready.Entries)
 	default:
 		r.log.hard = hard
 	}

@@ -63,14 +63,26 @@ func (r *replica) startProposals() {
 		switch p := q.queued[0]; {
 		case r.leadership == nil || r.leadership.successor != raft.None:
 			r.finish(p, nil, r.notLeader())
-		case r.node.Propose(p.command) != nil:
-			r.finish(p, nil, ErrBusy)
 		default:
-			p.command, p.term = nil, r.term
-			q.accepted = append(q.accepted, p)
+			if err := r.accept(p); err != nil {
+				r.finish(p, nil, err)
+			}
 		}
 	}
 	r.requests.queued = nil
+}
+
+// accept gives a proposal to a leader's Raft node.
+func (r *replica) accept(p *proposal) error {
+	if err := r.checkRoom(p.command); err != nil {
+		return err
+	}
+	if r.node.Propose(p.command) != nil {
+		return ErrBusy
+	}
+	p.command, p.term = nil, r.term
+	r.requests.accepted = append(r.requests.accepted, p)
+	return nil
 }
 
 func (r *replica) trackProposals(entries []*raftpb.Entry) {

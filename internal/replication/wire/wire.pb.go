@@ -135,6 +135,8 @@ type Frame struct {
 	Deaf bool `protobuf:"varint,5,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// The sender's disk is stuck.
 	Stalled bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The sender's disk is full.
+	Full bool `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`
 	// The sender dropped some envelopes since its last frame.
 	Lost bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The next part of a stream of Envelopes, each after its length as a varint.
@@ -218,6 +220,13 @@ func (x *Frame) GetDeaf() bool {
 func (x *Frame) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *Frame) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -799,7 +808,7 @@ var File_internal_replication_wire_wire_proto protoreflect.FileDescriptor
 const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"$internal/replication/wire/wire.proto\x12\x17longshore.internal.raft\"\t\n" +
-	"\aLinkEnd\"\xe7\x01\n" +
+	"\aLinkEnd\"\xfb\x01\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
@@ -809,6 +818,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"wantsBeats\x12\x12\n" +
 	"\x04deaf\x18\x05 \x01(\bR\x04deaf\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
+	"\x04full\x18\x14 \x01(\bR\x04full\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\"\xcc\x03\n" +
 	"\bEnvelope\x12:\n" +
