@@ -23,6 +23,7 @@ type content struct {
 	tables  []table // in id order
 	entries []entry // in key order
 	size    int64
+	bounds  int64 // the bytes of the entries' first and last keys
 	digest  []byte
 }
 
@@ -97,6 +98,7 @@ func (c *content) add(part *pb.ManifestPart) error {
 			}
 			c.entries = append(c.entries, entry{f, t.Id})
 			c.size += f.Size
+			c.bounds += int64(len(f.FirstKey) + len(f.LastKey))
 		}
 		last.end = len(c.entries)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/limits"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/parallel"
@@ -58,7 +59,8 @@ type Loader struct {
 	tidying slots
 	clients clients
 
-	longReadBack int64 // bytes, for all the cores
+	longReadBack   int64 // bytes, for all the cores
+	maxConnections int   // to stores
 
 	mu       sync.Mutex
 	replicas map[uint64]*replica // by shard; dropped ones are gone from here at once
@@ -96,7 +98,8 @@ func New(config Config) (*Loader, error) {
 		jobs:     map[uint64]*job{},
 		requests: map[*request]struct{}{},
 
-		longReadBack: longReadBack * int64(runtime.GOMAXPROCS(0)),
+		maxConnections: max(limits.Descriptors()/descriptorShare, 1),
+		longReadBack:   longReadBack * int64(runtime.GOMAXPROCS(0)),
 	}
 	if err := l.reclaim(); err != nil {
 		return nil, fmt.Errorf("find the loaded replicas: %w", err)

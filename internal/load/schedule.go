@@ -14,6 +14,11 @@ const (
 	aheadShards    = 64
 	minAheadShards = 16
 	aheadFiles     = 20_000
+	// However few they are, none is listed after those whose files' first and last keys come to aheadBounds bytes.
+	aheadBounds = 16 << 20
+
+	// Connections to stores get one in descriptorShare of the process's descriptors. Each request may hold another for its pack.
+	descriptorShare = 8
 
 	// No download starts while the disk or the CPU is behind: by maxBehind bytes, or by
 	// behindShards shards that took behindTime to fetch.
@@ -83,12 +88,15 @@ func (l *Loader) run() {
 
 // admit starts the replicas at the head of a job's queue.
 func (l *Loader) admit(j *job) {
-	var files int64
+	var files, bounds int64
 	for i, r := range j.queue {
-		if i == aheadShards || i >= minAheadShards && files >= aheadFiles || !j.lists.Open() {
+		if i == aheadShards || i >= minAheadShards && files >= aheadFiles || bounds >= aheadBounds || !j.lists.Open() {
 			return
 		}
 		files += r.shard.GetContent().GetFiles()
+		if r.download != nil {
+			bounds += r.download.bounds
+		}
 		if r.stop == nil {
 			l.start(r)
 		}
@@ -134,6 +142,9 @@ func (j *job) mode() pace.Mode {
 
 // mayRequest reports whether every limit lets a job send a request now.
 func (l *Loader) mayRequest(j *job, now time.Time) bool {
+	if l.window.InFlight() >= l.maxConnections {
+		return false
+	}
 	if tokens := j.tokens(); tokens > 0 && l.window.InFlight() >= tokens || tokens == 0 && (!l.window.Open() || l.readingBack()) {
 		return false
 	}

@@ -24,6 +24,11 @@ const (
 	manyFiles = 32
 	// smallFile takes tinyFile's place under the rewrite_small_files policy.
 	smallFile = 256 << 10
+
+	// Pebble keeps several copies of each file's first and last key, in memory and in its MANIFEST. So files
+	// are also rewritten if those keys average over longBounds bytes, and over 1/boundsRatio of their file.
+	longBounds  = 1 << 10
+	boundsRatio = 256
 )
 
 // order is what a worker was started for. A new epoch or a stopped job interrupts the worker.
@@ -36,6 +41,9 @@ type order struct {
 // rewrites reports whether a shard's files are copied into one, or else attached where they lie.
 func (o order) rewrites(c *content) bool {
 	files := int64(len(c.entries))
+	if files > 1 && c.bounds > max(files*longBounds, c.size/boundsRatio) {
+		return true
+	}
 	if o.policy.GetRewriteSmallFiles() {
 		return files > 1 && c.size < files*smallFile
 	}
