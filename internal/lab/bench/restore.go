@@ -202,7 +202,9 @@ func (r *run) strike(ctx context.Context, kind EventKind) error {
 	name := r.victims[len(r.exempt)]
 	r.exempt = append(r.exempt, name)
 	if kind == DestroyNode {
-		r.Network.Isolate(r.Host(name))
+		if r.Network != nil {
+			r.Network.Isolate(r.Host(name))
+		}
 		return r.kill(name)
 	}
 	if kind == CutFromStore {

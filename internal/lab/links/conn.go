@@ -12,7 +12,19 @@ const cutPoll = 20 * time.Millisecond
 // direction is one way through a connection.
 type direction struct {
 	path Path
-	cut  *atomic.Bool // nil if it cannot be cut
+	pair *pair // nil if it has no faults
+	// The connection is forgotten once *generation has moved on from born.
+	generation *atomic.Int64
+	born       int64
+}
+
+// stalled reports whether a write of n bytes is held up. Opening and closing count as a write of none.
+func (d direction) stalled(n int) bool {
+	if d.pair == nil {
+		return false
+	}
+	loss := Loss(d.pair.loss.Load())
+	return d.pair.cut.Load() || loss == AllPackets || loss == LargePackets && n > smallPacket || d.generation.Load() != d.born
 }
 
 // conn charges the bytes that it reads and writes.
@@ -27,9 +39,9 @@ func Pace(c net.Conn, read, write Path) net.Conn {
 	return &conn{Conn: c, read: direction{path: read}, write: direction{path: write}}
 }
 
-// await waits out a partition.
-func (c *conn) await(d direction) error {
-	for d.cut != nil && d.cut.Load() {
+// await waits until n bytes can pass.
+func (c *conn) await(d direction, n int) error {
+	for d.stalled(n) {
 		if c.closed.Load() {
 			return net.ErrClosed
 		}
@@ -41,7 +53,7 @@ func (c *conn) await(d direction) error {
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(len(p), c.read.path.chunk())])
 	if n > 0 {
-		if err := c.await(c.read); err != nil {
+		if err := c.await(c.read, n); err != nil {
 			return 0, err
 		}
 		c.read.path.pay(n)
@@ -51,10 +63,10 @@ func (c *conn) Read(p []byte) (int, error) {
 
 func (c *conn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		if err := c.await(c.write); err != nil {
+		n := min(len(p)-written, c.write.path.chunk())
+		if err := c.await(c.write, n); err != nil {
 			return written, err
 		}
-		n := min(len(p)-written, c.write.path.chunk())
 		c.write.path.pay(n)
 		n, err = c.Conn.Write(p[written : written+n])
 		written += n

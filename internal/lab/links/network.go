@@ -39,11 +39,18 @@ type state struct {
 	port   uint16
 	queues bool // see UseQueues
 
-	links [MaxHosts + 1]struct{ in, out Bucket }
-	cut   [MaxHosts + 1][MaxHosts + 1]atomic.Bool // by sender, then receiver
+	links   [MaxHosts + 1]struct{ in, out Bucket }
+	pairs   [MaxHosts + 1][MaxHosts + 1]pair // by sender, then receiver
+	gateway Bucket
 
-	gateway    Bucket
-	viaGateway [MaxHosts + 1][MaxHosts + 1]atomic.Bool // likewise
+	generation  atomic.Int64           // counts the calls of Forget
+	misdirected [MaxHosts]atomic.Int32 // by host: how many hosts further on its address leads
+}
+
+// pair is the state of the path from one host to another.
+type pair struct {
+	cut, viaGateway atomic.Bool
+	loss            atomic.Int32 // a Loss
 }
 
 // Network is a set of hosts. Its methods are safe for concurrent use.
@@ -142,7 +149,7 @@ func (n *Network) Cut(from, to []Host) {
 	for _, sender := range from {
 		for _, receiver := range to {
 			if sender.index != receiver.index {
-				n.state.cut[sender.index][receiver.index].Store(true)
+				n.state.pairs[sender.index][receiver.index].cut.Store(true)
 			}
 		}
 	}
@@ -154,7 +161,7 @@ func (n *Network) SetGateway(from, to []Host, rate int64) {
 	n.state.gateway.SetRate(rate)
 	for _, sender := range from {
 		for _, receiver := range to {
-			n.state.viaGateway[sender.index][receiver.index].Store(true)
+			n.state.pairs[sender.index][receiver.index].viaGateway.Store(true)
 		}
 	}
 }
@@ -173,7 +180,7 @@ func (n *Network) Heal() {
 	hosts := append(n.Hosts(), n.Outside())
 	for _, sender := range hosts {
 		for _, receiver := range hosts {
-			n.state.cut[sender.index][receiver.index].Store(false)
+			n.state.pairs[sender.index][receiver.index].cut.Store(false)
 		}
 	}
 }
@@ -195,10 +202,10 @@ func (n *Network) Listen(h Host) (net.Listener, error) {
 
 func (n *Network) direction(from, to int) direction {
 	path := Path{&n.state.links[from].out, &n.state.links[to].in}
-	if n.state.viaGateway[from][to].Load() {
+	if n.state.pairs[from][to].viaGateway.Load() {
 		path = append(path, &n.state.gateway)
 	}
-	return direction{path, &n.state.cut[from][to]}
+	return direction{path, &n.state.pairs[from][to], &n.state.generation, n.state.generation.Load()}
 }
 
 // Serve starts the proxies of these hosts. They run until Close.
@@ -208,7 +215,7 @@ func (n *Network) Serve(hosts ...Host) error {
 		if err != nil {
 			return errors.Join(err, n.Close())
 		}
-		n.wg.Go(func() { n.proxy(l, h.Listen) })
+		n.wg.Go(func() { n.proxy(l, h) })
 	}
 	return nil
 }

@@ -39,19 +39,19 @@ func setOption(c syscall.RawConn, level, option, value int) error {
 	return errors.Join(err, setErr)
 }
 
-// proxy joins each connection of l to a new one to target.
-func (n *Network) proxy(l net.Listener, target string) {
+// proxy joins each connection of l to a new one to the host.
+func (n *Network) proxy(l net.Listener, h Host) {
 	for {
 		c, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			slog.Error("a link cannot accept a connection", "host", target, "err", err)
+			slog.Error("a link cannot accept a connection", "host", h.Listen, "err", err)
 			time.Sleep(time.Second)
 			continue
 		}
-		n.wg.Go(func() { n.relay(c.(*conn), target) })
+		n.wg.Go(func() { n.relay(c.(*conn), n.target(h).Listen) })
 	}
 }
 
@@ -59,13 +59,13 @@ func (n *Network) relay(caller *conn, target string) {
 	ctx, end := context.WithCancel(n.ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { _ = caller.Close() })
-	if caller.await(caller.read) != nil {
+	if caller.await(caller.read, 0) != nil {
 		return
 	}
 	dialer := net.Dialer{Control: dialOptions, KeepAlive: -1}
 	host, err := dialer.DialContext(ctx, "tcp4", target)
 	if err != nil {
-		_ = caller.await(caller.write) // even a refusal cannot cross a partition
+		_ = caller.await(caller.write, 0) // even a refusal cannot cross a partition
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = host.Close() })
@@ -78,8 +78,8 @@ func (n *Network) relay(caller *conn, target string) {
 		} else {
 			err = pump(dst, src, d.path)
 		}
-		if caller.await(d) != nil || !errors.Is(err, io.EOF) || to.(*net.TCPConn).CloseWrite() != nil {
-			_ = caller.await(caller.write)
+		if caller.await(d, 0) != nil || !errors.Is(err, io.EOF) || to.(*net.TCPConn).CloseWrite() != nil {
+			_ = caller.await(caller.write, 0)
 			end()
 		}
 	}

@@ -41,7 +41,7 @@ type queueWriter struct {
 }
 
 func (q queueWriter) Write(p []byte) (int, error) {
-	if err := q.conn.await(q.direction); err != nil {
+	if err := q.conn.await(q.direction, len(p)); err != nil {
 		return 0, err
 	}
 	q.direction.path.Carry(len(p))

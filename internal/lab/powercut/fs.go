@@ -1,4 +1,4 @@
-// Package powercut lets a real process lose what it has not synced, or run out of room.
+// Package powercut lets a real process lose what it has not synced, run out of room, or wait for a frozen disk.
 //
 // The process works on its real files through an FS, which also keeps, in a second folder, what a
 // disk would be bound to hold: each file as of its last sync, and each folder's entries as of its
@@ -121,6 +121,8 @@ type FS struct {
 
 	mu     sync.Mutex // held while names change, so that a folder's sync sees one moment
 	inodes map[string]*inode
+
+	gauge gauge
 }
 
 type inode struct {
@@ -160,6 +162,7 @@ func (f *FS) open(path string, open func() (vfs.File, error)) (vfs.File, error) 
 
 // Create implements vfs.FS.
 func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.disk.awaitThaw()
 	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
@@ -186,6 +189,10 @@ func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCatego
 // GetDiskUsage implements vfs.FS.
 func (f *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
+	if size, used := f.gauge.measure(f.disk, 0); size > 0 {
+		used = min(used, size)
+		usage = vfs.DiskUsage{TotalBytes: uint64(size), UsedBytes: uint64(used), AvailBytes: uint64(size - used)}
+	}
 	if f.disk.full() {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}
@@ -194,6 +201,7 @@ func (f *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 // Rename implements vfs.FS, for files.
 func (f *FS) Rename(oldName, newName string) error {
+	f.disk.awaitThaw()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.FS.Rename(oldName, newName)
@@ -201,6 +209,8 @@ func (f *FS) Rename(oldName, newName string) error {
 
 // Remove implements vfs.FS.
 func (f *FS) Remove(name string) error {
+	f.disk.awaitThaw()
+	defer f.gauge.forget()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.FS.Remove(name)
@@ -208,6 +218,8 @@ func (f *FS) Remove(name string) error {
 
 // RemoveAll implements vfs.FS. A folder's entries are gone at once, synced or not.
 func (f *FS) RemoveAll(name string) error {
+	f.disk.awaitThaw()
+	defer f.gauge.forget()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return errors.Join(f.FS.RemoveAll(name), os.RemoveAll(f.disk.list(name)))
@@ -229,8 +241,8 @@ func (f *file) Read(p []byte) (int, error) {
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	if f.fs.disk.full() {
-		return 0, syscall.ENOSPC
+	if err := f.fs.admit(len(p)); err != nil {
+		return 0, err
 	}
 	n, err := f.File.Write(p)
 	f.inode.wrote(f.offset, n)
@@ -239,8 +251,8 @@ func (f *file) Write(p []byte) (int, error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	if f.fs.disk.full() {
-		return 0, syscall.ENOSPC
+	if err := f.fs.admit(len(p)); err != nil {
+		return 0, err
 	}
 	n, err := f.File.WriteAt(p, offset)
 	f.inode.wrote(offset, n)
@@ -264,6 +276,7 @@ func (*file) SyncTo(int64) (fullSync bool, _ error) { return false, nil }
 func (f *file) SyncData() error { return f.Sync() }
 
 func (f *file) Sync() error {
+	f.fs.disk.awaitThaw()
 	time.Sleep(syncTime)
 	if f.inode == nil {
 		f.fs.mu.Lock()
