@@ -28,10 +28,15 @@ fails. Then check all that the clients saw against the promises. It needs Linux.
 
 A failed run keeps its history and logs. The exit status is 0 if every run passed.
 
+With --commands, operators instead race restores, cancels, drops, renames and backups over the same
+names, while the leading coordinator is paused and killed. Each exit status is checked against what
+then happened.
+
 With --external, only the clients and the checker run, against the cluster that --cluster names.
 Inject faults yourself, and end them all within --duration. The run leaves its tables behind.`,
 		Example: `  longshore lab chaos --seed 7
   longshore lab chaos --runs 200 --parallel 8
+  longshore lab chaos --commands --runs 20
   longshore lab chaos --external --cluster /etc/longshore --store s3://scratch/chaos --duration 2m`,
 		Args: cobra.NoArgs,
 	}
@@ -48,6 +53,10 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.BoolVar(&options.Keep, "keep", false, "keep the history and logs of runs that pass too")
 	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")
 	flags.StringVar(&options.Store, "store", "", "with --external, a `URL` for backups that the cluster can reach too")
+	flags.BoolVar(&options.Commands, "commands", false, "race operators' commands, and check their exit statuses")
+	for _, other := range []string{"external", "faults", "large", "scale"} {
+		command.MarkFlagsMutuallyExclusive("commands", other)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if runs < 1 || parallel < 1 || options.Scale < 1 || options.Duration <= 0 {
 			return usagef("--runs, --parallel, --scale and --duration must be positive")
@@ -111,6 +120,10 @@ func describeChaos(r chaos.Result) string {
 	}
 	text := fmt.Sprintf("seed %d %s in %.0f s: %d faults (%d mid-restore), %d reads, %d writes amid faults, %d of unknown outcome, %d unavailable",
 		r.Seed, verdict, r.Seconds, r.Faults, r.MidRestore, r.Reads, r.Writes, r.Unknown, r.Unavailable)
+	if c := r.Commands; c != nil {
+		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d commands: %d changes, %d refusals, %d of unknown outcome",
+			r.Seed, verdict, r.Seconds, c.Faults, c.Commands, c.Changed, c.Refused, c.Uncertain)
+	}
 	for _, v := range r.Violations {
 		text += "\n  " + printable(v.String())
 	}

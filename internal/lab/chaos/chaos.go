@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
+	"github.com/longshore-db/longshore/internal/lab/chaos/races"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 	"github.com/longshore-db/longshore/internal/parallel"
 )
@@ -42,6 +43,8 @@ type Options struct {
 	Plain bool
 	// Large adds restores of files and shards so large that the loader treats them differently.
 	Large bool
+	// Commands races operators' commands against each other, instead of the usual workload and faults.
+	Commands bool
 	// Binary is the longshore program to test. The default is this executable.
 	Binary string
 	// Cluster is the folder of a running cluster, whose faults someone else injects. Its backups go
@@ -66,6 +69,7 @@ type Result struct {
 	history.Tally
 	workload.Paths
 	LargePaths
+	Commands   *races.Tally        `json:"commands,omitempty"`
 	Violations []history.Violation `json:"violations"`
 	// Dir holds the history and the logs, if they were kept.
 	Dir string `json:"dir,omitempty"`
@@ -80,6 +84,9 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	if err != nil {
 		return Result{}, err
+	}
+	if o.Commands {
+		return raceCommands(ctx, o, dir)
 	}
 	record := workload.NewRecorder()
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))

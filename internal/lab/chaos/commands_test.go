@@ -1,0 +1,12 @@
+package chaos_test
+
+import (
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/lab/chaos"
+)
+
+func TestRacingCommandsTellTheTruth(t *testing.T) {
+	t.Parallel()
+	mustPass(t, chaos.Options{Seed: 1, Commands: true})
+}
