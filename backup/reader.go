@@ -55,21 +55,29 @@ func (r *root) summary() Summary {
 // Tables returns the selected tables, sorted bytewise by name. It reads only the
 // pages that can hold a match. A pattern that matches none of the backup's
 // tables, or a selection that leaves none, is an [ErrNoMatch] error.
+// An ambiguous pattern is an [ErrAmbiguous] error.
 func (b *Backup) Tables(ctx context.Context, selection Selection) ([]Table, error) {
+	tables, _, err := b.Select(ctx, selection)
+	return tables, err
+}
+
+// Select is [Backup.Tables], and also returns the sorted names of the tables that
+// are left out only because they match an Exclude pattern.
+func (b *Backup) Select(ctx context.Context, selection Selection) (_ []Table, excluded []string, _ error) {
 	include, err := CompileGlobs(selection.Include)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	exclude, err := CompileGlobs(selection.Exclude)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	all := len(selection.Include) == 0
 	tables, err := b.readTables(ctx, func(p *tablePage) bool {
 		return all || include.mayMatchBetween(p.FirstTable, p.LastTable) || exclude.mayMatchBetween(p.FirstTable, p.LastTable)
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	names := func(yield func(string) bool) {
 		for i := 0; i < len(tables) && yield(tables[i].Name); i++ {
@@ -77,16 +85,23 @@ func (b *Backup) Tables(ctx context.Context, selection Selection) ([]Table, erro
 	}
 	for _, globs := range []Globs{include, exclude} {
 		if err := globs.CheckMatched(names); err != nil {
-			return nil, fmt.Errorf("%w in the backup; `longshore inspect URL --list` shows its tables", err)
+			return nil, nil, fmt.Errorf("%w in the backup; `longshore inspect URL --list` shows its tables", err)
 		}
 	}
-	tables = slices.DeleteFunc(tables, func(t Table) bool {
-		return (!all && !include.Match(t.Name)) || exclude.Match(t.Name)
-	})
-	if len(tables) == 0 && len(selection.Exclude) > 0 {
-		return nil, fmt.Errorf("the selection %w, because every table it includes is also excluded", ErrNoMatch)
+	selected := tables[:0]
+	for _, t := range tables {
+		switch {
+		case !all && !include.Match(t.Name):
+		case exclude.Match(t.Name):
+			excluded = append(excluded, t.Name)
+		default:
+			selected = append(selected, t)
+		}
 	}
-	return tables, nil
+	if len(selected) == 0 && len(selection.Exclude) > 0 {
+		return nil, nil, fmt.Errorf("the selection %w, because every table it includes is also excluded", ErrNoMatch)
+	}
+	return selected, excluded, nil
 }
 
 // readTables returns every table of the wanted pages.

@@ -28,6 +28,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 
 - [How the coordinator drives nodes](orders-and-reports.md)
 - [The balancer](balancer.md)
+- [Making a refusal final](final-refusals.md)
 - [Old disks](old-disks.md)
 - [Holes in a database](holes.md)
 - [Finding and repairing damage that nobody reads](damage-at-rest.md)

@@ -44,11 +44,15 @@ Every node and coordinator must be able to write to URL. An existing backup is n
 		return follow.check()
 	}
 	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
-		job, err := await(ctx, a, a.Backup, request)
+		job, err := change(ctx, a, a.Backup, request, checkJobs)
 		if err != nil {
-			return submitError(ctx, err)
+			return err
 		}
-		env.logf("Job %s backs up %s.", printable(job.Id), counted(job.Tables, "table"))
+		if job.Repeated {
+			env.logf("Job %s ended at %s. This command backed up nothing, and that backup lacks any later writes.", printable(job.Id), date(job.EndedUnixMs))
+		} else {
+			env.logf("Job %s backs up %s.", printable(job.Id), counted(job.Tables, "table"))
+		}
 		return env.follow(ctx, a, job, follow)
 	})
 	return command

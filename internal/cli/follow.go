@@ -123,11 +123,3 @@ func saveReport(path string, job *api.Job) error {
 	}
 	return nil
 }
-
-// submitError explains an interrupt that came before the cluster's answer.
-func submitError(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		return errors.New("interrupted before the cluster answered; `longshore jobs` shows whether the job started")
-	}
-	return err
-}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -31,15 +30,15 @@ func (c *coordinator) Backup(ctx context.Context, r *api.BackupRequest) (*api.Jo
 	if err != nil {
 		return nil, err
 	}
-	job, err := l.submitBackup(ctx, r)
-	if l.ctx.Err() != nil {
-		return nil, l.notLeader()
-	} else if err != nil {
-		return nil, refusal(err)
+	job, err := once(ctx, l, r.Token, func() (*pb.JobRecord, error) { return l.submitBackup(ctx, r) })
+	if err != nil {
+		return nil, err
 	}
 	defer l.lock()()
 	l.startBackups()
-	return l.describe(job), nil
+	described := l.describe(job)
+	described.Repeated = described.Ended() && job.Backup.Request.Token != r.Token
+	return described, nil
 }
 
 func checkBackup(r *api.BackupRequest) (err error) {
@@ -52,9 +51,7 @@ func checkBackup(r *api.BackupRequest) (err error) {
 	if r.RateLimit < 0 {
 		return errors.New("a rate cannot be negative")
 	}
-	if r.Token == 0 {
-		r.Token = rand.Uint64() | 1
-	}
+	r.Token = tokenOrNew(r.Token)
 	r.Tables = slices.Compact(slices.Sorted(slices.Values(r.Tables)))
 	return checkJobID(r.Id)
 }
@@ -84,7 +81,10 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	if job, err := l.findBackup(r); job != nil || err != nil {
 		return job, err
 	}
-	if err := l.propose(&pb.Command{Kind: &pb.Command_OpenBackup{OpenBackup: job}}); err != nil {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if err := l.proposeOnce(r.Token, &pb.Command{Kind: &pb.Command_OpenBackup{OpenBackup: job}}); err != nil {
 		return nil, err
 	}
 	return l.findBackup(r)
@@ -176,12 +176,8 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 	if err := l.await(patience, settled); err != nil && (patience.Err() == nil || ctx.Err() != nil) {
 		return nil, err
 	}
-	commands, err := plainControl(job, r)
-	if err == nil {
-		err = l.propose(commands...)
-	}
-	if err != nil {
-		return nil, refusal(err)
+	if err := l.changeOnce(r.Token, func() ([]*pb.Command, error) { return plainControl(job, r) }); err != nil {
+		return nil, err
 	}
 	unlock := l.lock()
 	l.startBackups()

@@ -19,9 +19,11 @@ func TestAnOldSuccessIsNotRepeatedOnceItsResultIsGone(t *testing.T) {
 	c.run(load...)
 
 	c.run("table", "rename", "copy/b", "kept")
+	c.refuses("1 of the 2 tables of job load have been dropped or renamed", load...)
+	c.run("table", "rename", "kept", "copy/b")
 	c.run(load...)
 	c.run("table", "drop", "copy/a")
-	c.refuses("1 of its 2 tables have been dropped", load...)
+	c.refuses("1 of the 2 tables of job load have been dropped or renamed", load...)
 
 	c.run(save...)
 	c.must(os.RemoveAll(c.UploadDir("nightly")))

@@ -203,6 +203,9 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 		err = d.readIdentity()
 	}
 	if err == nil {
+		err = d.markFormat()
+	}
+	if err == nil {
 		err = openRest(fresh)
 	}
 	if err == nil && fresh {

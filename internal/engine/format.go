@@ -3,18 +3,30 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
-// laterFormat begins the name of a file that a release must make in the data directory, such as
-// FORMAT-2, before it stores anything that earlier releases would misread. The first format has none.
-const laterFormat = "FORMAT-"
+// Before a release stores anything that earlier ones would misread, it makes an empty file in the data
+// directory that names its format. The first format has none.
+const (
+	formatPrefix = "FORMAT-"
+	formatFile   = formatPrefix + "2"
+)
 
 // ErrLaterFormat refuses a disk that a later release has used. Nothing on it has been changed.
 var ErrLaterFormat = errors.New("a later release of Longshore wrote this data; run that release or a newer one")
+
+// markFormat keeps earlier releases from opening the disk.
+func (d *Disk) markFormat() error {
+	if _, err := d.fs.Stat(d.path(formatFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.mark(formatFile)
+}
 
 // checkFormat comes before anything is opened, since what cannot be read would pass for damage.
 func (d *Disk) checkFormat() error {
@@ -23,7 +35,7 @@ func (d *Disk) checkFormat() error {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, laterFormat) {
+		if strings.HasPrefix(name, formatPrefix) && name != formatFile {
 			return fmt.Errorf("%w (it holds %s)", ErrLaterFormat, name)
 		}
 	}

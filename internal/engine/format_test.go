@@ -8,11 +8,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+func TestAUsedDiskNamesItsFormat(t *testing.T) {
+	t.Parallel()
+	disk, _, _ := usedDisk(t)
+	path := disk.PathJoin(testDir, "FORMAT-2")
+	check(t, disk.Remove(path)) // as the first release left it
+	open(t, testConfig(disk))
+	must(disk.Stat(path))
+}
+
 // Going back a release on every node must not empty the cluster.
 func TestALaterFormatIsRefusedAndLeftAlone(t *testing.T) {
 	t.Parallel()
 	marker := fmt.Sprintf("marker.format-version.000099.%03d", diskFormat+1)
-	for _, name := range []string{"FORMAT-2", logDir + "/" + marker, dataDir + "/" + marker} {
+	for _, name := range []string{"FORMAT-3", logDir + "/" + marker, dataDir + "/" + marker} {
 		disk, id, data := usedDisk(t)
 		path := disk.PathJoin(testDir, name)
 		check(t, must(disk.Create(path, vfs.WriteCategoryUnspecified)).Close())

@@ -46,6 +46,10 @@ type Manifest struct {
 	Digest [32]byte
 	// Missing is what the backup lacks, if it is partial.
 	Missing backup.Missing
+	// BackupTables counts all the backup's tables, selected or not.
+	BackupTables int64
+	// Excluded names the tables that are left out only because they match an Exclude pattern.
+	Excluded []string
 	// Tables are in plan order, to which the shards' positions refer.
 	Tables []backup.Table
 	Split  plan.Split
@@ -77,7 +81,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 	if r.Opened != nil {
 		r.Opened(b.Digest[:])
 	}
-	tables, err := b.Tables(ctx, r.Selection)
+	tables, excluded, err := b.Select(ctx, r.Selection)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +90,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 		return nil, err
 	}
 
-	m := &Manifest{Missing: b.Missing, Digest: b.Digest}
+	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded}
 	if r.SpoolPath != "" {
 		if m.spool, err = createSpool(r.SpoolFS, r.SpoolPath); err != nil {
 			return nil, err

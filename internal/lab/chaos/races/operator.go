@@ -50,7 +50,7 @@ func (r *run) run(ctx context.Context, in round, args ...string) *command {
 
 // uncertain reports whether a command said that it cannot tell what will come of it.
 func (c *command) uncertain() bool {
-	return c.status != 0 && (strings.Contains(c.stderr, "outcome unknown") || strings.Contains(c.stderr, "not finished"))
+	return c.status != 0 && (strings.Contains(c.stderr, "outcome unknown") || strings.Contains(c.stderr, "not finished: the change has begun"))
 }
 
 // claimChange records that the command made a change, unless it was refused.
