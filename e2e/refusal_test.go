@@ -144,7 +144,7 @@ func TestRefusalsChangeNothing(t *testing.T) {
 		t.Errorf("beside a taken name, the plan is %+v", p)
 	}
 	tight := o.fail("plan", s.url, "--nodes", "3", "--disk", "100B", "--json").says("disks are too small")
-	if p := decodeOne[plan](tight); p.DiskNeeded <= 100 || p.DiskFree != 100 || p.ExpectedSeconds <= 0 {
+	if p := decodeOne[plan](tight); p.DiskNeeded <= 100 || p.DiskFree != 84 || p.ExpectedSeconds <= 0 {
 		t.Errorf("beside too little disk, the plan is %+v", p)
 	}
 	newer, err := os.ReadFile(other.path(backup.RootName))

@@ -38,6 +38,10 @@ type Balancer struct {
 	frozen  map[uint64]time.Time // since when, by shard
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
 
+	shedding     map[string]shedding  // by node
+	awaitedZones map[string]time.Time // until when a zone's absent nodes keep their replicas
+	nextZonePass time.Time            // when spreadZonesWhileLoading next looks
+
 	cutWanted time.Time           // since when a backup has waited for its cut, or zero
 	postponed map[uint64]struct{} // shards whose splits wait for that
 
@@ -50,6 +54,7 @@ func New() *Balancer {
 	return &Balancer{
 		Yield: func() {}, ailing: map[uint64]struct{}{}, postponed: map[uint64]struct{}{},
 		frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{},
+		shedding: map[string]shedding{}, awaitedZones: map[string]time.Time{},
 	}
 }
 

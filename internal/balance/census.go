@@ -13,6 +13,8 @@ import (
 const (
 	// evenSkew is the factor over the mean that the balancer works towards while no job waits, as far as zones allow.
 	evenSkew = 1.02
+	// evenFilling takes the place of maxFilling for those moves, which leaves the rest to repair and to clients.
+	evenFilling = 2
 	// pieceShards is how many shards a census counts before it yields.
 	pieceShards = 2048
 )
@@ -37,6 +39,7 @@ type entry struct {
 	small    bool
 	healthy  bool
 	splitDue bool
+	merging  bool    // it is small, and is to follow a neighbour onto that one's nodes
 	lead     *member // the planned leader if it runs, or else the real one; may be nil
 }
 
@@ -54,11 +57,13 @@ type census struct {
 	moving bool
 	// splitsDue means that some entry has splitDue set.
 	splitsDue bool
+	// mostFilling is how many copies to one node may be under way for another to be ordered.
+	mostFilling int
 }
 
 func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	v := r.View
-	c := &census{Round: r, yield: yield, byName: map[string]*member{}, settling: len(settling) > 0}
+	c := &census{Round: r, yield: yield, byName: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
 	for _, t := range r.Targets {
 		c.byName[t.Name] = &member{Target: t, exempt: c.settling && exempt(settling, t.Name)}
 		c.members = append(c.members, c.byName[t.Name])
@@ -155,6 +160,8 @@ func (c *census) skew(amount func(*member) int) float64 {
 type Verdict struct {
 	Balance *api.Balance
 	Small   int64
+	// DoubledUp counts the shards with more than one replica in a zone.
+	DoubledUp int64
 	// Pending says what P4 or P5 still waits for; empty if they hold, or nothing more can be done.
 	Pending string
 }
@@ -171,16 +178,24 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		if e.small {
 			verdict.Small++
 		}
+		if r.View.DoubledUp(e.Shard) {
+			verdict.DoubledUp++
+		}
 	}
 	even := c.within(replicas) && c.within(leading) && c.within(leads)
-	// Merges and splits change the counts, so they come first.
-	if c.merge(b.resting) {
+	// Zones come first. Merges and splits change the counts, so they come next.
+	pairs, merging := c.pairSmall()
+	c.spreadZones()
+	if c.join(pairs, b.resting); merging {
 		verdict.Pending = "merging small shards"
 		return verdict
 	}
 	if c.splitsDue && slices.ContainsFunc(settling, c.splitting) {
 		verdict.Pending = "splitting large shards"
 		return verdict
+	}
+	if c.moving = c.moving || len(r.Commands) > 0; c.settling && !even {
+		c.exemptFull()
 	}
 	now := r.View.Now
 	if !c.settling || !even || now.After(b.quietUntil) {
@@ -196,16 +211,17 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		}
 		return verdict
 	}
+	if even {
+		c.mostFilling = evenFilling
+	}
 	before := len(r.Commands)
 	c.spreadReplicas()
 	c.spreadLeaders()
 	if len(r.Commands) == before && !c.moving {
 		c.openLeads()
 	}
-	for _, spread := range []func(){c.spreadZones, c.spreadBytes} {
-		if len(r.Commands) == before && !c.settling && !c.moving {
-			spread()
-		}
+	if len(r.Commands) == before && !c.settling && !c.moving {
+		c.spreadBytes()
 	}
 	if !even && (c.moving || len(r.Commands) > before) {
 		verdict.Pending = "evening out replicas and leaders"

@@ -1,6 +1,8 @@
 package balance
 
 import (
+	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -8,9 +10,11 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// merge pairs each small shard with a neighbour, brings the two onto the same
-// nodes, and then merges them. It reports whether any merge is under way.
-func (c *census) merge(resting map[uint64]time.Time) (pending bool) {
+// pair is a small shard and the neighbour that it is to merge with.
+type pair struct{ small, partner *entry }
+
+// pairSmall finds a partner for each small shard, and reports whether any merge is under way or still to come.
+func (c *census) pairSmall() (pairs []pair, pending bool) {
 	paired := map[*entry]bool{}
 	for i, e := range c.entries {
 		if end := c.View.OtherEnd(e.Shard); end != nil && e.healthy && c.View.MayEndAt(e.Shard, end) {
@@ -26,27 +30,20 @@ func (c *census) merge(resting map[uint64]time.Time) (pending bool) {
 				continue
 			}
 			o := c.entries[j]
-			if o.KeepSmall || !c.viable(o) || !c.View.Adjacent(c.entries[min(i, j)].Shard, c.entries[max(i, j)].Shard) {
+			if o.KeepSmall || !c.viable(o) || !c.View.Adjacent(c.entries[min(i, j)].Shard, c.entries[max(i, j)].Shard) || !c.canMeet(e, o) {
 				continue
 			}
 			pending = true
-			if !paired[o] && (partner == nil || better(e, o, partner)) {
+			if !paired[o] && (partner == nil || c.better(e, o, partner)) {
 				partner = o
 			}
 		}
-		if partner == nil || paired[e] {
-			continue
-		}
-		paired[e], paired[partner] = true, true
-		left, right := e, partner
-		if i > 0 && partner == c.entries[i-1] {
-			left, right = partner, e
-		}
-		if _, rests := resting[right.Id]; !rests && !c.Full() {
-			c.join(left, right, e, partner)
+		if partner != nil && !paired[e] {
+			paired[e], paired[partner], e.merging = true, true, true
+			pairs = append(pairs, pair{e, partner})
 		}
 	}
-	return pending
+	return pairs, pending
 }
 
 // viable reports whether a shard is healthy, or busy with an order that it can finish. One that ends
@@ -56,28 +53,78 @@ func (c *census) viable(e *entry) bool {
 		!slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool { return c.byName[r.Node] == nil })
 }
 
-// better reports whether a is a better partner than b for e. Shared nodes
-// count first, so a pair that has begun to move together stays a pair.
-func better(e, a, b *entry) bool {
+// better reports whether a is a better partner than b for e. One that is not doubled up in a zone
+// comes first. Shared nodes count next, so a pair that has begun to move together stays a pair.
+func (c *census) better(e, a, b *entry) bool {
+	if doubledA, doubledB := c.View.DoubledUp(a.Shard), c.View.DoubledUp(b.Shard); doubledA != doubledB {
+		return doubledB
+	}
 	sharedA, sharedB := catalog.SharedNodes(e.Shard, a.Shard), catalog.SharedNodes(e.Shard, b.Shard)
 	return sharedA > sharedB || sharedA == sharedB && a.stored < b.stored
 }
 
-// join takes the next step of a merge. The small shard is the one that moves.
-func (c *census) join(left, right, small, partner *entry) {
-	if !left.healthy || !right.healthy || c.Busy(left.Shard) || c.Busy(right.Shard) {
-		return
+// canMeet reports whether two shards are on the same nodes, or have room to come closer to that.
+func (c *census) canMeet(small, partner *entry) bool {
+	if !small.healthy || !partner.healthy || catalog.SharedNodes(small.Shard, partner.Shard) == catalog.Copies {
+		return true
 	}
-	apart := func(s, from *entry) int {
-		return slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return from.ReplicaOn(r.Node, r.Disk) == nil })
+	mover, _, _ := c.approach(small, partner)
+	return mover != nil
+}
+
+// approach returns the next move that brings two shards onto the same nodes, or nils. A replica of the
+// small shard goes to its partner's node in the same zone, so it is not doubled up on the way unless
+// the partner is. If the partner's other nodes have no room, the partner leaves one of them instead.
+func (c *census) approach(small, partner *entry) (mover *entry, from *pb.Replica, to *Target) {
+	harm := 1
+	if c.View.DoubledUp(partner.Shard) {
+		harm = catalog.Copies
 	}
-	i := apart(small, partner)
-	if i < 0 {
-		merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard)}
-		c.Add(&pb.Command{Kind: &pb.Command_BeginMerge{BeginMerge: merge}}, left.Shard, right.Shard)
-		return
+	for _, r := range apart(small, partner) {
+		for _, o := range apart(partner, small) {
+			if t := c.byName[o.Node].Target; c.Fits(small.Shard, r, t) && c.Harm(small.Shard, r, t) < harm {
+				mover, from, to, harm = small, r, t, c.Harm(small.Shard, r, t)
+			}
+		}
 	}
-	if to := c.byName[partner.Replicas[apart(partner, small)].Node]; to.Filling < maxFilling {
-		c.Move(small.Shard, small.Replicas[i], to.Target)
+	for _, r := range apart(partner, small) {
+		if mover != nil || c.hasRoom(small.Shard, c.byName[r.Node].Target) {
+			continue
+		}
+		stored := small.stored + partner.stored
+		to = c.Best(partner.Shard, r, func(t *Target) float64 {
+			if t.Room < stored || c.Harm(partner.Shard, r, t) > 0 {
+				return math.Inf(1)
+			}
+			return float64(t.Replicas)
+		})
+		if to != nil {
+			mover, from = partner, r
+		}
+	}
+	return mover, from, to
+}
+
+// apart returns the replicas of s on nodes that have none of other.
+func apart(s, other *entry) []*pb.Replica {
+	return slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return other.ReplicaOn(r.Node, r.Disk) != nil })
+}
+
+// join takes the next step of each pair's merge: a move, or the merge itself once both are on the same nodes.
+func (c *census) join(pairs []pair, resting map[uint64]time.Time) {
+	for _, p := range pairs {
+		left, right := p.small, p.partner
+		if bytes.Compare(left.Start, right.Start) > 0 {
+			left, right = right, left
+		}
+		if _, rests := resting[right.Id]; rests || c.Full() || !left.healthy || !right.healthy || c.Busy(left.Shard) || c.Busy(right.Shard) {
+			continue
+		}
+		if catalog.SharedNodes(left.Shard, right.Shard) == catalog.Copies {
+			merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard)}
+			c.Add(&pb.Command{Kind: &pb.Command_BeginMerge{BeginMerge: merge}}, left.Shard, right.Shard)
+		} else if mover, from, to := c.approach(p.small, p.partner); mover != nil && to.Filling < maxFilling {
+			c.Move(mover.Shard, from, to)
+		}
 	}
 }

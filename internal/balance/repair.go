@@ -7,18 +7,26 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // Repair replaces replicas that are ruined, or whose nodes are draining, stay away or have no room for them.
 func (b *Balancer) Repair(r *Round) {
-	v := r.View
-	if len(r.Targets) < catalog.Copies {
-		return
+	clear(r.View.Unplaced)
+	b.awaitZones(r.View)
+	if len(r.Targets) >= catalog.Copies {
+		b.replaceUnfit(r)
+		b.relieve(r)
+		b.spreadZonesWhileLoading(r)
 	}
+}
+
+func (b *Balancer) replaceUnfit(r *Round) {
+	v := r.View
 	suspects := maps.Clone(b.ailing)
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience || v.Away(n.Name) > JobPatience && v.Waiting() {
+		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience && !b.awaited(n) || v.Away(n.Name) > JobPatience && v.Waiting() {
 			maps.Copy(suspects, v.Holding(n.Name).Shards)
 		}
 	}
@@ -39,10 +47,13 @@ func (b *Balancer) Repair(r *Round) {
 		if r.Full() {
 			return
 		}
-		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool { return cramped[id] == replica.Id || r.unfit(s, replica, patience) })
-		if i < 0 || s.Reshaping() || !r.replace(s, s.Replicas[i]) {
+		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool {
+			return !s.Reshaping() && (cramped[id] == replica.Id || b.unfit(v, s, replica, patience)) && r.replace(s, replica)
+		})
+		if i < 0 {
 			continue
 		}
+		delete(v.Unplaced, id)
 		if node := s.Replicas[i].Node; !exempted[node] {
 			exempted[node] = true
 			r.Exempt(node)
@@ -60,7 +71,7 @@ func (b *Balancer) findCramped(r *Round) map[uint64]uint64 {
 		for id := range v.Holding(t.Name).Moving {
 			s := v.Shard(id)
 			replica := s.ReplicaOn(t.Name, v.Node(t.Name).Disk)
-			if stored, _ := v.Sizes(s); replica == nil || v.Status(t.Name).Free > stored ||
+			if stored, _ := v.Sizes(s); replica == nil || v.Status(t.Name).Disk.Room(limitOf(v.Job(s.Job))) > stored ||
 				v.Report(s, replica).GetState() != pb.ReplicaReport_JOINING || slices.Contains(s.Leaving, replica) {
 				continue
 			}
@@ -87,12 +98,15 @@ func Owns(job *pb.JobRecord, s *pb.Shard) bool {
 	return s.Job == job.Number || catalog.JobSpan(job).Overlaps(s.Span())
 }
 
-func (r *Round) unfit(s *pb.Shard, replica *pb.Replica, p patience) bool {
-	v := r.View
+func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p patience) bool {
 	if mayReplaceUnreadable(v, s, replica) || !s.Published && v.AllUnreadable(s) {
 		return true
 	}
-	return v.Ruined(s, replica) || replica.Abandoned || v.Node(replica.Node).State == pb.NodeRecord_DRAINING || v.Away(replica.Node) > p.with(s, v.Status(replica.Node).Missed)
+	n := v.Node(replica.Node)
+	if v.Ruined(s, replica) || replica.Abandoned || n.State == pb.NodeRecord_DRAINING {
+		return true
+	}
+	return v.Away(n.Name) > p.with(s, v.Status(n.Name).Missed) && (!s.Published || !b.awaited(n))
 }
 
 // replace moves a replica if the shard can fill a new one. If it cannot and
@@ -113,16 +127,19 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		}
 		return float64(t.Replicas)
 	})
-	if t == nil && mayReplaceUnreadable(v, s, from) {
+	if (t == nil || r.Harm(s, from, t) > 0) && mayReplaceUnreadable(v, s, from) {
 		// The other members are a majority without it, so its own node may delete it to make way.
 		if i := slices.IndexFunc(r.Targets, func(t *Target) bool { return t.Name == from.Node }); i >= 0 {
 			t = r.Targets[i]
 		}
 	}
 	if t == nil {
+		if slices.ContainsFunc(r.Targets, func(t *Target) bool { return r.vacant(s, from, t) }) {
+			v.Unplaced[s.Id] = from.Node
+		}
 		return r.abandon(s, from)
 	}
-	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling {
+	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling || r.Harm(s, from, t) > 0 && v.Sound(s, from) && r.awaitsNodes() {
 		return false
 	}
 	r.Move(s, from, t)
@@ -134,7 +151,7 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 func (r *Round) abandon(s *pb.Shard, lost *pb.Replica) bool {
 	v := r.View
 	inTheWay := slices.ContainsFunc(r.Targets, func(t *Target) bool {
-		return t.Room >= s.StoredBytes && slices.ContainsFunc(s.Leaving, func(o *pb.Replica) bool { return o.Node == t.Name })
+		return r.hasRoom(s, t) && slices.ContainsFunc(s.Leaving, func(o *pb.Replica) bool { return o.Node == t.Name })
 	})
 	if !inTheWay || slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o.Abandoned || o != lost && !v.Runs(s, o) }) {
 		return false
@@ -150,7 +167,7 @@ func (r *Round) rebuild(s *pb.Shard) bool {
 	if s.Published || !stuck || v.Job(s.Job).GetState() != pb.JobRecord_RUNNING {
 		return false
 	}
-	team := r.Team(s.StoredBytes)
+	team := r.TeamFor(v.Job(s.Job), s.StoredBytes)
 	if team != nil {
 		r.Add(&pb.Command{Kind: &pb.Command_Rebuild{Rebuild: &pb.Rebuild{At: catalog.At(s), Nodes: team}}}, s)
 	}

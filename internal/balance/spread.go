@@ -8,16 +8,29 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// spreadReplicas moves replicas from full nodes to empty ones. It first tries
-// moves that keep zones apart, and doubles up only where P5 requires it.
+// spreadReplicas moves replicas from full nodes to empty ones. It doubles shards up in a zone only to
+// bring a node down to the required maximum, and only when no other move is left or under way.
 func (c *census) spreadReplicas() {
-	if !c.shift(c.wanted(replicas), false) && !c.moving {
-		c.shift(c.required(replicas), true)
+	required := c.required(replicas)
+	if c.shift(c.wanted(replicas), freely) || c.moving || c.shift(required, toExempt) {
+		return
+	}
+	if c.settling || !c.awaitsNodes() {
+		c.shift(bounds{most: required.most}, doublingUp)
 	}
 }
 
+// resort says which moves shift may make. Each allows those before it.
+type resort int
+
+const (
+	freely     resort = iota // moves that cost neither a zone nor a job's time
+	toExempt                 // moves to nodes that were slow or absent during the job
+	doublingUp               // moves that put two replicas in one zone
+)
+
 // shift moves replicas until the counts are within b, and reports whether it moved any.
-func (c *census) shift(b bounds, doubleUp bool) (moved bool) {
+func (c *census) shift(b bounds, allowed resort) (moved bool) {
 	order := slices.Clone(c.members)
 	tries := 4 * len(order) // a stuck cluster must not cost nodes squared
 	for again := true; again && !c.Full(); {
@@ -25,13 +38,13 @@ func (c *census) shift(b bounds, doubleUp bool) (moved bool) {
 		slices.SortStableFunc(order, func(a, b *member) int { return b.count - a.count })
 		for _, from := range order {
 			for _, to := range slices.Backward(order) {
-				if from.count-to.count < 2 || tries < 0 {
+				if from.count-to.count < 2 || tries < 0 || to.Room <= 0 {
 					continue
 				}
-				if from.count <= b.most && !b.under(to, to.count) || to.Filling >= maxFilling || to.exempt && !doubleUp {
+				if from.count <= b.most && !b.under(to, to.count) || to.Filling >= c.mostFilling || to.exempt && allowed < toExempt {
 					continue
 				}
-				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), doubleUp); e != nil {
+				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed == doublingUp); e != nil {
 					c.transfer(e, from, to)
 					moved, again = true, true
 					break
@@ -70,6 +83,16 @@ func (c *census) choose(from, to *member, size int64, doubleUp bool) (best *entr
 		}
 	}
 	return best
+}
+
+// exemptFull frees the nodes that have no room for another shard from the minimum.
+func (c *census) exemptFull() {
+	least := c.required(replicas).least
+	for _, m := range c.members {
+		if m.count < least && !slices.ContainsFunc(c.entries, func(e *entry) bool { return c.Fits(e.Shard, nil, m.Target) }) {
+			c.Exempt(m.Name)
+		}
+	}
 }
 
 func (c *census) transfer(e *entry, from, to *member) {

@@ -8,6 +8,7 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // maxFilling bounds the snapshots on their way to one node.
@@ -25,7 +26,8 @@ type Target struct {
 	Replicas   int
 	Bytes      int64
 	Filling    int
-	Room       int64
+	// Room is what its disk can still be given. It is negative if the disk is past its limit, or will be.
+	Room int64
 }
 
 // Round gathers the commands of one pass, and keeps them from clashing: a
@@ -47,7 +49,7 @@ func NewRound(v *health.View) *Round {
 	for _, n := range v.Usable() {
 		h := v.Holding(n.Name)
 		r.Targets = append(r.Targets, &Target{
-			Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Bytes: h.Bytes, Filling: filling(v, n), Room: Room(v, n.Name),
+			Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Bytes: h.Bytes, Filling: filling(v, n), Room: room(v, n.Name, space.Loads),
 		})
 		r.meanBytes += float64(h.Bytes)
 	}
@@ -67,18 +69,11 @@ func exempt(jobs []*pb.JobRecord, node string) bool {
 func filling(v *health.View, n *pb.NodeRecord) (count int) {
 	for id := range v.Holding(n.Name).Moving {
 		s := v.Shard(id)
-		if r := s.ReplicaOn(n.Name, n.Disk); r.GetJoiner() && !v.Runs(s, r) && !v.Ruined(s, r) && v.Serves(s) {
+		if r := s.ReplicaOn(n.Name, n.Disk); v.Unfilled(s, r) && v.Serves(s) {
 			count++
 		}
 	}
 	return count
-}
-
-// Room returns the stored bytes that a node can still be given. It leaves a
-// twentieth of the free space for logs, writes and compactions.
-func Room(v *health.View, node string) int64 {
-	status := v.Status(node)
-	return max(0, status.Free-status.Free/20-status.Backlog())
 }
 
 // Add adds a command that concerns the given shards.
@@ -113,7 +108,8 @@ func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {
 		t.Replicas++
 		t.Bytes += s.StoredBytes
 	}
-	t.Room -= s.StoredBytes
+	stored, _ := r.View.Sizes(s)
+	t.Room -= stored
 	if s.State == pb.Shard_SEALED {
 		t.Filling++
 	}
@@ -121,9 +117,11 @@ func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {
 
 // Fits reports whether t can take the place of one of s's replicas.
 func (r *Round) Fits(s *pb.Shard, from *pb.Replica, t *Target) bool {
-	if t.Room < s.StoredBytes {
-		return false
-	}
+	return r.hasRoom(s, t) && r.vacant(s, from, t)
+}
+
+// vacant reports whether t holds no replica of s that would keep it from replacing from.
+func (r *Round) vacant(s *pb.Shard, from *pb.Replica, t *Target) bool {
 	for _, o := range s.Replicas {
 		if o != from && o.Node == t.Name {
 			return false
@@ -142,6 +140,12 @@ func (r *Round) Clashes(s *pb.Shard, from *pb.Replica, zone string) (count int) 
 		}
 	}
 	return count
+}
+
+// Harm returns by how much moving a replica to t would raise the number of replicas that share a
+// zone with it. A move with a positive harm doubles the shard up.
+func (r *Round) Harm(s *pb.Shard, from *pb.Replica, t *Target) int {
+	return r.Clashes(s, from, t.Zone) - r.Clashes(s, from, r.View.Node(from.Node).Zone)
 }
 
 // Best returns the target that should replace a replica, or nil if none fits.
@@ -175,16 +179,19 @@ func (r *Round) BestOf(targets []*Target, s *pb.Shard, from *pb.Replica, cost fu
 
 // Team picks the nodes for one new shard, leader first: the emptiest, in
 // different zones where it can. It returns nil if too few have room.
-func (r *Round) Team(stored int64) (names []string) {
+func (r *Round) Team(stored int64) []string { return r.TeamFor(nil, stored) }
+
+// TeamFor is Team for a shard that a job will load.
+func (r *Round) TeamFor(job *pb.JobRecord, stored int64) (names []string) {
 	var team []*Target
 	for range catalog.Copies {
-		free := slices.DeleteFunc(slices.Clone(r.Targets), func(t *Target) bool { return t.Room < stored || slices.Contains(team, t) })
+		free := slices.DeleteFunc(slices.Clone(r.Targets), func(t *Target) bool { return max(0, r.roomFor(job, t)) < stored || slices.Contains(team, t) })
 		if len(free) == 0 {
 			return nil
 		}
 		clash := func(t *Target) (count int) {
 			for _, o := range team {
-				if o.Zone == t.Zone {
+				if o.Zone == t.Zone && t.Zone != "" {
 					count++
 				}
 			}

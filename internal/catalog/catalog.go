@@ -167,6 +167,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.finishJob(k.FinishJob)
 	case *pb.Command_Exempt:
 		return c.exempt(k.Exempt)
+	case *pb.Command_AllowEmergency:
+		return c.allowEmergency(k.AllowEmergency)
 	case *pb.Command_Prioritize:
 		return c.prioritize(k.Prioritize)
 

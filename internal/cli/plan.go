@@ -8,10 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/manifest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/probe"
+	"github.com/longshore-db/longshore/internal/space"
 	"github.com/longshore-db/longshore/internal/units"
 )
 
@@ -20,7 +22,7 @@ const mostPlannedNodes = 10_000
 
 func newPlanCommand(env *environment) *cobra.Command {
 	var request manifest.Request
-	zones, disk, noProbe := 1, int64(0), false
+	zones, disk, emergency, noProbe := 1, int64(0), false, false
 	command := &cobra.Command{
 		Use:   "plan URL --nodes N",
 		Short: "Plan a restore from the manifest alone, with no cluster",
@@ -43,7 +45,7 @@ The expected time comes from reading a sample of the data files for two seconds.
 			for i := range nodes {
 				nodes[i] = plan.Node{Name: fmt.Sprint("node-", i+1), Zone: fmt.Sprint("zone-", i%zones+1), Free: plan.Unlimited}
 				if command.Flags().Changed("disk") {
-					nodes[i].Free = disk
+					nodes[i].Free = balance.RoomOn(space.Usage{Total: disk}, space.ForJob(emergency))
 				}
 			}
 			request.URL = args[0]
@@ -56,7 +58,10 @@ The expected time comes from reading a sample of the data files for two seconds.
 				return err
 			}
 			summary := manifest.Summary(m, nodes, placement)
-			if summary.DiskFree = disk; err != nil {
+			if !command.Flags().Changed("disk") {
+				summary.DiskFree = 0
+			}
+			if err != nil {
 				summary.Refusals = []string{err.Error()}
 			}
 			if !noProbe && len(m.Sample.Pieces) > 0 {
@@ -68,7 +73,8 @@ The expected time comes from reading a sample of the data files for two seconds.
 	flags := command.Flags()
 	flags.IntVar(&request.Split.Nodes, "nodes", 0, "number of nodes")
 	flags.IntVar(&zones, "zones", zones, "number of zones, which share the nodes evenly")
-	flags.Var((*units.SizeFlag)(&disk), "disk", "room for data on each node (default unlimited)")
+	flags.Var((*units.SizeFlag)(&disk), "disk", "size of each node's disk, of which a restore may fill 85% (default unlimited)")
+	flags.BoolVar(&emergency, "emergency", false, "plan as for restore --emergency, which may fill 93%")
 	flags.Var((*units.SizeFlag)(&request.Split.ShardSize), "shard-size", "most stored bytes in a shard (default 256MiB, and less for a small backup)")
 	flags.StringArrayVar(&request.Selection.Include, "tables", nil, "only tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.Selection.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")

@@ -47,6 +47,7 @@ attaches to its unfinished job.`,
 	flags.StringVar(&source, "source", "auto", "where replicas get files: store, peers (one download for each shard) or auto")
 	flags.StringVar(&request.Id, "id", "", "the job's `name`; the same name attaches to that job")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "check everything, time the store and print the plan, changing nothing")
+	flags.BoolVar(&request.Emergency, "emergency", false, "let this restore fill disks to 93% instead of 85%, leaving little room for writes and repair")
 	follow.add(command)
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
 

@@ -189,7 +189,7 @@ type scattered struct {
 
 func (l *leader) scatter(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {
 	unlock := l.rlock()
-	p := &scattered{nodes: restore.Nodes(l.view), absent: l.view.Absent()}
+	p := &scattered{nodes: restore.Nodes(l.view, r), absent: l.view.Absent()}
 	unlock()
 	var err error
 	p.placement, err = plan.Scatter(shards, p.nodes, plan.ScatterOptions{ByCount: r.Policy.GetScatterByCount()})

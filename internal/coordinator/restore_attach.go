@@ -36,16 +36,31 @@ func (l *leader) attach(r *api.RestoreRequest, rootDigest func() ([]byte, error)
 	case !bytes.Equal(digest, job.Digest):
 		return nil, fmt.Errorf("job %s restores another backup that was at this URL; choose another --id", job.Id)
 	}
-	defer l.rlock()()
-	if job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_SUCCEEDED {
-		if gone := l.view.DroppedOrRenamed(job); gone > 0 {
-			return nil, fmt.Errorf("%d of the %d tables of job %s have been dropped or renamed since it restored them; "+
-				"choose another --id to restore them again, or follow the job with `longshore job wait %[3]s`", gone, job.Tables, job.Id)
+	if err := l.checkStillRestored(job); err != nil {
+		return nil, err
+	}
+	if r.Emergency {
+		if err := l.proposeOnce(r.Token, &pb.Command{Kind: &pb.Command_AllowEmergency{AllowEmergency: job.Number}}); err != nil {
+			return nil, err
 		}
 	}
+	defer l.rlock()()
 	described := l.describe(job)
 	described.Repeated = described.Ended()
 	return &api.RestoreResponse{Job: described, Attached: true}, nil
+}
+
+// checkStillRestored refuses to repeat a job whose tables no longer have the names that it gave them.
+func (l *leader) checkStillRestored(job *pb.JobRecord) error {
+	defer l.rlock()()
+	if job.State != pb.JobRecord_RUNNING && job.State != pb.JobRecord_SUCCEEDED {
+		return nil
+	}
+	if gone := l.view.DroppedOrRenamed(job); gone > 0 {
+		return fmt.Errorf("%d of the %d tables of job %s have been dropped or renamed since it restored them; "+
+			"choose another --id to restore them again, or follow the job with `longshore job wait %[3]s`", gone, job.Tables, job.Id)
+	}
+	return nil
 }
 
 // findJob returns the job with the request's token or id or, if it has no id,

@@ -45,7 +45,7 @@ func (l *leader) describeShards(from []byte) (shards []*api.Shard, next []byte, 
 func (l *leader) describeShard(s *pb.Shard) *api.Shard {
 	v := l.view
 	leader, _ := v.Leader(s)
-	shard := &api.Shard{Id: s.Id, Leader: leader.GetNode(), Note: v.Note(s)}
+	shard := &api.Shard{Id: s.Id, Leader: leader.GetNode(), Note: v.Note(s), DoubledUp: v.DoubledUp(s)}
 	shard.StoredBytes, shard.LogicalBytes = v.Sizes(s)
 	for _, r := range v.Holders(s) {
 		shard.Replicas = append(shard.Replicas, r.Node)

@@ -10,9 +10,9 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Report returns what a replica last said, or nil if it has not or its node is not live.
+// Report returns what a replica last said, or nil if it has not or its node is away.
 func (v *View) Report(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
-	if !v.nodes[r.Node].Live {
+	if !v.nodes[r.Node].present() {
 		return nil
 	}
 	return v.lastReport(s, r)
@@ -128,6 +128,8 @@ func (v *View) Note(s *pb.Shard) string {
 			notes = append(notes, strings.TrimSuffix(fmt.Sprintf("the replica on %s is lost: %s", r.Node, report.GetNote()), ": "))
 		case !v.nodes[r.Node].Live:
 			notes = append(notes, r.Node+" is away")
+		case v.DiskNote(r.Node) != "":
+			notes = append(notes, v.DiskNote(r.Node))
 		case report.GetUnreadable() != "":
 			notes = append(notes, fmt.Sprintf("the replica on %s must be replaced: %s", r.Node, report.Unreadable))
 		case report.GetState() == pb.ReplicaReport_JOINING:
@@ -139,6 +141,12 @@ func (v *View) Note(s *pb.Shard) string {
 	slices.Sort(awaited)
 	for _, node := range slices.Compact(awaited) {
 		notes = append(notes, fmt.Sprintf("a restarted replica waits to hear from %s (if it will never return, run `longshore recover --gone %s`)", node, node))
+	}
+	if node, unplaced := v.Unplaced[s.Id]; unplaced {
+		notes = append(notes, "no other disk has room for the replica on "+node)
+	}
+	if v.DoubledUp(s) {
+		notes = append(notes, "has more than one replica in a zone")
 	}
 	switch {
 	case s.Split != nil:

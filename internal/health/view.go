@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 const (
@@ -27,11 +28,15 @@ const (
 type View struct {
 	*catalog.Catalog
 	Now time.Time
+	// Unplaced holds the shards with a replica that must move and that no disk has room for, each
+	// with that replica's node. Package balance fills it afresh in every round of repair.
+	Unplaced map[uint64]string
 
-	grace time.Time // until when nodes may still be finding this leader
-	nodes map[string]*Status
-	jobs  map[uint64]*Flow
-	dirty map[uint64]struct{} // shards to look at again
+	grace  time.Time // until when nodes may still be finding this leader
+	nodes  map[string]*Status
+	zoning zoning
+	jobs   map[uint64]*Flow
+	dirty  map[uint64]struct{} // shards to look at again
 
 	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
 
@@ -43,6 +48,7 @@ type Status struct {
 	Live        bool
 	Incarnation uint64 // of the run that made the reports
 	Free        int64
+	Disk        space.Usage
 	// Left holds, by job, the bytes that the node has yet to load.
 	Left map[uint64]int64
 	// Piled is the bytes of the replicas that it has fetched whole, and has yet to attach or read back.
@@ -57,6 +63,9 @@ type Status struct {
 	since   time.Time                    // when Live last changed
 	reports map[uint64]*pb.ReplicaReport // nil until it first connects
 
+	diskState  pb.DiskReport_State
+	stuckSince time.Time
+
 	// These count bytes received, bytes of replicas loaded, and nanoseconds spent waiting. They are fed and paused together.
 	meter, finished, waited meter
 
@@ -68,7 +77,7 @@ type Status struct {
 // must pass on the catalog's changes to ShardChanged and NodeChanged.
 func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
-		Catalog: c, Now: now, grace: now.Add(reconnect),
+		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
 		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{},
 	}
@@ -96,6 +105,7 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 		}
 	}
 	v.count(after, 1)
+	v.indexZones(before, after)
 	if after != nil {
 		v.Touch(after.Id)
 	} else {
@@ -111,6 +121,7 @@ func (v *View) NodeChanged(node string) {
 	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
 		v.Disconnect(node)
 	}
+	v.reindexZones(node)
 	v.touchAll(node)
 }
 
@@ -159,6 +170,7 @@ func (v *View) Take(node string, report *pb.Report) {
 		}
 	}
 	n.Free = report.FreeBytes
+	v.takeDisk(node, report.Disk)
 	v.discountTraffic(n, report.Jobs)
 	v.takeJobs(n, report.Jobs)
 }
@@ -195,9 +207,11 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 	return shards, false
 }
 
-// Away returns how long a node has been out of touch; zero or less if it is not, or may not be.
+// Away returns how long a node has been out of touch, or its disk frozen or read-only; zero or less if it is not, or may not be.
 func (v *View) Away(node string) time.Duration {
 	switch n := v.nodes[node]; {
+	case n.stuck():
+		return max(v.Now.Sub(n.stuckSince), time.Nanosecond)
 	case n.Live:
 		return 0
 	case n.reports == nil && n.since.Before(v.grace):
@@ -210,23 +224,23 @@ func (v *View) Away(node string) time.Duration {
 // Steady reports whether a node has been live for as long as it was lately away, or for Memory.
 func (v *View) Steady(node string) bool {
 	n := v.nodes[node]
-	return n.Live && v.Now.Sub(n.since) >= min(n.Missed, Memory)
+	return n.present() && v.Now.Sub(n.since) >= min(n.Missed, Memory)
 }
 
 // Usable returns the live nodes that may take replicas, by name.
 func (v *View) Usable() (nodes []*pb.NodeRecord) {
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_ACTIVE && v.nodes[n.Name].Live {
+		if n.State == pb.NodeRecord_ACTIVE && v.nodes[n.Name].present() {
 			nodes = append(nodes, n)
 		}
 	}
 	return nodes
 }
 
-// Absent returns the names of the active nodes that are not live.
+// Absent returns the names of the active nodes that are not live, or whose disks are frozen or read-only.
 func (v *View) Absent() (nodes []string) {
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_ACTIVE && !v.nodes[n.Name].Live {
+		if n.State == pb.NodeRecord_ACTIVE && !v.nodes[n.Name].present() {
 			nodes = append(nodes, n.Name)
 		}
 	}

@@ -7,22 +7,22 @@ import (
 )
 
 // shareOut returns how many of the shards each cell gets: each in turn goes to
-// the cell that it leaves least loaded, among those with disk and within P5.
-// It also reports whether there always was such a cell.
-func (c *cluster) shareOut(cells [][]int32, shards int) (counts []int, withinP5 bool) {
+// the cell that it leaves least loaded, among those with disk, within P5, and able to keep zones apart.
+// It also reports whether there always was a cell within P5, and one that kept zones apart too.
+func (c *cluster) shareOut(cells [][]int32, shards int) (counts []int, withinP5, apart bool) {
 	type account struct {
-		held           int     // replicas before this job
-		room, withinP5 int     // shards that it can take
-		width          float64 // nodes that its load is spread over
-		rank           int     // of its next shard: 0 is fine, higher is worse
-		load           float64 // per node, with its next shard
+		held                  int     // replicas before this job
+		room, withinP5, apart int     // shards that it can take
+		width                 float64 // nodes that its load is spread over
+		rank                  int     // of its next shard: 0 is fine, higher is worse
+		load                  float64 // per node, with its next shard
 	}
 	accounts := make([]account, len(cells))
-	counts, withinP5 = make([]int, len(cells)), true
+	counts, withinP5, apart = make([]int, len(cells)), true, true
 	update := func(i int) {
 		a := &accounts[i]
 		a.load = float64(a.held+Copies*(counts[i]+1)) / a.width
-		a.rank = 2*oneIf(counts[i] >= a.room) + oneIf(counts[i] >= a.withinP5)
+		a.rank = 4*oneIf(counts[i] >= a.room) + 2*oneIf(counts[i] >= a.withinP5) + oneIf(counts[i] >= a.apart)
 	}
 	for i, cell := range cells {
 		a := &accounts[i]
@@ -36,6 +36,7 @@ func (c *cluster) shareOut(cells [][]int32, shards int) (counts []int, withinP5 
 		a.room = capacity(cell, shards, func(node int32) int { return c.room[node] })
 		a.withinP5 = capacity(cell, shards, func(node int32) int { return max(0, c.limit-c.nodes[node].Replicas) })
 		a.withinP5 = min(a.withinP5, leads)
+		a.apart = c.capacityApart(cell, shards)
 		a.width = c.width(cell)
 		update(i)
 	}
@@ -47,10 +48,11 @@ func (c *cluster) shareOut(cells [][]int32, shards int) (counts []int, withinP5 
 			}
 		}
 		withinP5 = withinP5 && counts[best] < accounts[best].withinP5
+		apart = apart && counts[best] < accounts[best].apart
 		counts[best]++
 		update(best)
 	}
-	return counts, withinP5
+	return counts, withinP5, apart
 }
 
 // capacity returns how many shards, up to most, fit on a cell's nodes if each
@@ -63,6 +65,22 @@ func capacity(cell []int32, most int, room func(node int32) int) int {
 		}
 		return replicas < Copies*(n+1)
 	})
+}
+
+// capacityApart returns how many shards, up to most, fit on a cell's nodes within their disks and
+// the balance bound, with no two replicas of a shard in one zone.
+func (c *cluster) capacityApart(cell []int32, most int) int {
+	room := make([]int, c.zones)
+	for _, node := range cell {
+		room[c.zone[node]] += min(c.room[node], max(0, c.limit-c.nodes[node].Replicas))
+	}
+	var zones []int32
+	for zone := range room {
+		if room[zone] > 0 {
+			zones = append(zones, int32(zone))
+		}
+	}
+	return capacity(zones, most, func(zone int32) int { return room[zone] })
 }
 
 // width is a cell's size, less up to two nodes that can take no load off the

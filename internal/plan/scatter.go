@@ -222,6 +222,6 @@ func (c *cluster) checkRoom(bytes []int64) error {
 	if len(short) > named {
 		list += fmt.Sprintf("; %d more nodes are short too", len(short)-named)
 	}
-	return fmt.Errorf("%w: %d replicas take %s, and the %d nodes have %s free beyond their reserves%s; add nodes or disk space, or restore fewer tables",
+	return fmt.Errorf("%w: %d replicas take %s, and the %d nodes have %s free beyond their reserves%s; add nodes or disk space, restore fewer tables, or let the restore use part of the reserves with --emergency",
 		ErrNoRoom, Copies, size(need), len(c.nodes), size(int64(min(free, 1<<62))), list)
 }

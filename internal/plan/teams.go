@@ -10,13 +10,16 @@ import (
 func (c *cluster) teams(shards int, random *rand.Rand) []team {
 	teams := make([]team, 0, shards)
 	cells := c.cells()
-	counts, withinP5 := c.shareOut(cells, shards)
+	counts, withinP5, apart := c.shareOut(cells, shards)
 	// Where P5 leaves no slack, the last places may lie one or two to a cell. Nodes
 	// with that few replicas need no cells to keep their partners few.
 	if !withinP5 && c.limit*(Copies-1) < maxCell {
-		all := slices.Concat(cells...)
-		slices.SortStableFunc(all, func(a, b int32) int { return c.zone[a] - c.zone[b] })
-		cells, counts = [][]int32{all}, []int{shards}
+		cells, counts = c.joinCells(cells, len(cells)), []int{shards}
+	}
+	// The same can happen to the last places of a small zone. More partners cost less than doubling up.
+	for len(cells) > 1 && !apart && c.capacityApart(slices.Concat(cells...), shards) == shards {
+		cells = c.joinCells(cells, 2)
+		counts, _, apart = c.shareOut(cells, shards)
 	}
 	for i, count := range counts {
 		quota, leads := c.quotas(cells[i], count)
@@ -26,6 +29,16 @@ func (c *cluster) teams(shards int, random *rand.Rand) []team {
 		teams = append(teams, own...)
 	}
 	return teams
+}
+
+// joinCells makes one cell of every n.
+func (c *cluster) joinCells(cells [][]int32, n int) (joined [][]int32) {
+	for some := range slices.Chunk(cells, n) {
+		cell := slices.Concat(some...)
+		slices.SortStableFunc(cell, func(a, b int32) int { return c.zone[a] - c.zone[b] })
+		joined = append(joined, cell)
+	}
+	return joined
 }
 
 // deal hands out each node's quota to the shards in rotation. A node's replicas

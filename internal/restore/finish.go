@@ -61,7 +61,7 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 			return nil, verdict.Pending
 		}
 	}
-	outcome := &pb.Outcome{Traffic: proto.CloneOf(v.Flow(job.Number).Traffic), Balance: verdict.Balance, SmallShards: verdict.Small}
+	outcome := &pb.Outcome{Traffic: proto.CloneOf(v.Flow(job.Number).Traffic), Balance: verdict.Balance, SmallShards: verdict.Small, DoubledUp: verdict.DoubledUp}
 	return &pb.Command{Kind: &pb.Command_FinishJob{FinishJob: &pb.FinishJob{Job: job.Number, Outcome: outcome}}}, ""
 }
 
@@ -88,7 +88,7 @@ func Resume(v *health.View, job *pb.JobRecord) ([]*pb.Command, error) {
 		}
 		rebuild := &pb.Rebuild{At: catalog.At(s), Nodes: sameTeam(v, s)}
 		if rebuild.Nodes == nil {
-			if rebuild.Nodes = r.Team(s.StoredBytes); rebuild.Nodes == nil {
+			if rebuild.Nodes = r.TeamFor(job, s.StoredBytes); rebuild.Nodes == nil {
 				return nil, errNoRoom
 			}
 		}
@@ -108,7 +108,7 @@ func Resume(v *health.View, job *pb.JobRecord) ([]*pb.Command, error) {
 		sizes[last] += t.StoredBytes
 	}
 	for i, retry := range retries {
-		if retry.Nodes = r.Team(sizes[i]); retry.Nodes == nil {
+		if retry.Nodes = r.TeamFor(job, sizes[i]); retry.Nodes == nil {
 			return nil, errNoRoom
 		}
 		r.Add(&pb.Command{Kind: &pb.Command_Retry{Retry: retry}})

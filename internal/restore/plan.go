@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 // A batch of the fine plan holds at most this many records, and about this many bytes.
@@ -21,8 +22,8 @@ const (
 	batchBytes   = 1 << 20
 )
 
-// Nodes describes the usable nodes to the planner.
-func Nodes(v *health.View) []plan.Node {
+// Nodes describes the usable nodes to the planner, with the room that they have for a request.
+func Nodes(v *health.View, r *api.RestoreRequest) []plan.Node {
 	usable := v.Usable()
 	position := map[string]int{}
 	for i, n := range usable {
@@ -40,7 +41,7 @@ func Nodes(v *health.View) []plan.Node {
 			}
 		}
 		nodes[i] = plan.Node{
-			Name: n.Name, Zone: n.Zone, Free: balance.Room(v, n.Name),
+			Name: n.Name, Zone: n.Zone, Free: balance.Room(v, n.Name, space.ForJob(r.GetEmergency())),
 			Replicas: h.Replicas, Leaders: h.Leaders, Bytes: h.Bytes, Partners: slices.Sorted(maps.Keys(partners)),
 		}
 	}

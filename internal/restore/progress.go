@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -35,7 +36,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		RateLimit: job.RateLimit, Moved: job.Moved, ExemptNodes: slices.Clone(job.ExemptNodes),
 		Traffic: job.Outcome.GetTraffic(), Balance: job.Outcome.GetBalance(), SmallShards: job.Outcome.GetSmallShards(),
 		BackupLacks:  job.BackupLacks,
-		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
+		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(), DoubledUp: job.Outcome.GetDoubledUp(),
 	}
 	if job.State == pb.JobRecord_FAILED {
 		p.Reason = fmt.Sprintf("%d of %d tables failed: %s; put the right files back, then run `longshore job resume %s`",
@@ -89,6 +90,11 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 		working++
 		if t := status.Jobs[job.Number].GetTrouble(); t != "" {
 			troubled, trouble = append(troubled, n.Name), t
+		}
+	}
+	if len(troubled) == working {
+		if obstacle := balance.Obstacle(v, job); obstacle != "" {
+			return obstacle
 		}
 	}
 	// A few nodes' trouble is no pause, as long as others could take their work.

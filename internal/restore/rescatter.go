@@ -32,7 +32,6 @@ func Rescatter(r *balance.Round) {
 	if len(movable) == 0 {
 		return
 	}
-	relieve(r, movable)
 	p := measure(v)
 	rescue(r, p, movable)
 	share(r, p, movable)
@@ -88,35 +87,6 @@ func rescue(r *balance.Round, p pace, movable map[uint64]bool) {
 		}
 		if moved {
 			able = slices.Concat(able[len(targets):], targets) // the next slow node gets other helpers
-		}
-	}
-}
-
-// relieve moves the replicas that a node has no room for. Rates cannot show this once the other nodes are idle.
-func relieve(r *balance.Round, jobs map[uint64]bool) {
-	v := r.View
-	cost := func(t *balance.Target) float64 {
-		if r.Crowded(t) {
-			return math.Inf(1)
-		}
-		return float64(t.Replicas)
-	}
-	for _, from := range r.Targets {
-		status, moved := v.Status(from.Name), false
-		if status.Free >= status.Backlog() {
-			continue
-		}
-		for _, w := range unfinished(v, from.Name, jobs) {
-			if r.Full() || r.Busy(w.shard) || w.shard.StoredBytes <= status.Free || status.Jobs[w.shard.Job].GetTrouble() == "" {
-				continue
-			}
-			if t := r.Best(w.shard, w.replica, cost); t != nil {
-				r.Move(w.shard, w.replica, t)
-				moved = true
-			}
-		}
-		if moved {
-			r.Exempt(from.Name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 type node struct {
 	record    *pb.NodeRecord
 	up        bool
-	full      bool   // its disk has no room for a snapshot
+	disk      disk
 	trouble   string // with its store
 	waiting   bool   // for the store or its leaders
 	speed     int64  // bytes a step
@@ -38,10 +39,7 @@ type replica struct {
 func (w *world) work(n *node) *pb.Report {
 	held := w.catalog.Holding(n.record.Name).Shards
 	maps.DeleteFunc(n.replicas, func(id uint64, _ *replica) bool { _, ok := held[id]; return !ok })
-	report := &pb.Report{FreeBytes: 1 << 50}
-	if n.full {
-		report.FreeBytes = 0
-	}
+	report := &pb.Report{}
 	budget := n.speed
 	if n.pileUp > 0 {
 		budget -= w.readBack(n)
@@ -73,9 +71,10 @@ func (w *world) work(n *node) *pb.Report {
 	for _, job := range w.catalog.Running() {
 		report.Jobs = append(report.Jobs, &pb.JobReport{
 			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received, Throttled: n.throttled},
-			Trouble: n.trouble, Waiting: n.waiting || job.Held || n.trouble != "", // as under a rate limit, or with shared downloads
+			Trouble: cmp.Or(n.trouble, w.diskTrouble(n, job)), Waiting: n.waiting || job.Held || n.trouble != "", // as under a rate limit, or with shared downloads
 		})
 	}
+	report.Disk = w.vitals(n).Disk
 	return report
 }
 
@@ -121,7 +120,7 @@ func (w *world) load(n *node, s *pb.Shard, r *replica, budget *int64) *pb.Replic
 	if s.Job != 0 && !w.ordered(s.Job) {
 		return said
 	}
-	take := max(0, min(*budget, s.StoredBytes-r.fetched))
+	take := max(0, min(*budget, s.StoredBytes-r.fetched, w.roomOn(n, s)))
 	r.fetched, *budget, n.received = r.fetched+take, *budget-take, n.received+take
 	if said.Fetched = r.fetched; r.fetched < s.StoredBytes || n.pileUp > 0 && r.read < r.fetched {
 		return said
@@ -155,7 +154,7 @@ func (w *world) running(s *pb.Shard) (members []*pb.Replica) {
 		if m.Abandoned && s.Settled {
 			continue
 		}
-		if r := n.replicas[s.Id]; n.up && r != nil && r.id == m.Id && r.state == pb.ReplicaReport_RUNNING {
+		if r := n.replicas[s.Id]; n.up && !n.disk.stuck() && r != nil && r.id == m.Id && r.state == pb.ReplicaReport_RUNNING {
 			members = append(members, m)
 		}
 	}
@@ -174,7 +173,7 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 	switch {
 	case r.state == pb.ReplicaReport_LOADING:
 		w.t.Fatalf("shard %d was sealed before %s had loaded it", s.Id, n.record.Name)
-	case r.state == pb.ReplicaReport_LOADED, r.state == pb.ReplicaReport_JOINING && quorum && !n.full && w.rng.IntN(2) == 0:
+	case r.state == pb.ReplicaReport_LOADED, r.state == pb.ReplicaReport_JOINING && quorum && w.roomOn(n, s) >= s.StoredBytes && w.rng.IntN(2) == 0:
 		r.state = pb.ReplicaReport_RUNNING
 	}
 	if quorum {

@@ -50,7 +50,7 @@ func TestACopyLeavesADiskThatHasFilled(t *testing.T) {
 		}
 		return target != ""
 	})
-	w.nodes[target].full = true
+	w.nodes[target].disk = disk{size: 1 << 30, foreign: 87 << 30 / 100}
 	w.untilEmpty("node-1")
 }
 

@@ -44,6 +44,7 @@ type world struct {
 	visited  int // shards that the leader has looked at after a change
 
 	tinyShards bool  // jobs make a shard of every file
+	emergency  bool  // jobs may fill disks further
 	fileSize   int64 // of the backups' files
 	// weigh, if set, stands for a leader that measures its shard; see splits_test.go.
 	weigh      func(*pb.Shard) *pb.Sizes
@@ -96,7 +97,7 @@ func (w *world) start(n *node) {
 func (w *world) connect(n *node) {
 	n.sent = map[uint64]string{}
 	w.view.Connect(n.record.Name)
-	w.view.Take(n.record.Name, &pb.Report{FreeBytes: 1 << 50}) // as a hello does
+	w.view.Take(n.record.Name, w.vitals(n)) // as a hello does
 }
 
 // elect starts a new leader, which knows only the catalog.
@@ -174,6 +175,7 @@ func (w *world) commit(commands []*pb.Command) {
 		return
 	}
 	w.history = append(w.history, commands...)
+	defer w.checkZones(commands)()
 	for i, err := range w.apply(commands...) {
 		if finish := commands[i].GetFinishJob(); finish != nil && err == nil {
 			w.checkFinished(w.catalog.Job(finish.Job))
@@ -234,7 +236,8 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 		tables = append(tables, t)
 		described = append(described, plan.Table{Stored: size, Logical: 2 * size, FirstFile: t.FirstFile, Files: t.Files})
 	}
-	request, nodes := &api.RestoreRequest{Id: id}, restore.Nodes(w.view)
+	request := &api.RestoreRequest{Id: id, Emergency: w.emergency}
+	nodes := restore.Nodes(w.view, request)
 	if w.tinyShards {
 		request.ShardSize, request.Policy = 1, &api.Policy{AllowSmallShards: true}
 	}

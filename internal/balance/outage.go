@@ -1,0 +1,84 @@
+package balance
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// ZonePatience is how long a whole zone that is away keeps its replicas of shards that serve. A zone
+// nearly always returns with its disks, and replacing it would copy a third of all data onto the others.
+const ZonePatience = time.Hour
+
+// awaitZones notes the zones whose absent nodes keep their replicas for now. Nodes return one by
+// one, so the wait goes on after an outage has ended, for as long as it lasted but at most Patience.
+func (b *Balancer) awaitZones(v *health.View) {
+	for zone, length := range v.ZoneOutages() {
+		if length < ZonePatience {
+			b.awaitedZones[zone] = v.Now.Add(min(length, Patience))
+		}
+	}
+	maps.DeleteFunc(b.awaitedZones, func(_ string, until time.Time) bool { return v.Now.After(until) })
+}
+
+// awaited reports whether an absent node keeps its replicas of published shards, however long it has been away.
+func (b *Balancer) awaited(n *pb.NodeRecord) bool {
+	_, awaited := b.awaitedZones[n.Zone]
+	return awaited
+}
+
+// awaitsNodes reports whether nodes are away that may soon return. A zone then looks smaller than
+// it is, so no replica that works is doubled up for lack of a place in it.
+func (r *Round) awaitsNodes() bool {
+	v := r.View
+	return slices.ContainsFunc(v.Absent(), func(node string) bool { return v.Away(node) <= Patience }) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(v.ZoneOutages())), func(length time.Duration) bool { return length < ZonePatience })
+}
+
+// Obstacle says why a job that has nothing else to do cannot end until a zone returns or disks have more room,
+// and what an operator can do. It is empty if neither is so.
+func Obstacle(v *health.View, job *pb.JobRecord) string {
+	nodes := map[string]bool{}
+	for id, node := range v.Unplaced {
+		if s := v.Shard(id); s != nil && Owns(job, s) && (s.State == pb.Shard_LOADING || !v.Healthy(s)) {
+			nodes[node] = true
+		}
+	}
+	if len(nodes) > 0 {
+		reason := fmt.Sprintf("no disk has room below %d%% for replicas that were to be on %s; bring absent nodes back, free space or add nodes",
+			limitOf(job), units.Some(slices.Sorted(maps.Keys(nodes))))
+		if limitOf(job) != space.Emergency {
+			reason += fmt.Sprintf(", or repeat the restore with --emergency to allow %d%%", space.Emergency)
+		}
+		return reason
+	}
+	outages := v.ZoneOutages()
+	for _, zone := range slices.Sorted(maps.Keys(outages)) {
+		if left := ZonePatience - outages[zone]; left > 0 && v.Flow(job.Number).Loading == 0 && holdsPartOf(v, zone, job) {
+			return fmt.Sprintf("zone %s is away, and tables serve without it; the job goes on when it returns, or in %s when its replicas are replaced "+
+				"(if it will not return, run `longshore node remove` for its nodes)", zone, left.Round(time.Minute))
+		}
+	}
+	return ""
+}
+
+// holdsPartOf reports whether an absent node of a zone has a replica of one of a job's published shards.
+func holdsPartOf(v *health.View, zone string, job *pb.JobRecord) bool {
+	for _, node := range v.Absent() {
+		if v.Node(node).Zone != zone {
+			continue
+		}
+		for id := range v.Holding(node).Shards {
+			if s := v.Shard(id); s.Published && Owns(job, s) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,81 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/space"
+)
+
+// takeDisk records a node's report on its disk.
+func (v *View) takeDisk(node string, report *pb.DiskReport) {
+	if report == nil {
+		return
+	}
+	n := v.nodes[node]
+	was := n.stuck()
+	n.Disk, n.diskState = space.Usage{Total: report.Total, Used: report.Used}, report.State
+	if n.stuck() == was {
+		return
+	}
+	if !was {
+		n.stuckSince = v.Now
+	}
+	v.touchAll(node)
+}
+
+// stuck reports whether the node's disk takes no writes at all. Such a node counts as away,
+// although it keeps its session.
+func (n *Status) stuck() bool {
+	return n.diskState == pb.DiskReport_FROZEN || n.diskState == pb.DiskReport_READ_ONLY
+}
+
+// present reports whether the node is live and can do its work.
+func (n *Status) present() bool { return n.Live && !n.stuck() }
+
+// DiskTrouble returns what a live node says is wrong with its disk, or pb.DiskReport_OK.
+func (v *View) DiskTrouble(node string) pb.DiskReport_State {
+	if n := v.nodes[node]; n.Live {
+		return n.diskState
+	}
+	return pb.DiskReport_OK
+}
+
+// DiskNote says in words what is wrong with a live node's disk; empty if nothing.
+func (v *View) DiskNote(node string) string {
+	switch v.DiskTrouble(node) {
+	case pb.DiskReport_FULL:
+		return fmt.Sprintf("the disk of %s is full (%d%%)", node, v.nodes[node].Disk.Percent())
+	case pb.DiskReport_FROZEN:
+		return fmt.Sprintf("the disk of %s is frozen", node)
+	case pb.DiskReport_READ_ONLY:
+		return fmt.Sprintf("the disk of %s is read-only", node)
+	default:
+		return ""
+	}
+}
+
+// Arriving returns the bytes that a node has been given and has yet to write: what is left of
+// the replicas that it loads, and the whole of those that are being copied to it.
+func (v *View) Arriving(node string) int64 {
+	bytes, disk := v.nodes[node].Backlog(), v.Node(node).Disk
+	for id := range v.Holding(node).Moving {
+		s := v.Shard(id)
+		if r := s.ReplicaOn(node, disk); v.Unfilled(s, r) {
+			stored, _ := v.Sizes(s)
+			bytes += stored
+		}
+	}
+	return bytes
+}
+
+// Unfilled reports whether r was added to a sealed shard, is still wanted, and has not yet been
+// filled from another replica.
+func (v *View) Unfilled(s *pb.Shard, r *pb.Replica) bool {
+	if !r.GetJoiner() || v.Ruined(s, r) || slices.Contains(s.Leaving, r) {
+		return false
+	}
+	report := v.Report(s, r)
+	return report == nil || report.State == pb.ReplicaReport_JOINING
+}
