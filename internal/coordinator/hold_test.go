@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/decide"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -25,7 +26,7 @@ func TestASplitWaitsForABackupsCutButNotForEver(t *testing.T) {
 		splits := func(after time.Duration) bool {
 			l.view.Now = l.view.Now.Add(after)
 			b.Tick(l.view)
-			touched, _ := l.view.Touched(stepShards)
+			touched, _ := l.view.Touched(decide.StepShards)
 			return slices.ContainsFunc(touched, func(s *pb.Shard) bool { return b.Step(l.view, s).GetBeginSplit() != nil })
 		}
 		job := &pb.JobRecord{Backup: &pb.BackupRecord{Request: &api.BackupRequest{}}}

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/internal/decide"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 )
@@ -16,7 +16,7 @@ import (
 func TestMuchDamageFitsInTheLog(t *testing.T) {
 	reasons := map[uint64]string{1: strings.Repeat("x", 200<<10)}
 	var commands []*pb.Command
-	for shard := range uint64(stepShards) {
+	for shard := range uint64(decide.StepShards) {
 		commands = append(commands, &pb.Command{Kind: &pb.Command_Exclude{Exclude: &pb.Exclude{Shard: shard, Reasons: reasons}}})
 	}
 	list := entries(commands)
@@ -27,13 +27,5 @@ func TestMuchDamageFitsInTheLog(t *testing.T) {
 	}
 	if !slices.Equal(slices.Concat(list...), commands) {
 		t.Error("the entries are not the commands in order")
-	}
-}
-
-func TestOneSlowChoreDoesNotPutTheNextOffForLong(t *testing.T) {
-	for took, want := range map[time.Duration]time.Duration{10 * time.Millisecond: 90 * time.Millisecond, 27 * time.Second: idleCensus} {
-		if got := restAfter(took); got != want {
-			t.Errorf("after %v of work, the rest is %v, want %v", took, got, want)
-		}
 	}
 }
