@@ -28,6 +28,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 
 - [How the coordinator drives nodes](orders-and-reports.md)
 - [The balancer](balancer.md)
+- [Zones before evenness, and room as a share of the disk](zones.md)
 - [Making a refusal final](final-refusals.md)
 - [Old disks](old-disks.md)
 - [Holes in a database](holes.md)
