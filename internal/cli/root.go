@@ -53,6 +53,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		newExportCommand(env),
 	})
 	group("Operations", []*cobra.Command{
+		newStatusCommand(env),
 		newNodesCommand(env),
 		newShardsCommand(env),
 		newUICommand(env),

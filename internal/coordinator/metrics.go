@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"context"
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/longshore-db/longshore/api"
@@ -16,6 +19,8 @@ var (
 	nodesMetric          = metric("cluster_nodes", "Active nodes.", "state")
 	tablesMetric         = metric("cluster_tables", "Tables in any state.")
 	shardsMetric         = metric("cluster_shards", "Shards in any state.")
+	problemsMetric       = metric("cluster_problems", "How many coordinators, nodes, shards or jobs have each kind of problem that the status command lists.", "kind", "needs_operator")
+	lastBackupMetric     = metric("cluster_last_backup_timestamp_seconds", "When the last good backup ended.")
 	jobBytesMetric       = metric("job_bytes", "Stored bytes of a running job.", "id")
 	jobBytesDoneMetric   = metric("job_done_bytes", "Stored bytes that a running job has done.", "id")
 	jobTablesMetric      = metric("job_tables", "Tables of a running job.", "id")
@@ -54,7 +59,19 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)
 			gauge(jobPausedMetric, flag[job.State == api.JobPaused], job.Id)
 		}
+		informed := l.view.Informed()
 		unlock()
+		ctx, cancel := context.WithTimeout(l.ctx, silence)
+		defer cancel()
+		// Until it has heard from the nodes, a new leader would take every shard for unhealthy.
+		if status, err := l.status(ctx); informed && err == nil {
+			for _, p := range status.Problems {
+				gauge(problemsMetric, p.Count, p.Kind, strconv.FormatBool(p.NeedsOperator))
+			}
+			if status.LastBackup != nil {
+				gauge(lastBackupMetric, status.LastBackup.EndedUnixMs/1000)
+			}
+		}
 	}
 	out <- prometheus.MustNewConstMetric(catalogBytesMetric, prometheus.CounterValue, float64(c.quorum.BytesWritten()))
 	for _, m := range metrics {

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -68,20 +69,36 @@ func (v *View) lostNote(s *pb.Shard) string {
 	}
 }
 
-// noteService records since when a shard has not served. It is called for each shard that has changed.
+// noteService keeps the set of unhealthy shards, and since when each has not served. It is called
+// for each shard that has changed.
 func (v *View) noteService(s *pb.Shard) {
-	if s.State != pb.Shard_SEALED || v.Serves(s) {
+	switch {
+	case s.State != pb.Shard_SEALED || v.Healthy(s):
 		delete(v.unserved, s.Id)
-	} else if _, known := v.unserved[s.Id]; !known {
+	case v.Serves(s):
+		v.unserved[s.Id] = time.Time{}
+	case v.unserved[s.Id].IsZero():
 		v.unserved[s.Id] = v.Now
 	}
+}
+
+// Unhealthy returns, by id, the sealed shards that are not Healthy. Its cost follows their number.
+func (v *View) Unhealthy() (shards []*pb.Shard) {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(v.unserved)), maps.Keys(v.dirty))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if s := v.Shard(id); s.GetState() == pb.Shard_SEALED && !v.Healthy(s) {
+			shards = append(shards, s)
+		}
+	}
+	return shards
 }
 
 // Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a
 // leader for longer than an election takes, for whatever reason.
 func (v *View) Unavailable(s *pb.Shard) bool {
-	since, unserved := v.unserved[s.Id]
-	return v.Down(s) || unserved && v.Now.Sub(since) > electionTime && !v.Serves(s)
+	since := v.unserved[s.Id]
+	return v.Down(s) || !since.IsZero() && v.Now.Sub(since) > electionTime && !v.Serves(s)
 }
 
 // StoredBytes returns the bytes of a node's replicas, without what a restore has yet to load.

@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/problems"
+)
+
+// Status implements api.AdminServer.
+func (c *coordinator) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.informed(ctx); err != nil {
+		return nil, err
+	}
+	status, err := l.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status.Problems = slices.DeleteFunc(status.Problems, func(p *api.Problem) bool { return p.Count == 0 })
+	return status, nil
+}
+
+// status describes the cluster. Its problems include the kinds that nothing has.
+func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
+	members, err := l.ListNodes(ctx, &api.ListNodesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	if l.ctx.Err() != nil {
+		return nil, errDeposed
+	}
+	status := &api.StatusResponse{Nodes: members.Nodes, Tables: int64(l.view.TableCount()), Shards: int64(l.view.ShardCount())}
+	facts := problems.Facts{View: l.view}
+	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
+	status.Jobs, facts.Jobs, status.LastBackup = l.notableJobs()
+	facts.Jobs = append(facts.Jobs, status.Jobs...)
+	status.Problems = problems.List(facts)
+	return status, nil
+}
+
+// notableJobs returns the jobs that have not ended, the failed ones that still matter, and the last
+// whole backup. A failed backup stops mattering once a later one has succeeded. The caller holds the lock.
+func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job) {
+	backedUp := false
+	for _, job := range slices.Backward(l.view.Jobs()) {
+		switch backup := job.Backup != nil; {
+		case job.State == pb.JobRecord_RUNNING:
+			running = append(running, l.describe(job))
+		case job.State == pb.JobRecord_FAILED && !(backup && backedUp):
+			failed = append(failed, l.describe(job))
+		case job.State == pb.JobRecord_SUCCEEDED && backup && lastBackup == nil:
+			backedUp = true
+			if described := l.describe(job); described.BackupLacks.GetCount() == 0 && described.TablesLeftOut == 0 {
+				lastBackup = described
+			}
+		}
+	}
+	slices.Reverse(running)
+	return running, failed, lastBackup
+}

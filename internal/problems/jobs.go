@@ -1,0 +1,26 @@
+package problems
+
+import "github.com/longshore-db/longshore/api"
+
+var jobChecks = []check{{
+	kind:  "job_failed",
+	title: "Jobs that have failed",
+	next:  "For a restore, fix what is named and run `longshore job resume ID`, or give its failed tables up with `job cancel ID`. For a backup, make a new one.",
+	find:  jobsIn(api.JobFailed),
+}, {
+	kind:  "job_paused",
+	title: "Jobs that are paused",
+	next:  "Fix what is named, and the job goes on by itself. One that an operator paused needs `longshore job resume ID`.",
+	find:  jobsIn(api.JobPaused),
+}}
+
+func jobsIn(state string) func(Facts) []subject {
+	return func(f Facts) (subjects []subject) {
+		for _, job := range f.Jobs {
+			if job.State == state {
+				subjects = append(subjects, subject{job.Id, job.Reason})
+			}
+		}
+		return subjects
+	}
+}

@@ -1,0 +1,77 @@
+package problems
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+var nodeChecks = []check{{
+	kind:  "coordinator_away",
+	title: "Coordinators that are away or do not vote",
+	next:  "Start them: the cluster has no margin for another failure. Replace one that will never return with `longshore node remove NAME` and a new one.",
+	find:  eachCoordinator(func(c *api.Node) (string, bool) { return c.Note, !c.Live }),
+}, {
+	kind:  "node_away",
+	title: "Nodes that are away",
+	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		away := f.Away(name)
+		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live
+	}),
+}, {
+	kind:  "node_stalled",
+	title: "Nodes that cannot do their part of a job",
+	next:  "Fix what is named. The job goes on by itself.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		status := f.Status(name)
+		for _, job := range slices.Sorted(maps.Keys(status.Jobs)) {
+			if trouble := status.Jobs[job].Trouble; trouble != "" && status.Live {
+				return trouble, true
+			}
+		}
+		return "", false
+	}),
+}, {
+	kind:  "too_few_nodes",
+	title: "Too few nodes can take replicas",
+	next:  "Start or add nodes. Until then no table can be created, restored or repaired.",
+	find: func(f Facts) []subject {
+		if usable := len(f.Usable()); usable < catalog.Copies {
+			return []subject{{"cluster", fmt.Sprintf("it has %d and needs %d", usable, catalog.Copies)}}
+		}
+		return nil
+	},
+}}
+
+// eachNode makes a check's find from a test of one node that has not been removed.
+func eachNode(test func(f Facts, name string) (detail string, found bool)) func(Facts) []subject {
+	return func(f Facts) (subjects []subject) {
+		for _, n := range f.Nodes() {
+			if n.State == pb.NodeRecord_GONE {
+				continue
+			}
+			if detail, found := test(f, n.Name); found {
+				subjects = append(subjects, subject{n.Name, detail})
+			}
+		}
+		return subjects
+	}
+}
+
+// eachCoordinator makes a check's find from a test of one coordinator.
+func eachCoordinator(test func(*api.Node) (detail string, found bool)) func(Facts) []subject {
+	return func(f Facts) (subjects []subject) {
+		for _, c := range f.Coordinators {
+			if detail, found := test(c); found {
+				subjects = append(subjects, subject{c.Name, detail})
+			}
+		}
+		return subjects
+	}
+}

@@ -1,0 +1,60 @@
+# Prometheus alert rules for Longshore. They expect the scrape job to be named `longshore`.
+# docs/status.md explains each kind of problem. Test changes with: promtool test rules alerts_test.yml
+groups:
+  - name: longshore
+    rules:
+      # absent() also fires when no coordinator can be scraped at all.
+      - alert: LongshoreNoCoordinatorLeads
+        expr: absent(longshore_coordinator_leading == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads, so jobs and repair have stopped and the other alerts are silent.
+
+      - alert: LongshoreShardsUnavailable
+        expr: max by (kind) (longshore_cluster_problems{kind=~"shard_unavailable|shard_last_copy|shard_no_copy"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards cannot be read ({{ $labels.kind }}). Run `longshore status`."
+
+      - alert: LongshoreJobFailed
+        expr: max(longshore_cluster_problems{kind="job_failed"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A restore or backup has failed. Run `longshore status`.
+
+      # Every other kind of problem for which `longshore status` exits with 1.
+      - alert: LongshoreNeedsOperator
+        expr: max by (kind) (longshore_cluster_problems{needs_operator="true", kind!~"shard_unavailable|shard_last_copy|shard_no_copy|job_failed"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.kind }}: {{ $value }}. Run `longshore status`."
+
+      - alert: LongshoreRepairIsSlow
+        expr: max by (kind) (longshore_cluster_problems{needs_operator="false"}) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has not cleared {{ $labels.kind }} in two hours. Run `longshore status`."
+
+      - alert: LongshoreProcessNotScraped
+        expr: up{job="longshore"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer Prometheus."
+
+      # Silent on a cluster that has never been backed up.
+      - alert: LongshoreBackupIsOld
+        expr: time() - max(longshore_cluster_last_backup_timestamp_seconds) > 2 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The last good backup is over two days old.
+
+      - alert: LongshoreCertificateExpires
+        expr: longshore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has under 30 days left."
