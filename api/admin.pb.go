@@ -949,6 +949,8 @@ type Job struct {
 	KeysVerified  uint64 `protobuf:"varint,26,opt,name=keys_verified,json=keysVerified,proto3" json:"keys_verified,omitempty"`
 	Checksum      uint64 `protobuf:"fixed64,27,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	StartedUnixMs int64  `protobuf:"varint,28,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// While the job runs: broken network paths, refused nodes and expiring certificates, in words.
+	Warnings []string `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Zero until the job ends.
 	EndedUnixMs int64 `protobuf:"varint,64,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
 	// The SHA-256 of the backup's root, in hex, which identifies all of its content.
@@ -1192,6 +1194,13 @@ func (x *Job) GetStartedUnixMs() int64 {
 		return x.StartedUnixMs
 	}
 	return 0
+}
+
+func (x *Job) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 func (x *Job) GetEndedUnixMs() int64 {
@@ -2193,7 +2202,7 @@ type Node struct {
 	// True on the leading coordinator.
 	Leader  bool   `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
 	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	// active, draining or gone.
+	// active, draining, gone, or refused for a process that has never been admitted.
 	State       string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	Replicas    int64  `protobuf:"varint,8,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders     int64  `protobuf:"varint,9,opt,name=leaders,proto3" json:"leaders,omitempty"`
@@ -3157,7 +3166,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xdb\b\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xf7\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -3193,7 +3202,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fexempt_nodes\x18\x19 \x03(\tR\vexemptNodes\x12#\n" +
 	"\rkeys_verified\x18\x1a \x01(\x04R\fkeysVerified\x12\x1a\n" +
 	"\bchecksum\x18\x1b \x01(\x06R\bchecksum\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\x12\"\n" +
+	"\x0fstarted_unix_ms\x18\x1c \x01(\x03R\rstartedUnixMs\x12\x1a\n" +
+	"\bwarnings\x18Z \x03(\tR\bwarnings\x12\"\n" +
 	"\rended_unix_ms\x18@ \x01(\x03R\vendedUnixMs\x12\x16\n" +
 	"\x06digest\x18= \x01(\tR\x06digest\x125\n" +
 	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x1a\n" +

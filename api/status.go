@@ -22,4 +22,6 @@ const (
 
 	NodeActive = "active"
 	NodeGone   = "gone"
+	// NodeRefused is a process that asks to join and has never been admitted.
+	NodeRefused = "refused"
 )

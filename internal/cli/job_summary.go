@@ -22,6 +22,9 @@ func summarizeJob(job *api.Job) facts {
 	if job.Reason != "" {
 		f.add("Reason", "%s", job.Reason)
 	}
+	for _, warning := range job.Warnings {
+		f.add("Warning", "%s", warning)
+	}
 	summarizeRecord(&f, job)
 	tables := fmt.Sprintf("%s of %s", units.Count(job.TablesDone), units.Count(job.Tables))
 	if job.TablesFailed > 0 {

@@ -24,9 +24,9 @@ type progress interface {
 // newProgress returns a bar if out is a terminal, and otherwise plain lines.
 func newProgress(out io.Writer) progress {
 	if !isTerminal(out) || os.Getenv("TERM") == "dumb" {
-		return &progressLines{out: out}
+		return &progressLines{out: out, warned: warned{}}
 	}
-	return &progressBar{out: out, width: func() int {
+	return &progressBar{out: out, warned: warned{}, width: func() int {
 		width, _, _ := term.GetSize(int(out.(*os.File).Fd()))
 		return cmp.Or(max(width, 0), 80)
 	}}
@@ -73,15 +73,31 @@ func describeActivity(job *api.Job, outage bool) string {
 	return text
 }
 
+// warned holds the warnings that have been shown, so that each is shown once.
+type warned map[string]bool
+
+// news returns a line for each of the job's warnings that has not been shown.
+func (w warned) news(job *api.Job) (lines string) {
+	for _, warning := range job.Warnings {
+		if !w[warning] {
+			w[warning] = true
+			lines += "Warning: " + printable(warning) + "\n"
+		}
+	}
+	return lines
+}
+
 // progressLines suits a log. It writes a line when the job stops or goes on, and otherwise at
 // intervals that grow with the job's age, so that four hours make a few hundred lines.
 type progressLines struct {
 	out      io.Writer
 	last     time.Time
+	warned   warned
 	stoppage string
 }
 
 func (p *progressLines) show(job *api.Job, outage bool, now time.Time) {
+	_, _ = io.WriteString(p.out, p.warned.news(job))
 	interval := min(max(2*time.Second, time.Duration(job.Seconds/20)*time.Second), time.Minute)
 	stopped := stoppage(job, outage)
 	if stopped != "" {
@@ -101,11 +117,12 @@ type progressBar struct {
 	out      io.Writer
 	width    func() int
 	drawn    bool
+	warned   warned
 	stoppage string
 }
 
 func (p *progressBar) show(job *api.Job, outage bool, _ time.Time) {
-	frame := p.erase()
+	frame := p.erase() + p.warned.news(job)
 	if stopped := stoppage(job, outage); stopped != p.stoppage {
 		if p.stoppage = stopped; stopped != "" {
 			frame += stopped + "\n"

@@ -48,6 +48,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	}
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
+	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true}, c.pool)
 	if c.quorum, err = quorum.Open(config, server, c.pool, c); err != nil {
 		return err
 	}

@@ -47,6 +47,9 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	status := describe(job)
 	status.Digest, status.EndedUnixMs, status.Selection = hex.EncodeToString(job.Digest), job.EndedMs, job.Selection
 	status.Reason, status.Bottleneck = sendable(status.Reason), sendable(status.Bottleneck)
+	if job.State == pb.JobRecord_RUNNING {
+		status.Warnings = l.network.recentWarnings()
+	}
 	return status
 }
 

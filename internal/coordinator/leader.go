@@ -32,6 +32,8 @@ type leader struct {
 	// would void either. Changes share it. It also keeps two backups' pauses from running together.
 	naming sync.RWMutex
 
+	network network
+
 	// Guarded by mu.
 	view     *health.View
 	balancer *balance.Balancer
@@ -85,6 +87,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	c.leader.Store(l)
 	c.Log.Info("leading the cluster")
 
+	l.tasks.Go(l.watchNetwork)
 	l.loop()
 
 	c.leader.Store(nil)

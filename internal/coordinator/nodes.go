@@ -44,6 +44,7 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 		}
 		response.Nodes = append(response.Nodes, node)
 	}
+	response.Nodes = l.withNetworkNotes(response.Nodes)
 	return response, nil
 }
 

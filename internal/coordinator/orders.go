@@ -3,6 +3,7 @@ package coordinator
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +24,10 @@ type session struct {
 	end  func()
 	wake parallel.Signal
 
+	hello        *pb.Hello
+	began        time.Time
+	connectivity *pb.Connectivity // as the node last reported it
+
 	shards map[uint64]struct{}     // changed since the last orders
 	peers  map[string]bool         // those it needs, and whether it has their present record
 	stale  bool                    // some peer's record has changed
@@ -32,7 +37,7 @@ type session struct {
 
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
 	s := &session{
-		node: h.Name, disk: h.Disk, end: end, wake: parallel.NewSignal(),
+		node: h.Name, disk: h.Disk, end: end, wake: parallel.NewSignal(), hello: h, began: v.Now,
 		shards: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
 	}
 	maps.Copy(s.shards, v.Holding(h.Name).Shards)

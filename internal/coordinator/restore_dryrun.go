@@ -29,6 +29,7 @@ func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.
 			probe.Expect(summary, rates, r)
 		}
 	}
+	summary.Notes = append(summary.Notes, l.networkWarnings()...)
 	for _, err := range []error{taken, noRoom, unreadable} {
 		if err != nil {
 			summary.Refusals = append(summary.Refusals, err.Error())

@@ -31,7 +31,7 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err != nil {
 		return err
 	}
-	if err := l.admit(first.Hello); err != nil {
+	if err := l.admit(stream.Context(), first.Hello); err != nil {
 		return refusal(err)
 	}
 	ctx, end := context.WithCancel(l.ctx)
@@ -53,12 +53,16 @@ func (c *coordinator) Session(stream sessionStream) error {
 	return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the session has ended")
 }
 
-// admit registers a new run of a node.
-func (l *leader) admit(h *pb.Hello) error {
+// admit registers a new run of a node, once it has been reached at its address.
+func (l *leader) admit(ctx context.Context, h *pb.Hello) error {
 	if h.GetName() == "" || h.Address == "" {
 		return invalid(errors.New("a session begins with the node's name and address"))
 	}
 	known, err := l.checkHello(h)
+	if err == nil {
+		err = l.checkReachable(ctx, h, known)
+	}
+	l.network.noteHello(h, err)
 	if err != nil || known {
 		return err
 	}
@@ -134,6 +138,9 @@ func (l *leader) take(s *session, report *pb.Report) {
 		return
 	}
 	l.view.Take(s.node, report)
+	if report.Connectivity != nil {
+		s.connectivity = report.Connectivity
+	}
 	for _, result := range report.Probes {
 		l.probes[result.Id].answer(s.node, result)
 	}

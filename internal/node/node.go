@@ -88,6 +88,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the replicas' logs: %w", err)
 	}
+	n.server.Introduce(rpc.Member{Name: cfg.Name, Address: cfg.Advertise, Incarnation: n.host.Incarnation()}, n.pool)
 	// Groups claim their spans first, then the loader, and what is left is swept away.
 	stored, err := n.claimStored()
 	if err != nil {
@@ -123,6 +124,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	close(n.opened)
 	n.work.start()
 	client := &session.Client{Control: control, Node: n, Outbox: n.outbox, Log: cfg.Log}
+	client.Connectivity = func() *pb.Connectivity { return process.Connectivity(n.pool) }
 	n.tasks.Go(func() { client.Run(n.ctx) })
 	scrubber := newScrubber(n)
 	n.tasks.Go(func() { n.scrub(scrubber) })

@@ -137,7 +137,7 @@ func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaReport_State.Descriptor instead.
 func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Hello struct {
@@ -239,8 +239,10 @@ type Report struct {
 	// In every report.
 	Disk *DiskReport `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	// All the jobs that the node has orders for, in each timed report.
-	Jobs          []*JobReport   `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Probes        []*ProbeResult `protobuf:"bytes,5,rep,name=probes,proto3" json:"probes,omitempty"`
+	Jobs   []*JobReport   `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Probes []*ProbeResult `protobuf:"bytes,5,rep,name=probes,proto3" json:"probes,omitempty"`
+	// In a session's first report, and whenever it has changed.
+	Connectivity  *Connectivity `protobuf:"bytes,50,opt,name=connectivity,proto3" json:"connectivity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *Report) GetProbes() []*ProbeResult {
 	return nil
 }
 
+func (x *Report) GetConnectivity() *Connectivity {
+	if x != nil {
+		return x.Connectivity
+	}
+	return nil
+}
+
 // DiskReport describes the file system that holds a node's data folder.
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -379,6 +388,157 @@ func (x *DiskReport) GetState() DiskReport_State {
 	return DiskReport_OK
 }
 
+type ConnectivityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConnectivityRequest) Reset() {
+	*x = ConnectivityRequest{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConnectivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConnectivityRequest) ProtoMessage() {}
+
+func (x *ConnectivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConnectivityRequest.ProtoReflect.Descriptor instead.
+func (*ConnectivityRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+// Connectivity is what a process knows of its own connections.
+type Connectivity struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Broken                 []*BrokenPath          `protobuf:"bytes,1,rep,name=broken,proto3" json:"broken,omitempty"`
+	CertificateExpiresUnix int64                  `protobuf:"varint,2,opt,name=certificate_expires_unix,json=certificateExpiresUnix,proto3" json:"certificate_expires_unix,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *Connectivity) Reset() {
+	*x = Connectivity{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Connectivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Connectivity) ProtoMessage() {}
+
+func (x *Connectivity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Connectivity.ProtoReflect.Descriptor instead.
+func (*Connectivity) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Connectivity) GetBroken() []*BrokenPath {
+	if x != nil {
+		return x.Broken
+	}
+	return nil
+}
+
+func (x *Connectivity) GetCertificateExpiresUnix() int64 {
+	if x != nil {
+		return x.CertificateExpiresUnix
+	}
+	return 0
+}
+
+// BrokenPath is an address that a process is using and cannot connect to directly.
+type BrokenPath struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Cause   string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The address of the member that relays instead; empty if none can.
+	Via           string `protobuf:"bytes,3,opt,name=via,proto3" json:"via,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BrokenPath) Reset() {
+	*x = BrokenPath{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BrokenPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BrokenPath) ProtoMessage() {}
+
+func (x *BrokenPath) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BrokenPath.ProtoReflect.Descriptor instead.
+func (*BrokenPath) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BrokenPath) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *BrokenPath) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *BrokenPath) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
 type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -426,7 +586,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +598,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +611,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaReport) GetShard() uint64 {
@@ -605,7 +765,7 @@ type Sizes struct {
 
 func (x *Sizes) Reset() {
 	*x = Sizes{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +777,7 @@ func (x *Sizes) String() string {
 func (*Sizes) ProtoMessage() {}
 
 func (x *Sizes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +790,7 @@ func (x *Sizes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sizes.ProtoReflect.Descriptor instead.
 func (*Sizes) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sizes) GetStored() int64 {
@@ -665,7 +825,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +837,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +850,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Damage) GetTable() uint64 {
@@ -726,7 +886,7 @@ type JobReport struct {
 
 func (x *JobReport) Reset() {
 	*x = JobReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +898,7 @@ func (x *JobReport) String() string {
 func (*JobReport) ProtoMessage() {}
 
 func (x *JobReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +911,7 @@ func (x *JobReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReport.ProtoReflect.Descriptor instead.
 func (*JobReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobReport) GetJob() uint64 {
@@ -813,7 +973,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +985,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +998,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Orders) GetRevision() uint64 {
@@ -917,7 +1077,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1089,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1102,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Peer) GetName() string {
@@ -998,7 +1158,7 @@ type JobOrder struct {
 
 func (x *JobOrder) Reset() {
 	*x = JobOrder{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1170,7 @@ func (x *JobOrder) String() string {
 func (*JobOrder) ProtoMessage() {}
 
 func (x *JobOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1183,7 @@ func (x *JobOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOrder.ProtoReflect.Descriptor instead.
 func (*JobOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobOrder) GetJob() uint64 {
@@ -1111,7 +1271,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1283,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1296,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1185,7 +1345,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1357,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1370,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileRange) GetFile() string {
@@ -1246,7 +1406,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1418,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1431,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -1303,7 +1463,7 @@ type AvailabilityRequest struct {
 
 func (x *AvailabilityRequest) Reset() {
 	*x = AvailabilityRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1475,7 @@ func (x *AvailabilityRequest) String() string {
 func (*AvailabilityRequest) ProtoMessage() {}
 
 func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1488,7 @@ func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type AvailabilityResponse struct {
@@ -1341,7 +1501,7 @@ type AvailabilityResponse struct {
 
 func (x *AvailabilityResponse) Reset() {
 	*x = AvailabilityResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1513,7 @@ func (x *AvailabilityResponse) String() string {
 func (*AvailabilityResponse) ProtoMessage() {}
 
 func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1526,7 @@ func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AvailabilityResponse) GetAllServing() bool {
@@ -1386,7 +1546,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1558,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1571,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -1439,7 +1599,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1611,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1624,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -1488,7 +1648,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1660,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1673,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -1550,7 +1710,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1722,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1735,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *File) GetName() string {
@@ -1626,7 +1786,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1798,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1811,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -1684,7 +1844,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1856,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1869,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -1734,7 +1894,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1906,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1919,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -1801,7 +1961,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04disk\x18\x04 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acluster\x18\x06 \x01(\x06R\acluster\"\xb7\x02\n" +
+	"\acluster\x18\x06 \x01(\x06R\acluster\"\xfd\x02\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -1809,7 +1969,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x122\n" +
 	"\x04disk\x18\x1e \x01(\v2\x1e.longshore.internal.DiskReportR\x04disk\x121\n" +
 	"\x04jobs\x18\x04 \x03(\v2\x1d.longshore.internal.JobReportR\x04jobs\x127\n" +
-	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\"\xa8\x01\n" +
+	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\x12D\n" +
+	"\fconnectivity\x182 \x01(\v2 .longshore.internal.ConnectivityR\fconnectivity\"\xa8\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +
@@ -1820,7 +1981,16 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04FULL\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tREAD_ONLY\x10\x03\"\xe9\x05\n" +
+	"\tREAD_ONLY\x10\x03\"\x15\n" +
+	"\x13ConnectivityRequest\"\x80\x01\n" +
+	"\fConnectivity\x126\n" +
+	"\x06broken\x18\x01 \x03(\v2\x1e.longshore.internal.BrokenPathR\x06broken\x128\n" +
+	"\x18certificate_expires_unix\x18\x02 \x01(\x03R\x16certificateExpiresUnix\"N\n" +
+	"\n" +
+	"BrokenPath\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xe9\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -1948,10 +2118,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x012\x88\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x012\xe6\x02\n" +
 	"\aControl\x12E\n" +
 	"\aSession\x12\x1a.longshore.internal.Report\x1a\x1a.longshore.internal.Orders(\x010\x01\x12S\n" +
-	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x01\x12a\n" +
+	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x01\x12\\\n" +
+	"\x0fGetConnectivity\x12'.longshore.internal.ConnectivityRequest\x1a .longshore.internal.Connectivity\x12a\n" +
 	"\fAvailability\x12'.longshore.internal.AvailabilityRequest\x1a(.longshore.internal.AvailabilityResponse2a\n" +
 	"\bReplicas\x12U\n" +
 	"\bChecksum\x12#.longshore.internal.ChecksumRequest\x1a$.longshore.internal.ChecksumResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
@@ -1969,77 +2140,84 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
 	(*Hello)(nil),                // 2: longshore.internal.Hello
 	(*Report)(nil),               // 3: longshore.internal.Report
 	(*DiskReport)(nil),           // 4: longshore.internal.DiskReport
-	(*ReplicaReport)(nil),        // 5: longshore.internal.ReplicaReport
-	(*Sizes)(nil),                // 6: longshore.internal.Sizes
-	(*Damage)(nil),               // 7: longshore.internal.Damage
-	(*JobReport)(nil),            // 8: longshore.internal.JobReport
-	(*Orders)(nil),               // 9: longshore.internal.Orders
-	(*Peer)(nil),                 // 10: longshore.internal.Peer
-	(*JobOrder)(nil),             // 11: longshore.internal.JobOrder
-	(*Probe)(nil),                // 12: longshore.internal.Probe
-	(*FileRange)(nil),            // 13: longshore.internal.FileRange
-	(*ProbeResult)(nil),          // 14: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),  // 15: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil), // 16: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),      // 17: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),         // 18: longshore.internal.ManifestPart
-	(*TableFiles)(nil),           // 19: longshore.internal.TableFiles
-	(*File)(nil),                 // 20: longshore.internal.File
-	(*ChecksumRequest)(nil),      // 21: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 22: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 23: longshore.internal.ReplicaSums
-	nil,                          // 24: longshore.internal.ReplicaSums.TablesEntry
-	(*Totals)(nil),               // 25: longshore.internal.Totals
-	(*api.Traffic)(nil),          // 26: longshore.v1.Traffic
-	(*Shard)(nil),                // 27: longshore.internal.Shard
-	(api.Source)(0),              // 28: longshore.v1.Source
-	(*api.Policy)(nil),           // 29: longshore.v1.Policy
+	(*ConnectivityRequest)(nil),  // 5: longshore.internal.ConnectivityRequest
+	(*Connectivity)(nil),         // 6: longshore.internal.Connectivity
+	(*BrokenPath)(nil),           // 7: longshore.internal.BrokenPath
+	(*ReplicaReport)(nil),        // 8: longshore.internal.ReplicaReport
+	(*Sizes)(nil),                // 9: longshore.internal.Sizes
+	(*Damage)(nil),               // 10: longshore.internal.Damage
+	(*JobReport)(nil),            // 11: longshore.internal.JobReport
+	(*Orders)(nil),               // 12: longshore.internal.Orders
+	(*Peer)(nil),                 // 13: longshore.internal.Peer
+	(*JobOrder)(nil),             // 14: longshore.internal.JobOrder
+	(*Probe)(nil),                // 15: longshore.internal.Probe
+	(*FileRange)(nil),            // 16: longshore.internal.FileRange
+	(*ProbeResult)(nil),          // 17: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),  // 18: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil), // 19: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),      // 20: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),         // 21: longshore.internal.ManifestPart
+	(*TableFiles)(nil),           // 22: longshore.internal.TableFiles
+	(*File)(nil),                 // 23: longshore.internal.File
+	(*ChecksumRequest)(nil),      // 24: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 25: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 26: longshore.internal.ReplicaSums
+	nil,                          // 27: longshore.internal.ReplicaSums.TablesEntry
+	(*Totals)(nil),               // 28: longshore.internal.Totals
+	(*api.Traffic)(nil),          // 29: longshore.v1.Traffic
+	(*Shard)(nil),                // 30: longshore.internal.Shard
+	(api.Source)(0),              // 31: longshore.v1.Source
+	(*api.Policy)(nil),           // 32: longshore.v1.Policy
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	2,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	5,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	8,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	4,  // 2: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
-	8,  // 3: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	14, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	0,  // 5: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
-	1,  // 6: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	25, // 7: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	7,  // 8: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	6,  // 9: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	26, // 10: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	27, // 11: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	10, // 12: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	11, // 13: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	12, // 14: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	28, // 15: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	29, // 16: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	13, // 17: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	19, // 18: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	25, // 19: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	20, // 20: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	23, // 21: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	24, // 22: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	25, // 23: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	3,  // 24: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	17, // 25: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	15, // 26: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	21, // 27: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	9,  // 28: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	18, // 29: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	16, // 30: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	22, // 31: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 3: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	17, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	6,  // 5: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
+	0,  // 6: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
+	7,  // 7: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
+	1,  // 8: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
+	28, // 9: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	10, // 10: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	9,  // 11: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	29, // 12: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	30, // 13: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	13, // 14: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	14, // 15: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	15, // 16: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	31, // 17: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	32, // 18: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	16, // 19: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	22, // 20: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	28, // 21: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	23, // 22: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	26, // 23: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	27, // 24: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	28, // 25: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	3,  // 26: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	20, // 27: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	5,  // 28: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	18, // 29: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	24, // 30: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	12, // 31: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	21, // 32: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	6,  // 33: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	19, // 34: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	25, // 35: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	31, // [31:36] is the sub-list for method output_type
+	26, // [26:31] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -2054,7 +2232,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

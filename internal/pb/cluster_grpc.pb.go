@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Session_FullMethodName      = "/longshore.internal.Control/Session"
-	Control_Manifest_FullMethodName     = "/longshore.internal.Control/Manifest"
-	Control_Availability_FullMethodName = "/longshore.internal.Control/Availability"
+	Control_Session_FullMethodName         = "/longshore.internal.Control/Session"
+	Control_Manifest_FullMethodName        = "/longshore.internal.Control/Manifest"
+	Control_GetConnectivity_FullMethodName = "/longshore.internal.Control/GetConnectivity"
+	Control_Availability_FullMethodName    = "/longshore.internal.Control/Availability"
 )
 
 // ControlClient is the client API for Control service.
@@ -37,6 +38,8 @@ type ControlClient interface {
 	// Manifest streams the tables and file entries of one loading shard. It
 	// fails with REFUSED if the shard is no longer loading at that epoch.
 	Manifest(ctx context.Context, in *ManifestRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ManifestPart], error)
+	// GetConnectivity is answered by any coordinator, about itself.
+	GetConnectivity(ctx context.Context, in *ConnectivityRequest, opts ...grpc.CallOption) (*Connectivity, error)
 	// Availability tells a node whether the damaged data that it has set aside may still be needed.
 	Availability(ctx context.Context, in *AvailabilityRequest, opts ...grpc.CallOption) (*AvailabilityResponse, error)
 }
@@ -81,6 +84,16 @@ func (c *controlClient) Manifest(ctx context.Context, in *ManifestRequest, opts 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_ManifestClient = grpc.ServerStreamingClient[ManifestPart]
 
+func (c *controlClient) GetConnectivity(ctx context.Context, in *ConnectivityRequest, opts ...grpc.CallOption) (*Connectivity, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Connectivity)
+	err := c.cc.Invoke(ctx, Control_GetConnectivity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) Availability(ctx context.Context, in *AvailabilityRequest, opts ...grpc.CallOption) (*AvailabilityResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AvailabilityResponse)
@@ -104,6 +117,8 @@ type ControlServer interface {
 	// Manifest streams the tables and file entries of one loading shard. It
 	// fails with REFUSED if the shard is no longer loading at that epoch.
 	Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error
+	// GetConnectivity is answered by any coordinator, about itself.
+	GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error)
 	// Availability tells a node whether the damaged data that it has set aside may still be needed.
 	Availability(context.Context, *AvailabilityRequest) (*AvailabilityResponse, error)
 	mustEmbedUnimplementedControlServer()
@@ -121,6 +136,9 @@ func (UnimplementedControlServer) Session(grpc.BidiStreamingServer[Report, Order
 }
 func (UnimplementedControlServer) Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error {
 	return status.Error(codes.Unimplemented, "method Manifest not implemented")
+}
+func (UnimplementedControlServer) GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConnectivity not implemented")
 }
 func (UnimplementedControlServer) Availability(context.Context, *AvailabilityRequest) (*AvailabilityResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Availability not implemented")
@@ -164,6 +182,24 @@ func _Control_Manifest_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_ManifestServer = grpc.ServerStreamingServer[ManifestPart]
 
+func _Control_GetConnectivity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConnectivityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).GetConnectivity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_GetConnectivity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).GetConnectivity(ctx, req.(*ConnectivityRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_Availability_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AvailabilityRequest)
 	if err := dec(in); err != nil {
@@ -189,6 +225,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "longshore.internal.Control",
 	HandlerType: (*ControlServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetConnectivity",
+			Handler:    _Control_GetConnectivity_Handler,
+		},
 		{
 			MethodName: "Availability",
 			Handler:    _Control_Availability_Handler,

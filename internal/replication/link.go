@@ -60,7 +60,7 @@ func (p *peer) runLink(first bool) error {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	p.mu.Lock()
-	p.cancelLink = cancel
+	p.cancelLink, p.checkLink = cancel, func() { h.config.Pool.Check(addr) }
 	p.mu.Unlock()
 	stream, err := wire.NewRaftClient(h.config.Pool.Conn(addr)).Link(ctx, grpc.WaitForReady(true))
 	if err != nil {

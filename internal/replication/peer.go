@@ -59,6 +59,7 @@ type peer struct {
 	beatDue    bool
 	apart      int                // beats for which it has not been connected
 	cancelLink context.CancelFunc // ends the outgoing link
+	checkLink  func()             // has the connection under that link replaced if it is silent
 }
 
 // peer returns the peer for a node, and adds a watcher if that is not nil. A new peer
@@ -194,6 +195,10 @@ func (p *peer) beat() bool {
 		p.wake.Send()
 	}
 	p.judgeLocked(false, false)
+	// A link carries no answers, so only a missed frame or the peer's complaint shows that it may be dead.
+	if len(p.watchers) > 0 && (p.silence.beats > frameEvery+1 || p.deaf) && p.checkLink != nil {
+		p.checkLink()
+	}
 	if p.connectedLocked() {
 		p.apart = 0
 	} else {

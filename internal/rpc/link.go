@@ -182,15 +182,16 @@ func (l *link) dial(ctx context.Context, via string, use rpcpb.Opening_Use) dial
 		}
 		result.conn, result.member, err = p.open(ctx, raw, &rpcpb.Opening{Use: use})
 	}
-	if err == nil {
+	// An operator's tools may fetch a process's health or profiles at any address that it listens on.
+	if err == nil && (use != rpcpb.Opening_HTTP || p.folder.Role == trust.Node) {
 		if err = p.checkMember(l.addr, result.member); err != nil {
 			_ = raw.Close()
-		} else if tracked, ok := raw.(*trackedConn); ok {
-			l.opened(tracked)
 		}
 	}
 	if err != nil {
 		result.err = p.explain(err)
+	} else if tracked, ok := raw.(*trackedConn); ok {
+		l.opened(tracked)
 	}
 	return result
 }

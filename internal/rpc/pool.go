@@ -99,6 +99,9 @@ func (p *Pool) Faults() []Fault {
 	return slices.SortedFunc(maps.Values(p.faults), func(a, b Fault) int { return strings.Compare(a.Address, b.Address) })
 }
 
+// CertificateExpires returns when the certificate that the pool presents expires.
+func (p *Pool) CertificateExpires() time.Time { return p.folder.Expires }
+
 // link returns the link to addr, which it makes on first use.
 func (p *Pool) link(addr string) *link {
 	if l := p.existing(addr); l != nil {

@@ -48,6 +48,8 @@ type Client struct {
 	Node    Node
 	Outbox  *Outbox
 	Log     *slog.Logger
+	// Connectivity returns the node's broken paths, which are reported when they change.
+	Connectivity func() *pb.Connectivity
 }
 
 // Run returns when ctx ends.
@@ -137,15 +139,21 @@ func (s *session) run(ctx context.Context) (err error) {
 func (s *session) send(ctx context.Context) {
 	report := s.Node.Vitals()
 	report.Hello = s.Node.Hello()
+	connectivity := s.Connectivity()
+	report.Connectivity = connectivity
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
 	for more := false; s.stream.Send(sendable(report)) == nil; {
 		var probes []*pb.ProbeResult
+		var changed *pb.Connectivity
 		if !more {
 			select {
 			case <-ctx.Done():
 				return
 			case <-ticker.C:
+				if now := s.Connectivity(); !proto.Equal(now, connectivity) {
+					connectivity, changed = now, now
+				}
 			case result := <-s.probed:
 				probes = append(probes, result)
 			case <-s.Outbox.wake:
@@ -157,7 +165,7 @@ func (s *session) send(ctx context.Context) {
 			}
 		}
 		report = s.Node.Vitals()
-		report.Probes = probes
+		report.Probes, report.Connectivity = probes, changed
 		if s.following.Load() {
 			report.Replicas, more = s.Outbox.take()
 		}

@@ -38,6 +38,7 @@ func (w *wire) Send(report *pb.Report) error {
 func TestErrorsThatAreNotUTF8AreReported(t *testing.T) {
 	out := new(wire)
 	s := &session{Client: &Client{Node: troubledNode{}, Outbox: NewOutbox()}, stream: out, probed: make(chan *pb.ProbeResult, 1)}
+	s.Connectivity = func() *pb.Connectivity { return nil }
 	s.following.Store(true)
 	s.Outbox.Put(&pb.ReplicaReport{Note: latin1, Damage: []*pb.Damage{{Reason: latin1}}})
 	s.probed <- &pb.ProbeResult{Error: latin1}

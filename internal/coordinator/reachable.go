@@ -1,0 +1,194 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+// A node that dials out is not thereby able to work: others must reach it too. One that they cannot
+// reach, directly or through a relay, is refused a session. It then counts as absent, so every rule
+// for absent nodes applies and none is needed for unreachable ones.
+
+const (
+	// testers is how many other nodes are asked whether a node can be reached.
+	testers = 6
+	// refusalMemory is how long after its last hello a refused node is still listed.
+	refusalMemory = 30 * time.Second
+)
+
+// reachPatience bounds a test of whether a node can be reached. It stays below the time for which
+// a node waits for its session's first answer.
+var reachPatience = parallel.Patience{First: 8 * time.Second, Most: 16 * time.Second}
+
+// run names one run of a node's process. A clone has its original's name and disk, but not its incarnation.
+type run struct {
+	name        string
+	incarnation uint64
+}
+
+func runOf(h *pb.Hello) run { return run{h.Name, h.Incarnation} }
+
+// refusedNode is a process that keeps asking for a session and is given none.
+type refusedNode struct {
+	hello *pb.Hello
+	cause string
+	times int
+	last  time.Time
+}
+
+// network is what a leader knows of connections beyond the nodes' sessions. The zero value is ready for use.
+type network struct {
+	mu           sync.Mutex // taken after the leader's lock, never before
+	refused      map[run]refusedNode
+	coordinators []reporter // as last heard
+	warnings     []string   // as of the last round of watchNetwork
+}
+
+// noteHello records that a node was refused for cause, or admitted if that is nil.
+func (n *network) noteHello(h *pb.Hello, cause error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// Any earlier run of the node at that address has ended, or soon asks again.
+	was := n.refused[runOf(h)]
+	maps.DeleteFunc(n.refused, func(_ run, r refusedNode) bool { return r.hello.Name == h.Name && r.hello.Address == h.Address })
+	if cause == nil {
+		return
+	}
+	if n.refused == nil {
+		n.refused = map[run]refusedNode{}
+	}
+	n.refused[runOf(h)] = refusedNode{hello: h, cause: sendable(cause.Error()), times: was.times + 1, last: time.Now()}
+}
+
+func (n *network) timesRefused(h *pb.Hello) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.refused[runOf(h)].times
+}
+
+// refusedNodes returns the nodes that have lately been refused, by name.
+func (n *network) refusedNodes() []refusedNode {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	maps.DeleteFunc(n.refused, func(_ run, r refusedNode) bool { return time.Since(r.last) > refusalMemory })
+	return slices.SortedFunc(maps.Values(n.refused), func(a, b refusedNode) int {
+		return cmp.Or(cmp.Compare(a.hello.Name, b.hello.Name), cmp.Compare(a.hello.Address, b.hello.Address))
+	})
+}
+
+// checkReachable fails unless the process that sent h is the one that answers at its address. A run
+// that the catalog knows has passed before, and is not tested again unless it has been refused since:
+// a new leader should not have to dial every node.
+func (l *leader) checkReachable(ctx context.Context, h *pb.Hello, known bool) error {
+	refusals := l.network.timesRefused(h)
+	if known && refusals == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachPatience.After(refusals))
+	defer cancel()
+	switch found, err := l.pool.Identify(ctx, h.Address); {
+	case err != nil:
+		return fmt.Errorf("%s cannot be reached at %s (%w); check its --advertise and --listen, and the firewall", h.Name, h.Address, err)
+	case found.Name != "" && found.Name != h.Name:
+		return fmt.Errorf("%s advertises %s, where %s answers; give it an address of its own", h.Name, h.Address, found.Name)
+	case found.Name != "" && found.Incarnation != h.Incarnation:
+		return fmt.Errorf("two processes claim to be %s at %s, and the one that does not answer there is refused; "+
+			"stop the copy, or give it its own --name, --advertise and an empty data folder", h.Name, h.Address)
+	case refusals > 0:
+		return l.checkAmongNodes(ctx, h)
+	}
+	return nil
+}
+
+// checkAmongNodes fails if none of several other nodes can connect to h's, or it can connect to none
+// of them. One that can is enough, as it can relay for the rest.
+func (l *leader) checkAmongNodes(ctx context.Context, h *pb.Hello) error {
+	others := l.chooseTesters(h)
+	var checks errgroup.Group
+	checks.Go(func() error {
+		return l.reachesAny(ctx, others, "no other node can connect to %s", h, func(other string) (from, to string) { return other, h.Address })
+	})
+	checks.Go(func() error {
+		return l.reachesAny(ctx, others, "%s cannot connect to any other node", h, func(other string) (from, to string) { return h.Address, other })
+	})
+	return checks.Wait()
+}
+
+// reachesAny tests one path for each of the others, and fails with the given words if all are broken.
+func (l *leader) reachesAny(ctx context.Context, others []*pb.Hello, words string, h *pb.Hello, path func(other string) (from, to string)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, len(others))
+	for _, other := range others {
+		from, to := path(other.Address)
+		go func() { results <- l.pool.Reach(ctx, from, to) }()
+	}
+	cause := "no answer"
+	for range others {
+		switch err := <-results; status.Code(err) {
+		case codes.OK, codes.Unimplemented:
+			return nil
+		case codes.FailedPrecondition:
+			cause = status.Convert(err).Message()
+		}
+	}
+	// Between two nodes alone, nothing shows which is at fault.
+	defer l.rlock()()
+	var tried []string
+	for _, other := range others {
+		if l.sessions[other.Name] != nil {
+			tried = append(tried, other.Name)
+		}
+	}
+	if len(tried) < 2 {
+		return nil
+	}
+	return fmt.Errorf("%s (%s; tried %s); check the firewall and the routes of %s", fmt.Sprintf(words, h.Name), cause, units.Some(tried), h.Address)
+}
+
+// chooseTesters returns some live nodes other than h's, spread over the zones.
+func (l *leader) chooseTesters(h *pb.Hello) []*pb.Hello {
+	var others []*pb.Hello
+	unlock := l.rlock()
+	for name, s := range l.sessions {
+		if name != h.Name {
+			others = append(others, s.hello)
+		}
+	}
+	unlock()
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	turn, inZone := map[*pb.Hello]int{}, map[string]int{}
+	for _, other := range others {
+		turn[other] = inZone[other.Zone]
+		inZone[other.Zone]++
+	}
+	slices.SortStableFunc(others, func(a, b *pb.Hello) int { return turn[a] - turn[b] })
+	return others[:min(len(others), testers)]
+}
+
+// expelIfCutOff ends a session if its node cannot work with the others.
+func (l *leader) expelIfCutOff(s *session) {
+	ctx, cancel := context.WithTimeout(l.ctx, reachPatience.First)
+	defer cancel()
+	err := l.checkAmongNodes(ctx, s.hello)
+	defer l.rlock()()
+	if err != nil && l.ctx.Err() == nil && l.sessions[s.node] == s {
+		l.Log.Warn("a node is cut off from the others, and gets no work", "node", s.node, "cause", err)
+		l.network.noteHello(s.hello, err)
+		s.end()
+	}
+}
