@@ -1,9 +1,13 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -136,4 +140,42 @@ func TestAnExactNameIsNeverTakenForAPattern(t *testing.T) {
 	for _, command := range [][]string{{"tables"}, {"verify"}, {"export"}, {"inspect", s.url}, {"backup", "--to", o.store.url("copy")}} {
 		o.fail(append(command, "--tables", "sales[eu]")...).says("ambiguous")
 	}
+}
+
+func TestTheReportNamesTheBackupAndWhatWasLeftOut(t *testing.T) {
+	o := newOperator(t)
+	s := o.importData("b", contents{"acme/orders": {"1": "a"}, "acme/secrets": {"1": "b"}, "globex/orders": {"1": "c"}})
+	o.up(3)
+	text, asJSON := filepath.Join(o.work, "report.txt"), filepath.Join(o.work, "report.json")
+	o.restore(s.url, "--id", "monday", "--tables", "acme/*", "--exclude", "*secrets", "--report", text)
+	o.kill(o.leadingCoordinator())
+	o.run("job", "wait", "monday", "--report", asJSON)
+
+	root, err := os.ReadFile(s.path(backup.RootName))
+	o.must(err)
+	digest := fmt.Sprintf("%x", sha256.Sum256(root))
+	for path, facts := range map[string][]string{
+		text:   {digest, "Started", "Ended", "--tables 'acme/*' --exclude '*secrets'", "2 of the backup's 3 tables", `"acme/secrets"`},
+		asJSON: {digest, `"backup_tables":3`, `"not_selected":1`, `"excluded_names":["acme/secrets"]`},
+	} {
+		report, err := os.ReadFile(path)
+		o.must(err)
+		for _, fact := range facts {
+			if !strings.Contains(string(report), fact) {
+				t.Errorf("%s is not in the report:\n%s", fact, report)
+			}
+		}
+	}
+}
+
+func TestADropThatIsRefusedForADownShardDropsNothing(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.restore(o.importData("b", tiny).url)
+	o.kill("node-1", "node-2")
+	o.eventually(func() error { return unless(len(o.tablesIn("ready")) == 0, "tables are still ready") })
+	o.fail("table", "drop", "users").says("nothing was changed")
+	o.up(3)
+	o.eventually(func() error { return unless(len(o.tablesIn("ready")) == len(tiny), "the tables are %v", o.tables()) })
+	o.checkData(tiny)
 }

@@ -79,6 +79,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	}
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
 	job.SubmittedMs, job.Claims = submitted.UnixMilli(), catalog.Claims(r.Prefix, m.Tables)
+	job.Selection = describeSelection(r, m)
 	if m.Missing.Count > 0 {
 		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
 	}
@@ -99,6 +100,17 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	}
 	defer l.rlock()()
 	return &api.RestoreResponse{Job: l.describe(job)}, nil
+}
+
+// describeSelection records for the job's report which of the backup's tables it leaves out.
+func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selection {
+	const keptNames = 100
+	excluded := int64(len(m.Excluded))
+	return &api.Selection{
+		Tables: r.Tables, Exclude: r.Exclude, Prefix: r.Prefix,
+		BackupTables: m.BackupTables, NotSelected: m.BackupTables - int64(len(m.Tables)) - excluded,
+		Excluded: excluded, ExcludedNames: m.Excluded[:min(excluded, keptNames)],
+	}
 }
 
 // openJob checks a job's names, places its shards and records it. The caller holds the planning lock.
