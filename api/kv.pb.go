@@ -109,7 +109,9 @@ type Failure struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=longshore.v1.Reason" json:"reason,omitempty"`
 	// With NOT_LEADER, the address to try next, if one is known.
-	Leader        string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// With BEING_RESTORED, about how long until the table opens. Zero if that is not known.
+	SecondsLeft   float64 `protobuf:"fixed64,10,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *Failure) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Failure) GetSecondsLeft() float64 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -998,7 +1007,9 @@ type Table struct {
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	Id     uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
 	// The table was made with `table create`, not restored.
-	Created       bool `protobuf:"varint,8,opt,name=created,proto3" json:"created,omitempty"`
+	Created bool `protobuf:"varint,8,opt,name=created,proto3" json:"created,omitempty"`
+	// While it is restoring, about how long until it opens. Zero if that is not known.
+	SecondsLeft   float64 `protobuf:"fixed64,10,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,14 +1100,23 @@ func (x *Table) GetCreated() bool {
 	return false
 }
 
+func (x *Table) GetSecondsLeft() float64 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
+}
+
 var File_api_kv_proto protoreflect.FileDescriptor
 
 const file_api_kv_proto_rawDesc = "" +
 	"\n" +
-	"\fapi/kv.proto\x12\flongshore.v1\"O\n" +
+	"\fapi/kv.proto\x12\flongshore.v1\"r\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"L\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\x12!\n" +
+	"\fseconds_left\x18\n" +
+	" \x01(\x01R\vsecondsLeft\"L\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -1150,7 +1170,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x06naming\x18\x03 \x01(\x04R\x06naming\"Y\n" +
 	"\x12ListTablesResponse\x12+\n" +
 	"\x06tables\x18\x01 \x03(\v2\x13.longshore.v1.TableR\x06tables\x12\x16\n" +
-	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\xb9\x01\n" +
+	"\x06naming\x18\x02 \x01(\x04R\x06naming\"\xdc\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -1159,7 +1179,9 @@ const file_api_kv_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12\x18\n" +
-	"\acreated\x18\b \x01(\bR\acreated*\xa5\x02\n" +
+	"\acreated\x18\b \x01(\bR\acreated\x12!\n" +
+	"\fseconds_left\x18\n" +
+	" \x01(\x01R\vsecondsLeft*\xa5\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +

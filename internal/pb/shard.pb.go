@@ -474,10 +474,15 @@ type Content struct {
 	// For a piece, the position of its first file in the backup.
 	FirstFile int64 `protobuf:"varint,3,opt,name=first_file,json=firstFile,proto3" json:"first_file,omitempty"`
 	Files     int64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
-	// A job's shards load in order of priority, lowest first, then of id.
+	// 0 if the operator wants the shard first, 1 if it holds small tables or groups,
+	// and 2 if it holds a part of a large one. LoadOrder says what loads before what.
 	Priority uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	// What a replica read back from its engine, recorded by the seal.
-	ReadBack      *Totals `protobuf:"bytes,6,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	ReadBack *Totals `protobuf:"bytes,6,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
+	// The operator's priority. Higher ranks load sooner, and zero is none.
+	Rank uint32 `protobuf:"varint,10,opt,name=rank,proto3" json:"rank,omitempty"`
+	// Set if the shard is one of several that hold a single group of tables.
+	Group         *GroupSpan `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +559,73 @@ func (x *Content) GetReadBack() *Totals {
 	return nil
 }
 
+func (x *Content) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *Content) GetGroup() *GroupSpan {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+// GroupSpan gives the ids of a group's tables, which open together.
+type GroupSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstTable    uint64                 `protobuf:"varint,1,opt,name=first_table,json=firstTable,proto3" json:"first_table,omitempty"`
+	Tables        uint64                 `protobuf:"varint,2,opt,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupSpan) Reset() {
+	*x = GroupSpan{}
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSpan) ProtoMessage() {}
+
+func (x *GroupSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSpan.ProtoReflect.Descriptor instead.
+func (*GroupSpan) Descriptor() ([]byte, []int) {
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GroupSpan) GetFirstTable() uint64 {
+	if x != nil {
+		return x.FirstTable
+	}
+	return 0
+}
+
+func (x *GroupSpan) GetTables() uint64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          uint64                 `protobuf:"varint,1,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -565,7 +637,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +649,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +662,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Totals) GetKeys() uint64 {
@@ -629,7 +701,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +713,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +726,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetTable() uint64 {
@@ -689,7 +761,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +773,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +786,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Split) GetKey() []byte {
@@ -741,7 +813,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +825,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +838,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Freeze) GetLeft() uint64 {
@@ -791,7 +863,7 @@ type Absorb struct {
 
 func (x *Absorb) Reset() {
 	*x = Absorb{}
-	mi := &file_internal_pb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +875,7 @@ func (x *Absorb) String() string {
 func (*Absorb) ProtoMessage() {}
 
 func (x *Absorb) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +888,7 @@ func (x *Absorb) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absorb.ProtoReflect.Descriptor instead.
 func (*Absorb) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Absorb) GetRight() uint64 {
@@ -886,7 +958,7 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06joiner\x18\x05 \x01(\bR\x06joiner\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\xbf\x01\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\x88\x02\n" +
 	"\aContent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\bR\x05piece\x12\x1d\n" +
@@ -894,7 +966,14 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"first_file\x18\x03 \x01(\x03R\tfirstFile\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x03R\x05files\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\rR\bpriority\x127\n" +
-	"\tread_back\x18\x06 \x01(\v2\x1a.longshore.internal.TotalsR\breadBack\"N\n" +
+	"\tread_back\x18\x06 \x01(\v2\x1a.longshore.internal.TotalsR\breadBack\x12\x12\n" +
+	"\x04rank\x18\n" +
+	" \x01(\rR\x04rank\x123\n" +
+	"\x05group\x18\v \x01(\v2\x1d.longshore.internal.GroupSpanR\x05group\"D\n" +
+	"\tGroupSpan\x12\x1f\n" +
+	"\vfirst_table\x18\x01 \x01(\x04R\n" +
+	"firstTable\x12\x16\n" +
+	"\x06tables\x18\x02 \x01(\x04R\x06tables\"N\n" +
 	"\x06Totals\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\x04R\x04keys\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
@@ -927,35 +1006,37 @@ func file_internal_pb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_pb_shard_proto_goTypes = []any{
-	(Shard_State)(0), // 0: longshore.internal.Shard.State
-	(*Shard)(nil),    // 1: longshore.internal.Shard
-	(*Survivor)(nil), // 2: longshore.internal.Survivor
-	(*Replica)(nil),  // 3: longshore.internal.Replica
-	(*Content)(nil),  // 4: longshore.internal.Content
-	(*Totals)(nil),   // 5: longshore.internal.Totals
-	(*Fence)(nil),    // 6: longshore.internal.Fence
-	(*Split)(nil),    // 7: longshore.internal.Split
-	(*Freeze)(nil),   // 8: longshore.internal.Freeze
-	(*Absorb)(nil),   // 9: longshore.internal.Absorb
+	(Shard_State)(0),  // 0: longshore.internal.Shard.State
+	(*Shard)(nil),     // 1: longshore.internal.Shard
+	(*Survivor)(nil),  // 2: longshore.internal.Survivor
+	(*Replica)(nil),   // 3: longshore.internal.Replica
+	(*Content)(nil),   // 4: longshore.internal.Content
+	(*GroupSpan)(nil), // 5: longshore.internal.GroupSpan
+	(*Totals)(nil),    // 6: longshore.internal.Totals
+	(*Fence)(nil),     // 7: longshore.internal.Fence
+	(*Split)(nil),     // 8: longshore.internal.Split
+	(*Freeze)(nil),    // 9: longshore.internal.Freeze
+	(*Absorb)(nil),    // 10: longshore.internal.Absorb
 }
 var file_internal_pb_shard_proto_depIdxs = []int32{
 	0,  // 0: longshore.internal.Shard.state:type_name -> longshore.internal.Shard.State
 	3,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
 	3,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
 	4,  // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
-	6,  // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
-	7,  // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
-	8,  // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
-	9,  // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
+	7,  // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
+	8,  // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
+	9,  // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
+	10, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
 	2,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
-	5,  // 9: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 9: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
+	5,  // 10: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_shard_proto_init() }
@@ -969,7 +1050,7 @@ func file_internal_pb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_shard_proto_rawDesc), len(file_internal_pb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

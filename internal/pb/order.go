@@ -1,0 +1,38 @@
+package pb
+
+import "cmp"
+
+// LoadOrder is the one sort key for loading a job's shards. Each node works through its replicas in
+// this order, and the coordinator moves work and predicts times by it. Keys are comparable, and no
+// two shards have the same.
+type LoadOrder struct {
+	// Rank is the operator's priority. Higher ranks come first, and zero is none.
+	Rank uint32
+	// Priority puts small tables and groups before large ones; see Content.priority.
+	Priority uint32
+	// Table is the shard's first table. The planner gives ids by size, and to a group's tables in a row.
+	// A shard that is rebuilt under a new id therefore keeps its place.
+	Table uint64
+	Shard uint64
+}
+
+// LoadOrder returns the shard's place among those of its job. It changes only when the operator
+// gives or takes back a priority.
+func (s *Shard) LoadOrder() LoadOrder {
+	table, _ := s.Span().Tables()
+	return LoadOrder{Rank: s.Content.GetRank(), Priority: s.Content.GetPriority(), Table: table, Shard: s.Id}
+}
+
+// Compare returns a negative number if a loads before b, a positive one if after, and otherwise zero.
+func (a LoadOrder) Compare(b LoadOrder) int {
+	return cmp.Or(a.CompareUrgency(b), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Shard, b.Shard))
+}
+
+// CompareUrgency is Compare without the order of tables. Where it returns zero, a node may take the
+// two shards in either order if that is faster.
+func (a LoadOrder) CompareUrgency(b LoadOrder) int {
+	return cmp.Or(cmp.Compare(b.Rank, a.Rank), cmp.Compare(a.Priority, b.Priority))
+}
+
+// Wanted reports whether the operator has asked for the shard before the others, at any rank.
+func (a LoadOrder) Wanted() bool { return a.Priority == 0 }

@@ -1,0 +1,27 @@
+package pb
+
+import (
+	"cmp"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/keys"
+)
+
+func TestLoadOrder(t *testing.T) {
+	shard := func(id, table uint64, rank, priority uint32) *Shard {
+		span := keys.TableSpan(table)
+		return &Shard{Id: id, Start: span.Start, End: span.End, Content: &Content{Rank: rank, Priority: priority}}
+	}
+	want := []*Shard{
+		shard(8, 8, 2, 0), shard(1, 1, 1, 0),
+		shard(99, 2, 0, 1), // rebuilt
+		shard(3, 3, 0, 1), shard(4, 1, 0, 2), shard(5, 1, 0, 2),
+	}
+	for i, a := range want {
+		for j, b := range want {
+			if got := a.LoadOrder().Compare(b.LoadOrder()); got != cmp.Compare(i, j) {
+				t.Errorf("comparing shard %d with %d gave %d", a.Id, b.Id, got)
+			}
+		}
+	}
+}
