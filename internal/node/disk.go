@@ -4,8 +4,11 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/space"
 )
@@ -67,4 +70,26 @@ func (n *node) deleteSetAside() {
 	if err != nil && n.ctx.Err() == nil {
 		n.log.Warn("cannot delete the damaged contents that were set aside", "error", err)
 	}
+}
+
+// full implements replication.Config.Full.
+func (n *node) full() bool { return n.usage().Above(space.Writes) }
+
+// isPut implements replication.Config.Grows.
+func isPut(command []byte) bool {
+	var c pb.ShardCommand
+	return proto.Unmarshal(command, &c) == nil && c.GetWrite() != nil && !c.GetWrite().Delete
+}
+
+// checkPut refuses a value so large that it would not fit in what a small disk keeps free above space.Writes.
+func (n *node) checkPut(value []byte) error {
+	// A value is in the write-ahead log and in a table of each database, for a while all at once.
+	const copies, alwaysFits = 4, 64 << 10
+	if len(value) <= alwaysFits {
+		return nil
+	}
+	if usage := n.usage(); usage.Total > 0 && copies*int64(len(value)) > max(usage.Free(), usage.Margin(space.Writes)) {
+		return &replication.DiskFullError{Nodes: []string{n.cfg.Name}}
+	}
+	return nil
 }

@@ -82,7 +82,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	}
 	n.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DB: n.engine.LogDB(), Server: n.server, Pool: n.pool, Log: cfg.Log,
-		Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData,
+		Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: isPut,
 		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },
 	})
 	if err != nil {

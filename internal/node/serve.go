@@ -101,6 +101,9 @@ func (t target) read(ctx context.Context, f func(*shard.State, *engine.Lease) er
 }
 
 func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
+	if err := t.replica.n.checkPut(write.Value); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	t.replica.gate.enter()
@@ -120,6 +123,10 @@ func (n *node) failure(err error) error {
 	}
 	if other, ok := errors.AsType[*replication.NotLeaderError](err); ok {
 		return api.NotLeader(n.address(other.Leader.Node))
+	}
+	if full, ok := errors.AsType[*replication.DiskFullError](err); ok && !full.HandingOver {
+		return api.Errorf(api.Reason_REASON_DISK_FULL,
+			"disk full: nothing was written, because %v; drop tables, delete keys, or add space or nodes", full)
 	}
 	if errors.Is(err, shard.ErrOutside) {
 		return api.Errorf(api.Reason_REASON_WRONG_NODE, "unavailable: %s does not hold the key; locate it again", n.cfg.Name)

@@ -39,6 +39,9 @@ func (u Usage) Free() int64 { return u.Total - u.Used }
 // Room returns the bytes that can be added before the disk reaches limit.
 func (u Usage) Room(limit Limit) int64 { return max(u.at(limit)-u.Used, 0) }
 
+// Margin returns the bytes that limit keeps free.
+func (u Usage) Margin(limit Limit) int64 { return u.Total - u.at(limit) }
+
 // Excess returns the bytes that must be removed to bring the disk down to limit.
 func (u Usage) Excess(limit Limit) int64 { return max(u.Used-u.at(limit), 0) }
 

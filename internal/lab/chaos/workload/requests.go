@@ -64,6 +64,7 @@ func outcome(err error, write bool) history.Outcome {
 	case errors.Is(err, client.ErrOutcomeUnknown), reason == api.Reason_REASON_OUTCOME_UNKNOWN:
 		return history.Unknown
 	case errors.Is(err, client.ErrUnavailable), reason == api.Reason_REASON_UNAVAILABLE,
+		errors.Is(err, client.ErrDiskFull), reason == api.Reason_REASON_DISK_FULL,
 		reason == api.Reason_REASON_NOT_LEADER, reason == api.Reason_REASON_WRONG_NODE:
 		return history.Unavailable
 	}
