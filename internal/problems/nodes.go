@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/space"
 )
 
 var nodeChecks = []check{{
@@ -23,6 +24,35 @@ var nodeChecks = []check{{
 	find: eachNode(func(f Facts, name string) (string, bool) {
 		away := f.Away(name)
 		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live
+	}),
+}, {
+	kind:  "zone_away",
+	title: "Zones that are away",
+	next:  "Bring them back. Shards serve from the other zones, and their replicas are waited for much longer than one node's.",
+	find: func(f Facts) (subjects []subject) {
+		outages := f.ZoneOutages()
+		for _, zone := range slices.Sorted(maps.Keys(outages)) {
+			subjects = append(subjects, subject{zone, "for " + outages[zone].Round(time.Second).String()})
+		}
+		return subjects
+	},
+}, {
+	kind:  "node_full",
+	title: "Nodes whose disks are too full to take more replicas",
+	next:  "Drop tables, free other space on those disks, or add nodes. Replicas move away where others have room.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		status := f.Status(name)
+		full := f.DiskTrouble(name) == pb.DiskReport_FULL || status.Live && status.Disk.Above(space.Shed)
+		return fmt.Sprintf("%d%%", status.Disk.Percent()), full
+	}),
+}, {
+	kind:  "node_disk_stuck",
+	title: "Nodes whose disks take no writes",
+	next:  "Repair or replace those disks. Meanwhile the nodes count as away, and their replicas are replaced.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		words := map[pb.DiskReport_State]string{pb.DiskReport_FROZEN: "frozen", pb.DiskReport_READ_ONLY: "read-only"}
+		detail, stuck := words[f.DiskTrouble(name)]
+		return detail, stuck
 	}),
 }, {
 	kind:  "node_stalled",

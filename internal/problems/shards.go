@@ -1,6 +1,7 @@
 package problems
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
@@ -24,6 +25,17 @@ var shardChecks = []check{{
 	next:  "Drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
 	find:  eachShard(func(f Facts, s *pb.Shard) bool { return f.Lost(s) && f.LastCopy(s) == nil || f.AllUnreadable(s) }),
 }, {
+	kind:  "shard_no_room",
+	title: "Shards with a replica that must move, and no disk with room for it",
+	next:  "Add nodes, drop tables or free disk space.",
+	find:  func(f Facts) []subject { return shardSubjects(slices.Sorted(maps.Keys(f.Unplaced))) },
+}, {
+	kind:      "shard_doubled_up",
+	title:     "Shards with two replicas in one zone, whose loss would stop them",
+	next:      "They move apart as soon as the other zones can take them. If this lasts, make the zones equal in nodes and disk space.",
+	automatic: true,
+	find:      func(f Facts) []subject { return shardSubjects(f.DoubledUpShards()) },
+}, {
 	kind:      "shard_short_of_copy",
 	title:     "Shards that serve, but are short of a copy",
 	next:      "Nothing: a missing or damaged copy is replaced, and one on a node that is away is waited for first.",
@@ -36,12 +48,21 @@ var shardChecks = []check{{
 
 // eachShard makes a check's find from a test of one shard that holds clients' data and is not healthy.
 func eachShard(test func(Facts, *pb.Shard) bool) func(Facts) []subject {
-	return func(f Facts) (subjects []subject) {
+	return func(f Facts) []subject {
+		var ids []uint64
 		for _, s := range f.unhealthy {
 			if s.Published && test(f, s) {
-				subjects = append(subjects, subject{name: strconv.FormatUint(s.Id, 10)})
+				ids = append(ids, s.Id)
 			}
 		}
-		return subjects
+		return shardSubjects(ids)
 	}
+}
+
+func shardSubjects(ids []uint64) []subject {
+	subjects := make([]subject, len(ids))
+	for i, id := range ids {
+		subjects[i].name = strconv.FormatUint(id, 10)
+	}
+	return subjects
 }
