@@ -39,6 +39,7 @@ type Balancer struct {
 	resting map[uint64]time.Time // until when a shard is not to be frozen again
 
 	shedding     map[string]shedding  // by node
+	shortSince   map[string]time.Time // by node: since when it has had less room than it was given
 	awaitedZones map[string]time.Time // until when a zone's absent nodes keep their replicas
 	nextZonePass time.Time            // when spreadZonesWhileLoading next looks
 
@@ -54,7 +55,7 @@ func New() *Balancer {
 	return &Balancer{
 		Yield: func() {}, ailing: map[uint64]struct{}{}, postponed: map[uint64]struct{}{},
 		frozen: map[uint64]time.Time{}, resting: map[uint64]time.Time{},
-		shedding: map[string]shedding{}, awaitedZones: map[string]time.Time{},
+		shedding: map[string]shedding{}, shortSince: map[string]time.Time{}, awaitedZones: map[string]time.Time{},
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	overheadShare = 100
 	// reclaimTime is how long a node is given to free the space of the replicas that have left it.
 	reclaimTime = 15 * time.Second
+	// reportLag is how long bytes may count twice, as used on a disk and as still to be loaded.
+	reportLag = 2 * time.Second
 )
 
 // Room returns the stored bytes that a node can still be given before its disk reaches limit,
@@ -60,10 +62,14 @@ func (b *Balancer) relieve(r *Round) {
 	for _, t := range r.Targets {
 		if t.Room >= 0 {
 			delete(b.shedding, t.Name)
+			delete(b.shortSince, t.Name)
 			continue
 		}
+		b.shortSince[t.Name] = cmp.Or(b.shortSince[t.Name], r.View.Now)
 		before := len(r.Commands)
-		r.moveUnloaded(t)
+		if r.View.Now.Sub(b.shortSince[t.Name]) >= reportLag {
+			r.moveUnloaded(t)
+		}
 		b.shed(r, t)
 		if len(r.Commands) > before {
 			r.Exempt(t.Name)

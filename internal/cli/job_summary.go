@@ -55,8 +55,12 @@ func summarizeJob(job *api.Job) facts {
 	if job.Balance != nil {
 		f.add("Balance", "%s; %s", describeBalance(job.Balance), counted(job.SmallShards, "small shard"))
 	}
+	if job.DoubledUp > 0 {
+		f.add("Zones", "%s with more than one replica in a zone, which losing that zone would stop; they move apart as soon as nodes and room allow",
+			counted(job.DoubledUp, "shard"))
+	}
 	if len(job.ExemptNodes) > 0 {
-		f.add("Behind", "%s: slow, absent or added, so may hold less than a share until refilled", strings.Join(job.ExemptNodes, ", "))
+		f.add("Behind", "%s: slow, absent, added or short of disk, so may hold less than a share until refilled", strings.Join(job.ExemptNodes, ", "))
 	}
 	if job.Kind == "restore" && job.TablesDone > 0 {
 		f.add("Checksums", "%s read back from the engine; the sums of %s equal the backup's (%016x in all)",
