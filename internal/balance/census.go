@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -55,6 +56,8 @@ type census struct {
 	settling bool
 	// moving means that an earlier order that changes the counts is still being carried out.
 	moving bool
+	// unheard is a shard that this leader has yet to hear of, or nil.
+	unheard *pb.Shard
 	// splitsDue means that some entry has splitDue set.
 	splitsDue bool
 	// mostFilling is how many copies to one node may be under way for another to be ordered.
@@ -85,6 +88,9 @@ func (c *census) add(s *pb.Shard) {
 		e.splitDue, c.splitsDue = true, true
 	}
 	c.entries = append(c.entries, e)
+	if c.unheard == nil && !e.healthy && !v.Heard(s) {
+		c.unheard = s
+	}
 	leader, _ := v.Leader(s)
 	if e.lead = c.byName[leader.GetNode()]; e.lead != nil {
 		e.lead.leading++
@@ -181,6 +187,11 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		if r.View.DoubledUp(e.Shard) {
 			verdict.DoubledUp++
 		}
+	}
+	// Counts that lack a shard's leader or size prove nothing, so no job may end on them.
+	if c.unheard != nil && c.settling {
+		verdict.Pending = fmt.Sprintf("waiting to hear how shard %d stands", c.unheard.Id)
+		return verdict
 	}
 	even := c.within(replicas) && c.within(leading) && c.within(leads)
 	// Zones come first. Merges and splits change the counts, so they come next.

@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/decide"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
@@ -30,6 +31,7 @@ type world struct {
 	catalog  *catalog.Catalog
 	view     *health.View
 	balancer *balance.Balancer
+	decider  *decide.Decider
 	orders   []*pb.JobOrder
 	nodes    map[string]*node
 	names    []string
@@ -103,6 +105,7 @@ func (w *world) connect(n *node) {
 // elect starts a new leader, which knows only the catalog.
 func (w *world) elect() {
 	w.view, w.balancer = health.New(w.catalog, w.now), balance.New()
+	w.decider = &decide.Decider{View: w.view, Balancer: w.balancer, Clock: func() time.Time { return w.now }}
 	w.catalog.Watch(w.view)
 	for _, name := range w.names {
 		if w.nodes[name].up {
@@ -148,26 +151,14 @@ func (w *world) hear() {
 	}
 }
 
+// decide calls the leader's decision function until it has commands, or nothing more to look at.
 func (w *world) decide() []*pb.Command {
-	v := w.view
-	shards, _ := v.Touched(math.MaxInt)
-	w.visited += len(shards)
-	slices.SortFunc(shards, func(a, b *pb.Shard) int { return int(a.Id - b.Id) })
-	commands := restore.Step(v, shards)
-	for _, s := range shards {
-		if command := w.balancer.Step(v, s); command != nil {
-			commands = append(commands, command)
+	for {
+		next := w.decider.Next()
+		if w.visited += next.Shards; len(next.Commands) > 0 || next.Wait > 0 {
+			return next.Commands
 		}
 	}
-	round := balance.NewRound(v)
-	w.balancer.Tick(v)
-	w.balancer.Repair(round)
-	restore.Rescatter(round)
-	if commands = append(commands, round.Commands...); len(commands) > 0 || !restore.NeedsCensus(v, true) {
-		return commands
-	}
-	commands, _ = restore.Census(v, w.balancer)
-	return commands
 }
 
 func (w *world) commit(commands []*pb.Command) {
