@@ -21,6 +21,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Preference says who gets the nodes' disks and links when both clients and a restore want them.
+type Preference int32
+
+const (
+	Preference_PREFERENCE_CLIENTS Preference = 0
+	// Clients may wait longer, but do not fail.
+	Preference_PREFERENCE_RESTORE Preference = 1
+)
+
+// Enum value maps for Preference.
+var (
+	Preference_name = map[int32]string{
+		0: "PREFERENCE_CLIENTS",
+		1: "PREFERENCE_RESTORE",
+	}
+	Preference_value = map[string]int32{
+		"PREFERENCE_CLIENTS": 0,
+		"PREFERENCE_RESTORE": 1,
+	}
+)
+
+func (x Preference) Enum() *Preference {
+	p := new(Preference)
+	*p = x
+	return p
+}
+
+func (x Preference) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Preference) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Preference) Type() protoreflect.EnumType {
+	return &file_api_admin_proto_enumTypes[0]
+}
+
+func (x Preference) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Preference.Descriptor instead.
+func (Preference) EnumDescriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type Source int32
 
 const (
@@ -54,11 +102,11 @@ func (x Source) String() string {
 }
 
 func (Source) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_admin_proto_enumTypes[0].Descriptor()
+	return file_api_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (Source) Type() protoreflect.EnumType {
-	return &file_api_admin_proto_enumTypes[0]
+	return &file_api_admin_proto_enumTypes[1]
 }
 
 func (x Source) Number() protoreflect.EnumNumber {
@@ -67,7 +115,7 @@ func (x Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Source.Descriptor instead.
 func (Source) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{0}
+	return file_api_admin_proto_rawDescGZIP(), []int{1}
 }
 
 type ControlJobRequest_Action int32
@@ -79,17 +127,19 @@ const (
 	ControlJobRequest_ACTION_CANCEL      ControlJobRequest_Action = 3
 	ControlJobRequest_ACTION_LIMIT       ControlJobRequest_Action = 4
 	ControlJobRequest_ACTION_FIRST       ControlJobRequest_Action = 5
+	ControlJobRequest_ACTION_PREFER      ControlJobRequest_Action = 10
 )
 
 // Enum value maps for ControlJobRequest_Action.
 var (
 	ControlJobRequest_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "ACTION_PAUSE",
-		2: "ACTION_RESUME",
-		3: "ACTION_CANCEL",
-		4: "ACTION_LIMIT",
-		5: "ACTION_FIRST",
+		0:  "ACTION_UNSPECIFIED",
+		1:  "ACTION_PAUSE",
+		2:  "ACTION_RESUME",
+		3:  "ACTION_CANCEL",
+		4:  "ACTION_LIMIT",
+		5:  "ACTION_FIRST",
+		10: "ACTION_PREFER",
 	}
 	ControlJobRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -98,6 +148,7 @@ var (
 		"ACTION_CANCEL":      3,
 		"ACTION_LIMIT":       4,
 		"ACTION_FIRST":       5,
+		"ACTION_PREFER":      10,
 	}
 )
 
@@ -112,11 +163,11 @@ func (x ControlJobRequest_Action) String() string {
 }
 
 func (ControlJobRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_admin_proto_enumTypes[1].Descriptor()
+	return file_api_admin_proto_enumTypes[2].Descriptor()
 }
 
 func (ControlJobRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_admin_proto_enumTypes[1]
+	return &file_api_admin_proto_enumTypes[2]
 }
 
 func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
@@ -164,11 +215,11 @@ func (x ChangeTableRequest_Action) String() string {
 }
 
 func (ChangeTableRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_admin_proto_enumTypes[2].Descriptor()
+	return file_api_admin_proto_enumTypes[3].Descriptor()
 }
 
 func (ChangeTableRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_admin_proto_enumTypes[2]
+	return &file_api_admin_proto_enumTypes[3]
 }
 
 func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
@@ -213,11 +264,11 @@ func (x ChangeNodeRequest_Action) String() string {
 }
 
 func (ChangeNodeRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_admin_proto_enumTypes[3].Descriptor()
+	return file_api_admin_proto_enumTypes[4].Descriptor()
 }
 
 func (ChangeNodeRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_admin_proto_enumTypes[3]
+	return &file_api_admin_proto_enumTypes[4]
 }
 
 func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
@@ -248,7 +299,8 @@ type RestoreRequest struct {
 	// Random for each command. A repeat finds its job even if that has ended.
 	Token uint64 `protobuf:"fixed64,12,opt,name=token,proto3" json:"token,omitempty"`
 	// Let this restore fill disks to 93% of their size, not only to 85%. A repeat may set it for a running job.
-	Emergency     bool `protobuf:"varint,40,opt,name=emergency,proto3" json:"emergency,omitempty"`
+	Emergency     bool       `protobuf:"varint,40,opt,name=emergency,proto3" json:"emergency,omitempty"`
+	Prefer        Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +424,13 @@ func (x *RestoreRequest) GetEmergency() bool {
 		return x.Emergency
 	}
 	return false
+}
+
+func (x *RestoreRequest) GetPrefer() Preference {
+	if x != nil {
+		return x.Prefer
+	}
+	return Preference_PREFERENCE_CLIENTS
 }
 
 // Policy selects alternative designs for benchmarks. The zero value is the product.
@@ -934,10 +993,13 @@ type Job struct {
 	// Negative while unknown.
 	SecondsLeft float64 `protobuf:"fixed64,17,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
 	// What holds the job up, in words.
-	Bottleneck string   `protobuf:"bytes,18,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
-	RateLimit  int64    `protobuf:"varint,19,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
-	Phases     []*Phase `protobuf:"bytes,20,rep,name=phases,proto3" json:"phases,omitempty"`
-	Traffic    *Traffic `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Bottleneck string     `protobuf:"bytes,18,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
+	RateLimit  int64      `protobuf:"varint,19,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	Prefer     Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
+	// The share of the nodes' speed that a running restore is giving up for clients.
+	Yielded float64  `protobuf:"fixed64,51,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	Phases  []*Phase `protobuf:"bytes,20,rep,name=phases,proto3" json:"phases,omitempty"`
+	Traffic *Traffic `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Unfinished replicas moved to nodes that could load them sooner, with or without a fault.
 	Moved int64 `protobuf:"varint,22,opt,name=moved,proto3" json:"moved,omitempty"`
 	// The whole cluster's, when the job ended.
@@ -1129,6 +1191,20 @@ func (x *Job) GetBottleneck() string {
 func (x *Job) GetRateLimit() int64 {
 	if x != nil {
 		return x.RateLimit
+	}
+	return 0
+}
+
+func (x *Job) GetPrefer() Preference {
+	if x != nil {
+		return x.Prefer
+	}
+	return Preference_PREFERENCE_CLIENTS
+}
+
+func (x *Job) GetYielded() float64 {
+	if x != nil {
+		return x.Yielded
 	}
 	return 0
 }
@@ -1840,6 +1916,7 @@ type ControlJobRequest struct {
 	Action        ControlJobRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=longshore.v1.ControlJobRequest_Action" json:"action,omitempty"`
 	RateLimit     int64                    `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	First         []string                 `protobuf:"bytes,4,rep,name=first,proto3" json:"first,omitempty"`
+	Prefer        Preference               `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
 	Token         uint64                   `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1901,6 +1978,13 @@ func (x *ControlJobRequest) GetFirst() []string {
 		return x.First
 	}
 	return nil
+}
+
+func (x *ControlJobRequest) GetPrefer() Preference {
+	if x != nil {
+		return x.Prefer
+	}
+	return Preference_PREFERENCE_CLIENTS
 }
 
 func (x *ControlJobRequest) GetToken() uint64 {
@@ -3100,7 +3184,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf9\x02\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xab\x03\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3117,7 +3201,8 @@ const file_api_admin_proto_rawDesc = "" +
 	" \x01(\bR\x06dryRun\x12,\n" +
 	"\x06policy\x18\v \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05token\x18\f \x01(\x06R\x05token\x12\x1c\n" +
-	"\temergency\x18( \x01(\bR\temergency\"\xd0\x02\n" +
+	"\temergency\x18( \x01(\bR\temergency\x120\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -3166,7 +3251,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xf7\b\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xc3\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -3193,7 +3278,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"bottleneck\x18\x12 \x01(\tR\n" +
 	"bottleneck\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x13 \x01(\x03R\trateLimit\x12+\n" +
+	"rate_limit\x18\x13 \x01(\x03R\trateLimit\x120\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x18\n" +
+	"\ayielded\x183 \x01(\x01R\ayielded\x12+\n" +
 	"\x06phases\x18\x14 \x03(\v2\x13.longshore.v1.PhaseR\x06phases\x12/\n" +
 	"\atraffic\x18\x15 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x14\n" +
 	"\x05moved\x18\x16 \x01(\x03R\x05moved\x12/\n" +
@@ -3252,22 +3339,25 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\"M\n" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xac\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xf2\x02\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12\x14\n" +
-	"\x05first\x18\x04 \x03(\tR\x05first\x12\x14\n" +
+	"\x05first\x18\x04 \x03(\tR\x05first\x120\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\x06R\x05token\"|\n" +
+	" \x01(\x06R\x05token\"\x8f\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
 	"\rACTION_RESUME\x10\x02\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x03\x12\x10\n" +
 	"\fACTION_LIMIT\x10\x04\x12\x10\n" +
-	"\fACTION_FIRST\x10\x05\"\x13\n" +
+	"\fACTION_FIRST\x10\x05\x12\x11\n" +
+	"\rACTION_PREFER\x10\n" +
+	"\"\x13\n" +
 	"\x11ListShardsRequest\"A\n" +
 	"\x12ListShardsResponse\x12+\n" +
 	"\x06shards\x18\x01 \x03(\v2\x13.longshore.v1.ShardR\x06shards\"\xdc\x01\n" +
@@ -3363,7 +3453,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsubjects\x18\x03 \x03(\tR\bsubjects\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1b\n" +
 	"\tnext_step\x18\x05 \x01(\tR\bnextStep\x12%\n" +
-	"\x0eneeds_operator\x18\x06 \x01(\bR\rneedsOperator*=\n" +
+	"\x0eneeds_operator\x18\x06 \x01(\bR\rneedsOperator*<\n" +
+	"\n" +
+	"Preference\x12\x16\n" +
+	"\x12PREFERENCE_CLIENTS\x10\x00\x12\x16\n" +
+	"\x12PREFERENCE_RESTORE\x10\x01*=\n" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
@@ -3398,104 +3492,108 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_admin_proto_goTypes = []any{
-	(Source)(0),                    // 0: longshore.v1.Source
-	(ControlJobRequest_Action)(0),  // 1: longshore.v1.ControlJobRequest.Action
-	(ChangeTableRequest_Action)(0), // 2: longshore.v1.ChangeTableRequest.Action
-	(ChangeNodeRequest_Action)(0),  // 3: longshore.v1.ChangeNodeRequest.Action
-	(*RestoreRequest)(nil),         // 4: longshore.v1.RestoreRequest
-	(*Policy)(nil),                 // 5: longshore.v1.Policy
-	(*RestoreResponse)(nil),        // 6: longshore.v1.RestoreResponse
-	(*Plan)(nil),                   // 7: longshore.v1.Plan
-	(*Balance)(nil),                // 8: longshore.v1.Balance
-	(*BackupRequest)(nil),          // 9: longshore.v1.BackupRequest
-	(*MissingTables)(nil),          // 10: longshore.v1.MissingTables
-	(*Job)(nil),                    // 11: longshore.v1.Job
-	(*Selection)(nil),              // 12: longshore.v1.Selection
-	(*ListJobTablesRequest)(nil),   // 13: longshore.v1.ListJobTablesRequest
-	(*ListJobTablesResponse)(nil),  // 14: longshore.v1.ListJobTablesResponse
-	(*JobTable)(nil),               // 15: longshore.v1.JobTable
-	(*Phase)(nil),                  // 16: longshore.v1.Phase
-	(*Traffic)(nil),                // 17: longshore.v1.Traffic
-	(*GetJobRequest)(nil),          // 18: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),        // 19: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 20: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),      // 21: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),      // 22: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 23: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                  // 24: longshore.v1.Shard
-	(*ListNodesRequest)(nil),       // 25: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 26: longshore.v1.ListNodesResponse
-	(*Node)(nil),                   // 27: longshore.v1.Node
-	(*ChangeTableRequest)(nil),     // 28: longshore.v1.ChangeTableRequest
-	(*ChangeTableResponse)(nil),    // 29: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),      // 30: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),     // 31: longshore.v1.ChangeNodeResponse
-	(*RecoverRequest)(nil),         // 32: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 33: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),          // 34: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 35: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),          // 36: longshore.v1.VerifiedTable
-	(*StatusRequest)(nil),          // 37: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),         // 38: longshore.v1.StatusResponse
-	(*Problem)(nil),                // 39: longshore.v1.Problem
+	(Preference)(0),                // 0: longshore.v1.Preference
+	(Source)(0),                    // 1: longshore.v1.Source
+	(ControlJobRequest_Action)(0),  // 2: longshore.v1.ControlJobRequest.Action
+	(ChangeTableRequest_Action)(0), // 3: longshore.v1.ChangeTableRequest.Action
+	(ChangeNodeRequest_Action)(0),  // 4: longshore.v1.ChangeNodeRequest.Action
+	(*RestoreRequest)(nil),         // 5: longshore.v1.RestoreRequest
+	(*Policy)(nil),                 // 6: longshore.v1.Policy
+	(*RestoreResponse)(nil),        // 7: longshore.v1.RestoreResponse
+	(*Plan)(nil),                   // 8: longshore.v1.Plan
+	(*Balance)(nil),                // 9: longshore.v1.Balance
+	(*BackupRequest)(nil),          // 10: longshore.v1.BackupRequest
+	(*MissingTables)(nil),          // 11: longshore.v1.MissingTables
+	(*Job)(nil),                    // 12: longshore.v1.Job
+	(*Selection)(nil),              // 13: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),   // 14: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),  // 15: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),               // 16: longshore.v1.JobTable
+	(*Phase)(nil),                  // 17: longshore.v1.Phase
+	(*Traffic)(nil),                // 18: longshore.v1.Traffic
+	(*GetJobRequest)(nil),          // 19: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),        // 20: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),       // 21: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),      // 22: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),      // 23: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),     // 24: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                  // 25: longshore.v1.Shard
+	(*ListNodesRequest)(nil),       // 26: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 27: longshore.v1.ListNodesResponse
+	(*Node)(nil),                   // 28: longshore.v1.Node
+	(*ChangeTableRequest)(nil),     // 29: longshore.v1.ChangeTableRequest
+	(*ChangeTableResponse)(nil),    // 30: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),      // 31: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),     // 32: longshore.v1.ChangeNodeResponse
+	(*RecoverRequest)(nil),         // 33: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 34: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),          // 35: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 36: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),          // 37: longshore.v1.VerifiedTable
+	(*StatusRequest)(nil),          // 38: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),         // 39: longshore.v1.StatusResponse
+	(*Problem)(nil),                // 40: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
-	0,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
-	5,  // 1: longshore.v1.RestoreRequest.policy:type_name -> longshore.v1.Policy
-	11, // 2: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
-	7,  // 3: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
-	8,  // 4: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
-	16, // 5: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	17, // 6: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
-	8,  // 7: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	12, // 8: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	10, // 9: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	15, // 10: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	11, // 11: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	1,  // 12: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	24, // 13: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	27, // 14: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	2,  // 15: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	3,  // 16: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	36, // 17: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	39, // 18: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	27, // 19: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	11, // 20: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	11, // 21: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	4,  // 22: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	9,  // 23: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	18, // 24: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	13, // 25: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	19, // 26: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	21, // 27: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	22, // 28: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	25, // 29: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	28, // 30: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	30, // 31: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	32, // 32: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	34, // 33: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	37, // 34: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	6,  // 35: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	11, // 36: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	11, // 37: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	14, // 38: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	20, // 39: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	11, // 40: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	23, // 41: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	26, // 42: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	29, // 43: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	31, // 44: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	33, // 45: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	35, // 46: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	38, // 47: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
+	6,  // 1: longshore.v1.RestoreRequest.policy:type_name -> longshore.v1.Policy
+	0,  // 2: longshore.v1.RestoreRequest.prefer:type_name -> longshore.v1.Preference
+	12, // 3: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
+	8,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
+	9,  // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
+	0,  // 6: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
+	17, // 7: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	18, // 8: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	9,  // 9: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
+	13, // 10: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	11, // 11: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	16, // 12: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	12, // 13: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	2,  // 14: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	0,  // 15: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
+	25, // 16: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	28, // 17: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	3,  // 18: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	4,  // 19: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	37, // 20: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	40, // 21: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	28, // 22: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 23: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 24: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	5,  // 25: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 26: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	19, // 27: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	14, // 28: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	20, // 29: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	22, // 30: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	23, // 31: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	26, // 32: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	29, // 33: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	31, // 34: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	33, // 35: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	35, // 36: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	38, // 37: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	7,  // 38: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 39: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 40: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	15, // 41: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	21, // 42: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 43: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	24, // 44: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	27, // 45: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	30, // 46: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	32, // 47: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	34, // 48: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	36, // 49: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	39, // 50: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	38, // [38:51] is the sub-list for method output_type
+	25, // [25:38] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3508,7 +3606,7 @@ func file_api_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,

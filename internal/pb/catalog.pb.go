@@ -898,8 +898,9 @@ type JobRecord struct {
 	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	State  JobRecord_State        `protobuf:"varint,3,opt,name=state,proto3,enum=longshore.internal.JobRecord_State" json:"state,omitempty"`
 	// An operator has paused the job.
-	Held      bool  `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	RateLimit int64 `protobuf:"varint,5,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	Held      bool           `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	RateLimit int64          `protobuf:"varint,5,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	Prefer    api.Preference `protobuf:"varint,55,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
 	// The coarse plan. With the manifest, it determines every split key.
 	Request      *api.RestoreRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	Digest       []byte              `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -1010,6 +1011,13 @@ func (x *JobRecord) GetRateLimit() int64 {
 		return x.RateLimit
 	}
 	return 0
+}
+
+func (x *JobRecord) GetPrefer() api.Preference {
+	if x != nil {
+		return x.Prefer
+	}
+	return api.Preference(0)
 }
 
 func (x *JobRecord) GetRequest() *api.RestoreRequest {
@@ -2670,6 +2678,7 @@ type ControlJob struct {
 	Job           uint64                       `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Action        api.ControlJobRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=longshore.v1.ControlJobRequest_Action" json:"action,omitempty"`
 	RateLimit     int64                        `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	Prefer        api.Preference               `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2723,6 +2732,13 @@ func (x *ControlJob) GetRateLimit() int64 {
 		return x.RateLimit
 	}
 	return 0
+}
+
+func (x *ControlJob) GetPrefer() api.Preference {
+	if x != nil {
+		return x.Prefer
+	}
+	return api.Preference(0)
 }
 
 type FinishJob struct {
@@ -3410,15 +3426,15 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xd7\n" +
-	"\n" +
+	"\bRENAMING\x10\x05\"\x89\v\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
 	"\x05state\x18\x03 \x01(\x0e2#.longshore.internal.JobRecord.StateR\x05state\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x05 \x01(\x03R\trateLimit\x126\n" +
+	"rate_limit\x18\x05 \x01(\x03R\trateLimit\x120\n" +
+	"\x06prefer\x187 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x126\n" +
 	"\arequest\x18\x06 \x01(\v2\x1c.longshore.v1.RestoreRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12\x18\n" +
 	"\aplanner\x18\b \x01(\rR\aplanner\x12\x1d\n" +
@@ -3569,13 +3585,14 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05Retry\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x04R\x06tables\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"}\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xaf\x01\n" +
 	"\n" +
 	"ControlJob\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x03 \x01(\x03R\trateLimit\"T\n" +
+	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x120\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\"T\n" +
 	"\tFinishJob\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x125\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\".\n" +
@@ -3671,18 +3688,19 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	nil,                               // 37: longshore.internal.Exclude.ReasonsEntry
 	(*Shard)(nil),                     // 38: longshore.internal.Shard
 	(api.Reason)(0),                   // 39: longshore.v1.Reason
-	(*api.RestoreRequest)(nil),        // 40: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 41: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 42: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 43: longshore.v1.Selection
-	(*BackupRecord)(nil),              // 44: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 45: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 46: longshore.v1.Balance
-	(*StepBackup)(nil),                // 47: longshore.internal.StepBackup
-	(*Content)(nil),                   // 48: longshore.internal.Content
-	(*Replica)(nil),                   // 49: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 50: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 51: longshore.v1.ChangeTableRequest
+	(api.Preference)(0),               // 40: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 41: longshore.v1.RestoreRequest
+	(*Totals)(nil),                    // 42: longshore.internal.Totals
+	(*api.Traffic)(nil),               // 43: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 44: longshore.v1.Selection
+	(*BackupRecord)(nil),              // 45: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 46: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 47: longshore.v1.Balance
+	(*StepBackup)(nil),                // 48: longshore.internal.StepBackup
+	(*Content)(nil),                   // 49: longshore.internal.Content
+	(*Replica)(nil),                   // 50: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 51: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 52: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -3697,72 +3715,74 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	0,  // 9: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
 	1,  // 10: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
 	2,  // 11: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	40, // 12: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	41, // 13: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	42, // 14: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	10, // 15: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	43, // 16: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	44, // 17: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	45, // 18: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	42, // 19: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	46, // 20: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	12, // 21: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	7,  // 22: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	15, // 23: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16, // 24: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	17, // 25: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	18, // 26: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	20, // 27: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	21, // 28: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	22, // 29: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	23, // 30: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	24, // 31: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	25, // 32: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	26, // 33: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	27, // 34: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	28, // 35: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	29, // 36: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	32, // 37: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	33, // 38: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	34, // 39: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	35, // 40: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	13, // 41: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	13, // 42: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	13, // 43: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	30, // 44: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	14, // 45: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	31, // 46: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	36, // 47: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	6,  // 48: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	9,  // 49: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	47, // 50: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	13, // 51: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 52: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	9,  // 53: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	8,  // 54: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	19, // 55: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	48, // 56: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	49, // 57: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	41, // 58: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	42, // 59: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	37, // 60: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	13, // 61: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	13, // 62: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	50, // 63: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	10, // 64: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	13, // 65: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	13, // 66: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	13, // 67: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	13, // 68: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	13, // 69: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	13, // 70: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	13, // 71: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	51, // 72: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	40, // 12: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	41, // 13: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	42, // 14: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	43, // 15: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	10, // 16: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	44, // 17: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	45, // 18: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	46, // 19: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	43, // 20: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	47, // 21: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	12, // 22: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	7,  // 23: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	15, // 24: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16, // 25: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	17, // 26: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	18, // 27: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	20, // 28: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	21, // 29: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	22, // 30: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	23, // 31: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	24, // 32: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	25, // 33: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	26, // 34: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	27, // 35: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	28, // 36: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	29, // 37: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	32, // 38: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	33, // 39: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	34, // 40: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	35, // 41: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	13, // 42: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	13, // 43: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	13, // 44: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	30, // 45: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	14, // 46: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	31, // 47: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	36, // 48: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	6,  // 49: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	9,  // 50: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	48, // 51: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	13, // 52: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 53: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	9,  // 54: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	8,  // 55: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	19, // 56: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	49, // 57: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	50, // 58: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	42, // 59: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	43, // 60: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	37, // 61: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	13, // 62: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	13, // 63: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	51, // 64: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	40, // 65: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	10, // 66: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	13, // 67: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	13, // 68: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	13, // 69: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	13, // 70: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	13, // 71: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	13, // 72: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	13, // 73: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	52, // 74: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }

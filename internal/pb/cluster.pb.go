@@ -140,6 +140,68 @@ func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6, 0}
 }
 
+// What has mostly held the node up lately. It is for display only.
+type JobReport_Limit int32
+
+const (
+	JobReport_NONE      JobReport_Limit = 0
+	JobReport_STORE     JobReport_Limit = 1
+	JobReport_PEERS     JobReport_Limit = 2
+	JobReport_LINK      JobReport_Limit = 3
+	JobReport_DISK      JobReport_Limit = 4
+	JobReport_PROCESSOR JobReport_Limit = 5
+	JobReport_CLIENTS   JobReport_Limit = 6
+)
+
+// Enum value maps for JobReport_Limit.
+var (
+	JobReport_Limit_name = map[int32]string{
+		0: "NONE",
+		1: "STORE",
+		2: "PEERS",
+		3: "LINK",
+		4: "DISK",
+		5: "PROCESSOR",
+		6: "CLIENTS",
+	}
+	JobReport_Limit_value = map[string]int32{
+		"NONE":      0,
+		"STORE":     1,
+		"PEERS":     2,
+		"LINK":      3,
+		"DISK":      4,
+		"PROCESSOR": 5,
+		"CLIENTS":   6,
+	}
+)
+
+func (x JobReport_Limit) Enum() *JobReport_Limit {
+	p := new(JobReport_Limit)
+	*p = x
+	return p
+}
+
+func (x JobReport_Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (JobReport_Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_cluster_proto_enumTypes[2].Descriptor()
+}
+
+func (JobReport_Limit) Type() protoreflect.EnumType {
+	return &file_internal_pb_cluster_proto_enumTypes[2]
+}
+
+func (x JobReport_Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use JobReport_Limit.Descriptor instead.
+func (JobReport_Limit) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -879,7 +941,10 @@ type JobReport struct {
 	Waiting bool `protobuf:"varint,20,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Under a rate limit: how many of the bytes left the node expects to copy
 	// from peers. They need no part of the limit.
-	CopyLeft      int64 `protobuf:"varint,21,opt,name=copy_left,json=copyLeft,proto3" json:"copy_left,omitempty"`
+	CopyLeft int64 `protobuf:"varint,21,opt,name=copy_left,json=copyLeft,proto3" json:"copy_left,omitempty"`
+	// The share of the node's speed that the job is giving up for clients.
+	Yielded       float64         `protobuf:"fixed64,50,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	Limit         JobReport_Limit `protobuf:"varint,51,opt,name=limit,proto3,enum=longshore.internal.JobReport_Limit" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +1012,20 @@ func (x *JobReport) GetCopyLeft() int64 {
 		return x.CopyLeft
 	}
 	return 0
+}
+
+func (x *JobReport) GetYielded() float64 {
+	if x != nil {
+		return x.Yielded
+	}
+	return 0
+}
+
+func (x *JobReport) GetLimit() JobReport_Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return JobReport_NONE
 }
 
 type Orders struct {
@@ -1149,7 +1228,8 @@ type JobOrder struct {
 	// share downloads leave the store to those.
 	FirstPending bool `protobuf:"varint,8,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
 	// The SHA-256 of the backup's root. No file counts as damaged unless the store serves that root.
-	Digest []byte `protobuf:"bytes,12,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte         `protobuf:"bytes,12,opt,name=digest,proto3" json:"digest,omitempty"`
+	Prefer api.Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
 	// The job's replicas may fill the disk to space.Emergency, not only to space.Loads.
 	Emergency     bool `protobuf:"varint,30,opt,name=emergency,proto3" json:"emergency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1247,6 +1327,13 @@ func (x *JobOrder) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *JobOrder) GetPrefer() api.Preference {
+	if x != nil {
+		return x.Prefer
+	}
+	return api.Preference(0)
 }
 
 func (x *JobOrder) GetEmergency() bool {
@@ -2035,13 +2122,23 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06middle\x18\x03 \x01(\fR\x06middle\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9f\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcd\x02\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x18\n" +
 	"\awaiting\x18\x14 \x01(\bR\awaiting\x12\x1b\n" +
-	"\tcopy_left\x18\x15 \x01(\x03R\bcopyLeft\"\xd3\x02\n" +
+	"\tcopy_left\x18\x15 \x01(\x03R\bcopyLeft\x12\x18\n" +
+	"\ayielded\x182 \x01(\x01R\ayielded\x129\n" +
+	"\x05limit\x183 \x01(\x0e2#.longshore.internal.JobReport.LimitR\x05limit\"W\n" +
+	"\x05Limit\x12\b\n" +
+	"\x04NONE\x10\x00\x12\t\n" +
+	"\x05STORE\x10\x01\x12\t\n" +
+	"\x05PEERS\x10\x02\x12\b\n" +
+	"\x04LINK\x10\x03\x12\b\n" +
+	"\x04DISK\x10\x04\x12\r\n" +
+	"\tPROCESSOR\x10\x05\x12\v\n" +
+	"\aCLIENTS\x10\x06\"\xd3\x02\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -2057,7 +2154,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"\xb9\x02\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\"\xeb\x02\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -2068,7 +2165,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06policy\x18\x06 \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x1b\n" +
 	"\tread_back\x18\a \x01(\bR\breadBack\x12#\n" +
 	"\rfirst_pending\x18\b \x01(\bR\ffirstPending\x12\x16\n" +
-	"\x06digest\x18\f \x01(\fR\x06digest\x12\x1c\n" +
+	"\x06digest\x18\f \x01(\fR\x06digest\x120\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
 	"\temergency\x18\x1e \x01(\bR\temergency\"\x97\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
@@ -2139,85 +2237,89 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_pb_cluster_proto_rawDescData
 }
 
-var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
-	(*Hello)(nil),                // 2: longshore.internal.Hello
-	(*Report)(nil),               // 3: longshore.internal.Report
-	(*DiskReport)(nil),           // 4: longshore.internal.DiskReport
-	(*ConnectivityRequest)(nil),  // 5: longshore.internal.ConnectivityRequest
-	(*Connectivity)(nil),         // 6: longshore.internal.Connectivity
-	(*BrokenPath)(nil),           // 7: longshore.internal.BrokenPath
-	(*ReplicaReport)(nil),        // 8: longshore.internal.ReplicaReport
-	(*Sizes)(nil),                // 9: longshore.internal.Sizes
-	(*Damage)(nil),               // 10: longshore.internal.Damage
-	(*JobReport)(nil),            // 11: longshore.internal.JobReport
-	(*Orders)(nil),               // 12: longshore.internal.Orders
-	(*Peer)(nil),                 // 13: longshore.internal.Peer
-	(*JobOrder)(nil),             // 14: longshore.internal.JobOrder
-	(*Probe)(nil),                // 15: longshore.internal.Probe
-	(*FileRange)(nil),            // 16: longshore.internal.FileRange
-	(*ProbeResult)(nil),          // 17: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),  // 18: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil), // 19: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),      // 20: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),         // 21: longshore.internal.ManifestPart
-	(*TableFiles)(nil),           // 22: longshore.internal.TableFiles
-	(*File)(nil),                 // 23: longshore.internal.File
-	(*ChecksumRequest)(nil),      // 24: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 25: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 26: longshore.internal.ReplicaSums
-	nil,                          // 27: longshore.internal.ReplicaSums.TablesEntry
-	(*Totals)(nil),               // 28: longshore.internal.Totals
-	(*api.Traffic)(nil),          // 29: longshore.v1.Traffic
-	(*Shard)(nil),                // 30: longshore.internal.Shard
-	(api.Source)(0),              // 31: longshore.v1.Source
-	(*api.Policy)(nil),           // 32: longshore.v1.Policy
+	(JobReport_Limit)(0),         // 2: longshore.internal.JobReport.Limit
+	(*Hello)(nil),                // 3: longshore.internal.Hello
+	(*Report)(nil),               // 4: longshore.internal.Report
+	(*DiskReport)(nil),           // 5: longshore.internal.DiskReport
+	(*ConnectivityRequest)(nil),  // 6: longshore.internal.ConnectivityRequest
+	(*Connectivity)(nil),         // 7: longshore.internal.Connectivity
+	(*BrokenPath)(nil),           // 8: longshore.internal.BrokenPath
+	(*ReplicaReport)(nil),        // 9: longshore.internal.ReplicaReport
+	(*Sizes)(nil),                // 10: longshore.internal.Sizes
+	(*Damage)(nil),               // 11: longshore.internal.Damage
+	(*JobReport)(nil),            // 12: longshore.internal.JobReport
+	(*Orders)(nil),               // 13: longshore.internal.Orders
+	(*Peer)(nil),                 // 14: longshore.internal.Peer
+	(*JobOrder)(nil),             // 15: longshore.internal.JobOrder
+	(*Probe)(nil),                // 16: longshore.internal.Probe
+	(*FileRange)(nil),            // 17: longshore.internal.FileRange
+	(*ProbeResult)(nil),          // 18: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),  // 19: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil), // 20: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),      // 21: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),         // 22: longshore.internal.ManifestPart
+	(*TableFiles)(nil),           // 23: longshore.internal.TableFiles
+	(*File)(nil),                 // 24: longshore.internal.File
+	(*ChecksumRequest)(nil),      // 25: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 26: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 27: longshore.internal.ReplicaSums
+	nil,                          // 28: longshore.internal.ReplicaSums.TablesEntry
+	(*Totals)(nil),               // 29: longshore.internal.Totals
+	(*api.Traffic)(nil),          // 30: longshore.v1.Traffic
+	(*Shard)(nil),                // 31: longshore.internal.Shard
+	(api.Source)(0),              // 32: longshore.v1.Source
+	(*api.Policy)(nil),           // 33: longshore.v1.Policy
+	(api.Preference)(0),          // 34: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	2,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	8,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
-	4,  // 2: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
-	11, // 3: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	17, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	6,  // 5: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
+	3,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
+	9,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	5,  // 2: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
+	12, // 3: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	18, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	7,  // 5: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
 	0,  // 6: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
-	7,  // 7: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
+	8,  // 7: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 8: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	28, // 9: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	10, // 10: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	9,  // 11: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	29, // 12: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	30, // 13: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	13, // 14: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	14, // 15: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	15, // 16: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	31, // 17: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	32, // 18: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	16, // 19: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	22, // 20: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	28, // 21: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	23, // 22: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	26, // 23: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	27, // 24: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	28, // 25: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	3,  // 26: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	20, // 27: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	5,  // 28: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	18, // 29: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	24, // 30: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	12, // 31: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	21, // 32: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	6,  // 33: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	19, // 34: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	25, // 35: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	31, // [31:36] is the sub-list for method output_type
-	26, // [26:31] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 9: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	11, // 10: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	10, // 11: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	30, // 12: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	2,  // 13: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
+	31, // 14: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	14, // 15: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	15, // 16: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	16, // 17: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	32, // 18: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	33, // 19: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	34, // 20: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	17, // 21: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	23, // 22: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	29, // 23: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	24, // 24: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	27, // 25: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	28, // 26: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	29, // 27: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	4,  // 28: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	21, // 29: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	6,  // 30: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	19, // 31: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	25, // 32: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	13, // 33: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	22, // 34: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	7,  // 35: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	20, // 36: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	26, // 37: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	33, // [33:38] is the sub-list for method output_type
+	28, // [28:33] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -2231,7 +2333,7 @@ func file_internal_pb_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
