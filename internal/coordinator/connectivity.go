@@ -10,7 +10,9 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/problems"
 	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/trust"
 	"github.com/longshore-db/longshore/internal/units"
 )
 
@@ -21,8 +23,6 @@ const (
 	// settleTime is how long a node must have been live before a failure to reach it counts. The
 	// others first have to notice that it is back.
 	settleTime = 4 * time.Second
-	// certificateNotice is how long before a certificate expires that is pointed out.
-	certificateNotice = 30 * 24 * time.Hour
 	// mostWarnings bounds each kind of warning in a job. A broken link between zones breaks thousands of paths.
 	mostWarnings = 3
 )
@@ -33,6 +33,8 @@ type reporter struct {
 	*pb.Connectivity
 	session *session // nil for a coordinator
 }
+
+func (r reporter) expires() time.Time { return time.Unix(r.CertificateExpiresUnix, 0).UTC() }
 
 // A brokenPath lies between two live members.
 type brokenPath struct {
@@ -149,29 +151,23 @@ func brokenPaths(reporters []reporter, now time.Time) []brokenPath {
 	return append(cut, relayed...)
 }
 
-// expiringCertificates returns the members whose certificates expire soon or have, and says so in words.
-func expiringCertificates(reporters []reporter, now time.Time) (names []string, words string) {
-	first := now.Add(certificateNotice)
-	for _, r := range reporters {
-		if expires := time.Unix(r.GetCertificateExpiresUnix(), 0); r.Connectivity != nil && expires.Sub(now) < certificateNotice {
-			if names = append(names, r.name); expires.Before(first) {
-				first = expires
-			}
-		}
-	}
-	verb := "expires"
-	if first.Before(now) {
-		verb = "expired"
-	}
-	return names, fmt.Sprintf("the certificate of %s %s at %s, after which no new connection can be made", units.Some(names), verb, first.UTC().Format(time.RFC3339))
+// expiring returns the members whose certificates expire soon or have expired, the earliest first.
+func expiring(reporters []reporter, now time.Time) []reporter {
+	soon := slices.DeleteFunc(slices.Clone(reporters), func(r reporter) bool {
+		return r.Connectivity == nil || r.expires().Sub(now) > trust.ExpiryNotice
+	})
+	slices.SortStableFunc(soon, func(a, b reporter) int { return a.expires().Compare(b.expires()) })
+	return soon
 }
-
-const renewCertificate = "renew it with `longshore cert issue --role node`, and restart the processes one at a time"
 
 // describeNetwork returns the warnings for a job or a dry run.
 func describeNetwork(reporters []reporter, paths []brokenPath, refused []refusedNode, now time.Time) (warnings []string) {
-	if names, words := expiringCertificates(reporters, now); len(names) > 0 {
-		warnings = append(warnings, words+"; "+renewCertificate)
+	if soon := expiring(reporters, now); len(soon) > 0 {
+		var names []string
+		for _, r := range soon {
+			names = append(names, r.name)
+		}
+		warnings = append(warnings, fmt.Sprintf("the certificate of %s %s", units.Some(names), trust.DescribeExpiry(soon[0].expires(), now)))
 	}
 	for _, r := range refused[:min(len(refused), mostWarnings)] {
 		warnings = append(warnings, "a node gets no work: "+r.cause)
@@ -190,6 +186,26 @@ func (l *leader) networkWarnings() []string {
 	defer l.rlock()()
 	reporters, now := l.reporters(), time.Now()
 	return describeNetwork(reporters, brokenPaths(reporters, now), l.network.refusedNodes(), now)
+}
+
+// networkFacts returns what `status` reports of the network. The caller holds the lock.
+func (l *leader) networkFacts() problems.Network {
+	facts := problems.Network{Refused: map[string]string{}, Cut: map[string]string{}, Relayed: map[string]string{}, Expiring: map[string]string{}}
+	for _, r := range l.network.refusedNodes() {
+		facts.Refused[r.hello.Name] = r.cause
+	}
+	reporters, now := l.reporters(), time.Now()
+	for _, p := range brokenPaths(reporters, now) {
+		if name := p.from.name + " to " + p.to.name; p.via == "" {
+			facts.Cut[name] = p.cause
+		} else {
+			facts.Relayed[name] = p.cause + "; through " + p.via
+		}
+	}
+	for _, r := range expiring(reporters, now) {
+		facts.Expiring[r.name] = r.expires().Format(time.RFC3339)
+	}
+	return facts
 }
 
 // recentWarnings returns the warnings as they were a second ago, at no cost.

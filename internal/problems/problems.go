@@ -1,7 +1,7 @@
 // Package problems says what is wrong with a cluster and what to do about it. It is pure, and is
 // the one source of both `longshore status` and the metrics that alerts are built on.
 //
-// To add a kind of problem, add a check to the list in nodes.go, shards.go or jobs.go, and a row to
+// To add a kind of problem, add a check to the list in nodes.go, network.go, shards.go or jobs.go, and a row to
 // docs/status.md.
 package problems
 
@@ -22,7 +22,8 @@ type Facts struct {
 	*health.View
 	Coordinators []*api.Node
 	// Jobs are those that have not ended, and those that have failed and still matter.
-	Jobs []*api.Job
+	Jobs    []*api.Job
+	Network Network
 
 	unhealthy []*pb.Shard
 }
@@ -48,7 +49,7 @@ type check struct {
 func List(f Facts) []*api.Problem {
 	f.unhealthy = f.Unhealthy()
 	var urgent, automatic []*api.Problem
-	for _, c := range slices.Concat(nodeChecks, shardChecks, jobChecks) {
+	for _, c := range slices.Concat(nodeChecks, networkChecks, shardChecks, jobChecks) {
 		if problem := c.run(f); c.automatic {
 			automatic = append(automatic, problem)
 		} else {

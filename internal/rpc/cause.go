@@ -10,6 +10,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/trust"
 )
 
 var (
@@ -22,11 +24,11 @@ var (
 // numbers of our own, so it stays the same for as long as the cause does.
 func (p *Pool) explain(err error) error {
 	if expires := p.folder.Expires; time.Now().After(expires) {
-		return fmt.Errorf("our own certificate expired at %s; %s", expires.UTC().Format(time.RFC3339), renew)
+		return fmt.Errorf("the caller's own certificate %s", trust.DescribeExpiry(expires, time.Now()))
 	}
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
-		return fmt.Errorf("its certificate is valid only from %s to %s; check the clocks, or %s",
-			invalid.Cert.NotBefore.UTC().Format(time.RFC3339), invalid.Cert.NotAfter.UTC().Format(time.RFC3339), renew)
+		return fmt.Errorf("its certificate is valid only from %s to %s; check the clocks, or renew it with `longshore cert issue`",
+			invalid.Cert.NotBefore.UTC().Format(time.RFC3339), invalid.Cert.NotAfter.UTC().Format(time.RFC3339))
 	}
 	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
 		if lookup.IsTimeout {
@@ -45,5 +47,3 @@ func (p *Pool) explain(err error) error {
 	}
 	return err
 }
-
-const renew = "renew it with `longshore cert issue` and restart the process"

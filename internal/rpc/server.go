@@ -28,6 +28,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/limits"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -55,6 +56,7 @@ const (
 // Register services and handlers before calling Serve.
 type Server struct {
 	tls      *tls.Config
+	expires  time.Time // of the certificate
 	log      *slog.Logger
 	grpc     *grpc.Server
 	http     *http.Server
@@ -80,7 +82,7 @@ type Server struct {
 
 // NewServer returns a server with gRPC reflection and health, /healthz, /metrics and /debug/pprof/.
 func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
-	s := &Server{tls: folder.ServerTLS(), log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
+	s := &Server{tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.slots.descriptors = limits.Descriptors
 	s.fromClients, s.fromNodes = newBudget(limits.Memory()), newBudget(limits.Memory())
@@ -194,6 +196,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	// Both return only when Close stops them.
 	s.running.Go(func() { _ = s.grpc.Serve(grpcQueue) })
 	s.running.Go(func() { _ = s.http.Serve(httpQueue) })
+	s.running.Go(s.warnOfExpiry)
 	for {
 		conn, err := listener.Accept()
 		switch {
@@ -207,6 +210,16 @@ func (s *Server) Serve(listener net.Listener) error {
 		default: // Running out of descriptors, for one, passes.
 			s.log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptPause)
+		}
+	}
+}
+
+// warnOfExpiry logs daily once the certificate is about to expire, and at the moment when it does.
+func (s *Server) warnOfExpiry() {
+	for wait := time.Until(s.expires) - trust.ExpiryNotice; parallel.Sleep(s.ctx, wait); {
+		s.log.Warn("this process's certificate " + trust.DescribeExpiry(s.expires, time.Now()))
+		if wait = time.Until(s.expires); wait <= 0 || wait > 24*time.Hour {
+			wait = 24 * time.Hour
 		}
 	}
 }
