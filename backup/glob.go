@@ -129,6 +129,13 @@ func (g Globs) CheckMatched(names iter.Seq[string]) error {
 	return nil
 }
 
+// WildcardUnder reports whether a pattern with a wildcard could match a name that begins with prefix.
+func (g Globs) WildcardUnder(prefix string) bool {
+	return slices.ContainsFunc(g.wild, func(w wildcard) bool {
+		return strings.HasPrefix(w.prefix, prefix) || strings.HasPrefix(prefix, w.prefix)
+	})
+}
+
 // mayMatchBetween reports whether a name from first to last, inclusive, could match.
 func (g Globs) mayMatchBetween(first, last string) bool {
 	if i, _ := slices.BinarySearch(g.patterns, first); i < len(g.patterns) && g.patterns[i] <= last {

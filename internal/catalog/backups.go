@@ -56,7 +56,7 @@ func Littered(job *pb.JobRecord) bool {
 // copies none of them, and may be read while c changes.
 func (c *Catalog) Layout() *Catalog {
 	header := &pb.Header{Revision: c.header.Revision, Renames: c.header.Renames}
-	return &Catalog{header: header, tables: c.tables.Clone(), names: c.names.Clone(), shards: c.shards.Clone()}
+	return &Catalog{header: header, tables: c.tables.Clone(), names: c.names.Clone(), shards: c.shards.Clone(), unlisted: c.jobsWithUnwrittenTables()}
 }
 
 func (c *Catalog) indexBackup(job *pb.JobRecord) {

@@ -68,6 +68,8 @@ type Catalog struct {
 	unfinished map[uint64]*pb.JobRecord // restores
 	backups    map[uint64]*pb.JobRecord // those with work left
 
+	unlisted []unwritten // only in a layout
+
 	watcher Watcher
 	now     int64 // the time of the batch being applied
 }

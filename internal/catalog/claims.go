@@ -58,6 +58,29 @@ func (c *Catalog) CheckUnclaimed(text string) error {
 	return nil
 }
 
+// unwritten describes a job that has yet to write its tables.
+type unwritten struct{ job, prefix string }
+
+func (c *Catalog) jobsWithUnwrittenTables() (jobs []unwritten) {
+	for _, job := range c.unfinished {
+		if job.TablesWritten < job.Tables {
+			jobs = append(jobs, unwritten{job.Id, job.Request.GetPrefix()})
+		}
+	}
+	return jobs
+}
+
+// CheckListed fails if a layout may lack tables that are wanted, because their job has yet to write
+// them. wanted reports whether any name with the given prefix could be.
+func (c *Catalog) CheckListed(wanted func(prefix string) bool) error {
+	for _, u := range c.unlisted {
+		if wanted(u.prefix) {
+			return fmt.Errorf("job %s has yet to list the tables that it restores", u.job)
+		}
+	}
+	return nil
+}
+
 // checkNoJobClaimsAll fails while a job without hashes is writing its tables. Its prefix cannot
 // narrow that, because the logs of releases that had no hashes must replay as they did.
 func (c *Catalog) checkNoJobClaimsAll() error {

@@ -110,6 +110,14 @@ The command first says what may be lost, and asks before it acts. Without a term
 func (a *admin) recoverEverywhere(ctx context.Context, request *api.RecoverRequest) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
+	// The request has no token, so a failure shows that nothing happened only if every try was refused.
+	mayHaveActed := false
+	fail := func(err error) ([]string, error) {
+		if mayHaveActed && !request.DryRun {
+			err = fmt.Errorf("outcome unknown: a coordinator may have done it (see `longshore status`), though: %w", err)
+		}
+		return nil, err
+	}
 	for {
 		replies, errs := make([]*api.RecoverResponse, len(a.coordinators)), make([]error, len(a.coordinators))
 		var group sync.WaitGroup
@@ -117,10 +125,13 @@ func (a *admin) recoverEverywhere(ctx context.Context, request *api.RecoverReque
 			group.Go(func() { replies[i], errs[i] = a.recoverAt(ctx, addr, request) })
 		}
 		group.Wait()
+		mayHaveActed = mayHaveActed || slices.ContainsFunc(errs, func(err error) bool {
+			return api.ReasonOf(err) != api.Reason_REASON_REFUSED && api.ReasonOf(err) != api.Reason_REASON_INVALID
+		})
 		risks, answered := []string{}, false
 		for i, err := range errs {
 			if err != nil && !unavailable(err) {
-				return nil, err
+				return fail(err)
 			}
 			answered = answered || err == nil
 			for _, risk := range replies[i].GetRisks() {
@@ -133,7 +144,7 @@ func (a *admin) recoverEverywhere(ctx context.Context, request *api.RecoverReque
 			return risks, nil
 		}
 		if !parallel.Sleep(ctx, retryPause) {
-			return nil, fmt.Errorf("unavailable: no coordinator could do it; at least one must be running:\n%w", errors.Join(errs...))
+			return fail(fmt.Errorf("unavailable: no coordinator answered; at least one must be running:\n%w", errors.Join(errs...)))
 		}
 	}
 }

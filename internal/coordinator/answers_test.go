@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/cut"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -84,6 +85,19 @@ func TestAnUnfinishedPlanReservesOnlyItsOwnNames(t *testing.T) {
 	}
 	if l.view.MayClaim("f") || !l.view.MayClaim("c") {
 		t.Error("clients are told the wrong names may be restored")
+	}
+}
+
+func TestABackupWaitsForTheNamesOfAnUnfinishedPlan(t *testing.T) {
+	l := newTestLeader(t)
+	open := l.openRestore("stuck", "a")
+	open.GetOpenJob().Job.Request.Prefix = "new/"
+	l.apply(open)
+	for patterns, waits := range map[string]bool{"": true, "*": true, "first new/a*": true, "first": false, "f*": false} {
+		_, err := cut.NewPlan(l.layout(), &api.BackupRequest{Tables: strings.Fields(patterns)})
+		if (err != nil) != waits || waits && !strings.Contains(err.Error(), "job stuck") {
+			t.Errorf("backing up %q gave %v", patterns, err)
+		}
 	}
 }
 

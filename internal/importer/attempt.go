@@ -60,7 +60,7 @@ func (a *attempt) PutNew(ctx context.Context, name string, root io.ReadSeeker) e
 // fail deletes the attempt's objects unless its root may have landed, and returns what to report.
 func (a *attempt) fail(ctx context.Context, cause error) error {
 	if a.rootSent && !errors.Is(cause, backup.ErrExists) {
-		return cause
+		return fmt.Errorf("outcome unknown: %w; if `longshore inspect` finds a backup there, it is whole", cause)
 	}
 	// A winner's sweep can break this attempt's writes, which would hide the real cause.
 	if errors.Is(cause, fs.ErrNotExist) && errors.Is(backup.CheckAbsent(ctx, a), backup.ErrExists) {
