@@ -77,23 +77,31 @@ func (h *history) try(c *cluster, a access) bool {
 	return err == nil
 }
 
-// check drops the open writes that nobody read, which fit at the end of any history.
 func (h *history) check(t *testing.T) {
-	seen, acknowledged := map[string]bool{}, 0
+	acknowledged := 0
 	for _, op := range h.ops {
-		if a := op.Input.(access); !a.write {
-			seen[a.value] = true
-		} else if op.Return != math.MaxInt64 {
+		if op.Input.(access).write && op.Return != math.MaxInt64 {
 			acknowledged++
 		}
 	}
-	ops := slices.DeleteFunc(h.ops, func(op porcupine.Operation) bool {
-		return op.Return == math.MaxInt64 && !seen[op.Input.(access).value]
-	})
-	t.Logf("%d operations, %d acknowledged writes", len(ops), acknowledged)
-	if result := porcupine.CheckOperationsTimeout(registers, ops, patience); result != porcupine.Ok || acknowledged == 0 {
+	t.Logf("%d operations, %d acknowledged writes", len(h.ops), acknowledged)
+	if result := h.judge(); result != porcupine.Ok || acknowledged == 0 {
 		t.Errorf("the history is %v", result)
 	}
+}
+
+// judge drops the open writes that nobody read, which fit at the end of any history.
+func (h *history) judge() porcupine.CheckResult {
+	seen := map[string]bool{}
+	for _, op := range h.ops {
+		if a := op.Input.(access); !a.write {
+			seen[a.value] = true
+		}
+	}
+	h.ops = slices.DeleteFunc(h.ops, func(op porcupine.Operation) bool {
+		return op.Return == math.MaxInt64 && !seen[op.Input.(access).value]
+	})
+	return porcupine.CheckOperationsTimeout(registers, h.ops, patience)
 }
 
 // A nemesis injects any mix of faults, with at most one disk old at a time.

@@ -18,7 +18,7 @@ const forcedTerms = 1 << 20
 // its log becomes committed, and writes that it never received are lost. The other
 // members must never return: together they would be a second group.
 func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
-	logs, err := loadLogs(db, new(budget))
+	logs, err := readLogs(pebbleDisk{db}, new(budget))
 	if err != nil {
 		return Member{}, fmt.Errorf("read the Raft logs: %w", err)
 	}
@@ -35,7 +35,7 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 		return Member{}, fmt.Errorf("group %d is already at gen %d; give a higher one", group, best.record.Roster.Gen)
 	}
 	self := best.makeSoleMember(gen)
-	return self, catch(func() { write(db, pebble.Sync, best.putRecord) })
+	return self, catch(func() { commit(pebbleDisk{db}, pebble.Sync, best.putRecord) })
 }
 
 // whole reports whether the log belongs to a member that has data.

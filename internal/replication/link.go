@@ -66,15 +66,9 @@ func (p *peer) runLink(first bool) error {
 	if err != nil {
 		return err
 	}
-	opening := p.frame(nil)
-	opening.From, opening.To, opening.Incarnation = h.config.Name, p.node, h.incarnation
-	opening.FromAddress = h.config.Address
-	if err := stream.Send(opening); err != nil {
+	if err := p.open(stream, first); err != nil {
 		return err
 	}
-	p.mu.Lock()
-	p.judgeLocked(!first, false)
-	p.mu.Unlock()
 	for {
 		if err := p.sendQueue(stream); err != nil {
 			return err
@@ -85,6 +79,21 @@ func (p *peer) runLink(first bool) error {
 			return stream.Context().Err()
 		}
 	}
+}
+
+// open sends a link's first frame. Whatever an earlier link held may have been lost.
+func (p *peer) open(stream wire.Raft_LinkClient, first bool) error {
+	h := p.host
+	opening := p.frame(nil)
+	opening.From, opening.To, opening.Incarnation = h.config.Name, p.node, h.incarnation
+	opening.FromAddress = h.config.Address
+	if err := stream.Send(opening); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.judgeLocked(!first, false)
+	return nil
 }
 
 // sendQueue sends all that is queued, packed into frames, or else a beat if one is due.

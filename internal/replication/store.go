@@ -66,14 +66,6 @@ func encode(m proto.Message) []byte {
 	return data
 }
 
-func loadLogs(db *pebble.DB, cache *budget) ([]*raftLog, error) {
-	return readLogs(pebbleDisk{db}, cache)
-}
-
-func write(db *pebble.DB, options *pebble.WriteOptions, fill func(*pebble.Batch)) {
-	commit(pebbleDisk{db}, options, fill)
-}
-
 // readLogs reads every stored replica. Damage breaks only the replica that has it.
 func readLogs(d disk, cache *budget) ([]*raftLog, error) {
 	var logs []*raftLog

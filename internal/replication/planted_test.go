@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var plantedSeeds = flag.String("planted-seeds", "", "run TestPlantedBugs, with this many seeds for each bug")
+
+// A plantedBug replaces one piece of a source file.
+type plantedBug struct{ name, file, right, wrong string }
+
+var plantedBugs = []plantedBug{
+	{"no recovery on reopening", "replica.go", "case voter && how.fresh:", "case voter:"},
+	{"no floor", "recovery.go", "return v.complete && !p.before(v.floor)", "return v.complete"},
+	{"a joiner trusts any promotion", "olddisk.go", "case e.Promoted == r.run:", "case e.Promoted != asLearner:"},
+	{"log writes not synced", "ready.go", "r.write(pebble.Sync,", "r.write(pebble.NoSync,"},
+	{"applied index recorded without syncing the data", "checkpoint.go", "err := h.config.SyncData()", "err := error(nil)"},
+	{"a child never recovers", "apply.go", "fresh := r.heard.before(at)", "fresh := true"},
+	{"the highest term not adopted", "olddisk.go", "max(hard.term, r.verdict.term), r.id", "hard.term, r.id"},
+	{
+		"reads not confirmed", "requests.go", "r.node.ReadIndex(bigEndian.AppendUint64(nil, batch.number))",
+		"batch.index = r.log.applied; r.finishReads(nil)",
+	},
+}
+
+func (b plantedBug) source(t *testing.T) string {
+	source, err := os.ReadFile(b.file)
+	if err != nil || strings.Count(string(source), b.right) != 1 {
+		t.Fatalf("to plant %q, %s must hold %q once (%v)", b.name, b.file, b.right, err)
+	}
+	return strings.Replace(string(source), b.right, b.wrong, 1)
+}
+
+// TestPlantedBugs shows that the simulation notices each bug. It builds the package once for each,
+// so without its flag it only checks that the bugs can still be planted.
+func TestPlantedBugs(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			source, dir := bug.source(t), t.TempDir()
+			if *plantedSeeds == "" {
+				return
+			}
+			planted, overlay := filepath.Join(dir, bug.file), filepath.Join(dir, "overlay.json")
+			replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{bug.file: planted}})
+			must(os.WriteFile(planted, []byte(source), 0o600))
+			must(os.WriteFile(overlay, replacements, 0o600))
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSimulation$", ".", "-sim-seeds", *plantedSeeds).CombinedOutput()
+			caught := regexp.MustCompile(`[1-9]\d* of \d+ seeds failed`).Find(output)
+			if caught == nil {
+				t.Fatalf("the simulation did not notice it:\n%s", output)
+			}
+			t.Logf("%s; %s", caught, regexp.MustCompile(`replay with .{0,130}`).Find(output))
+		})
+	}
+}

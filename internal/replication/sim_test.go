@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSimSeed = flag.Uint64("sim-seed", 1, "the first seed of TestSimulation")
+	simSeeds     = flag.Uint64("sim-seeds", 200, "how many seeds TestSimulation runs; with 1 it prints every step")
+)
+
+// simulate runs one seed, and returns why it failed, or "".
+func simulate(seed uint64, trace io.Writer) (w *world, failure string) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case simFailure:
+			failure = string(p)
+		default:
+			failure = fmt.Sprintf("panic: %v\n%s", p, debug.Stack())
+		}
+	}()
+	w = newWorld(seed, trace)
+	w.play()
+	return w, ""
+}
+
+// TestSimulation runs the real replication code through crashes, lost writes, rollbacks,
+// partitions, moves, splits, merges and snapshots. It checks that no term has two leaders, that
+// replicas apply the same commands, that the history is linearizable, and that every group recovers.
+func TestSimulation(t *testing.T) {
+	const shown, enough = 5, 20 // failures
+	var trace io.Writer
+	if *simSeeds == 1 {
+		trace = t.Output()
+	}
+	var (
+		next    atomic.Uint64
+		workers sync.WaitGroup
+		mu      sync.Mutex
+		total   simCounts
+		failed  []uint64
+		ran     int
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1); n <= *simSeeds; n = next.Add(1) {
+				seed := *firstSimSeed + n - 1
+				w, failure := simulate(seed, trace)
+				mu.Lock()
+				if total.add(w.counts); failure != "" {
+					if failed = append(failed, seed); len(failed) <= shown {
+						t.Errorf("replay with -sim-seed %d -sim-seeds 1: %s", seed, failure)
+					}
+				}
+				if ran++; len(failed) == enough {
+					next.Store(*simSeeds)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d of %d seeds failed %v; %+v", len(failed), ran, failed, total)
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	digests := map[uint64]bool{}
+	for seed := range uint64(20) {
+		first, _ := simulate(seed, nil)
+		second, _ := simulate(seed, io.Discard)
+		if first.digest != second.digest || first.counts != second.counts || digests[first.digest] {
+			t.Errorf("seed %d gave %x %+v, and then %x %+v", seed, first.digest, first.counts, second.digest, second.counts)
+		}
+		digests[first.digest] = true
+	}
+}
