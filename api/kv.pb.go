@@ -43,6 +43,8 @@ const (
 	Reason_REASON_NO_SUCH_JOB Reason = 10
 	// Nothing was done: the disks that hold the key are too full for a put. Gets and deletes still work.
 	Reason_REASON_DISK_FULL Reason = 20
+	// A table that was waited for will not become ready without an operator.
+	Reason_REASON_RESTORE_FAILED Reason = 30
 )
 
 // Enum value maps for Reason.
@@ -60,6 +62,7 @@ var (
 		9:  "REASON_REFUSED",
 		10: "REASON_NO_SUCH_JOB",
 		20: "REASON_DISK_FULL",
+		30: "REASON_RESTORE_FAILED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -74,6 +77,7 @@ var (
 		"REASON_REFUSED":         9,
 		"REASON_NO_SUCH_JOB":     10,
 		"REASON_DISK_FULL":       20,
+		"REASON_RESTORE_FAILED":  30,
 	}
 )
 
@@ -111,7 +115,9 @@ type Failure struct {
 	// With NOT_LEADER, the address to try next, if one is known.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// With BEING_RESTORED, about how long until the table opens. Zero if that is not known.
-	SecondsLeft   float64 `protobuf:"fixed64,10,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	SecondsLeft float64 `protobuf:"fixed64,10,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	// With UNAVAILABLE from a server that is too busy: do not call it again sooner than this.
+	RetryAfterMs  uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +169,13 @@ func (x *Failure) GetLeader() string {
 func (x *Failure) GetSecondsLeft() float64 {
 	if x != nil {
 		return x.SecondsLeft
+	}
+	return 0
+}
+
+func (x *Failure) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
 	}
 	return 0
 }
@@ -1107,16 +1120,188 @@ func (x *Table) GetSecondsLeft() float64 {
 	return 0
 }
 
+type WaitTablesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Globs; at least one.
+	Patterns      []string `protobuf:"bytes,1,rep,name=patterns,proto3" json:"patterns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitTablesRequest) Reset() {
+	*x = WaitTablesRequest{}
+	mi := &file_api_kv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitTablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitTablesRequest) ProtoMessage() {}
+
+func (x *WaitTablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitTablesRequest.ProtoReflect.Descriptor instead.
+func (*WaitTablesRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WaitTablesRequest) GetPatterns() []string {
+	if x != nil {
+		return x.Patterns
+	}
+	return nil
+}
+
+type WaitTablesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many tables match.
+	Tables        int64 `protobuf:"varint,1,opt,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitTablesResponse) Reset() {
+	*x = WaitTablesResponse{}
+	mi := &file_api_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitTablesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitTablesResponse) ProtoMessage() {}
+
+func (x *WaitTablesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitTablesResponse.ProtoReflect.Descriptor instead.
+func (*WaitTablesResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WaitTablesResponse) GetTables() int64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+type ListServersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListServersRequest) Reset() {
+	*x = ListServersRequest{}
+	mi := &file_api_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListServersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListServersRequest) ProtoMessage() {}
+
+func (x *ListServersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListServersRequest.ProtoReflect.Descriptor instead.
+func (*ListServersRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{18}
+}
+
+type ListServersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In random order.
+	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListServersResponse) Reset() {
+	*x = ListServersResponse{}
+	mi := &file_api_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListServersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListServersResponse) ProtoMessage() {}
+
+func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListServersResponse.ProtoReflect.Descriptor instead.
+func (*ListServersResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListServersResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 var File_api_kv_proto protoreflect.FileDescriptor
 
 const file_api_kv_proto_rawDesc = "" +
 	"\n" +
-	"\fapi/kv.proto\x12\flongshore.v1\"r\n" +
+	"\fapi/kv.proto\x12\flongshore.v1\"\x98\x01\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12!\n" +
 	"\fseconds_left\x18\n" +
-	" \x01(\x01R\vsecondsLeft\"L\n" +
+	" \x01(\x01R\vsecondsLeft\x12$\n" +
+	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"L\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
@@ -1181,7 +1366,14 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12\x18\n" +
 	"\acreated\x18\b \x01(\bR\acreated\x12!\n" +
 	"\fseconds_left\x18\n" +
-	" \x01(\x01R\vsecondsLeft*\xa5\x02\n" +
+	" \x01(\x01R\vsecondsLeft\"/\n" +
+	"\x11WaitTablesRequest\x12\x1a\n" +
+	"\bpatterns\x18\x01 \x03(\tR\bpatterns\",\n" +
+	"\x12WaitTablesResponse\x12\x16\n" +
+	"\x06tables\x18\x01 \x01(\x03R\x06tables\"\x14\n" +
+	"\x12ListServersRequest\"3\n" +
+	"\x13ListServersResponse\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses*\xc0\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_SUCH_KEY\x10\x01\x12\x18\n" +
@@ -1195,16 +1387,20 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x0eREASON_REFUSED\x10\t\x12\x16\n" +
 	"\x12REASON_NO_SUCH_JOB\x10\n" +
 	"\x12\x14\n" +
-	"\x10REASON_DISK_FULL\x10\x142\x80\x02\n" +
+	"\x10REASON_DISK_FULL\x10\x14\x12\x19\n" +
+	"\x15REASON_RESTORE_FAILED\x10\x1e2\x80\x02\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.longshore.v1.GetRequest\x1a\x19.longshore.v1.GetResponse\x12:\n" +
 	"\x03Put\x12\x18.longshore.v1.PutRequest\x1a\x19.longshore.v1.PutResponse\x12C\n" +
 	"\x06Delete\x12\x1b.longshore.v1.DeleteRequest\x1a\x1c.longshore.v1.DeleteResponse\x12=\n" +
-	"\x04Scan\x12\x19.longshore.v1.ScanRequest\x1a\x1a.longshore.v1.ScanResponse2\xa3\x01\n" +
+	"\x04Scan\x12\x19.longshore.v1.ScanRequest\x1a\x1a.longshore.v1.ScanResponse2\xc8\x02\n" +
 	"\tDirectory\x12C\n" +
 	"\x06Locate\x12\x1b.longshore.v1.LocateRequest\x1a\x1c.longshore.v1.LocateResponse\x12Q\n" +
 	"\n" +
-	"ListTables\x12\x1f.longshore.v1.ListTablesRequest\x1a .longshore.v1.ListTablesResponse0\x01B'Z%github.com/longshore-db/longshore/apib\x06proto3"
+	"ListTables\x12\x1f.longshore.v1.ListTablesRequest\x1a .longshore.v1.ListTablesResponse0\x01\x12O\n" +
+	"\n" +
+	"WaitTables\x12\x1f.longshore.v1.WaitTablesRequest\x1a .longshore.v1.WaitTablesResponse\x12R\n" +
+	"\vListServers\x12 .longshore.v1.ListServersRequest\x1a!.longshore.v1.ListServersResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
 
 var (
 	file_api_kv_proto_rawDescOnce sync.Once
@@ -1219,25 +1415,29 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_kv_proto_goTypes = []any{
-	(Reason)(0),                // 0: longshore.v1.Reason
-	(*Failure)(nil),            // 1: longshore.v1.Failure
-	(*GetRequest)(nil),         // 2: longshore.v1.GetRequest
-	(*GetResponse)(nil),        // 3: longshore.v1.GetResponse
-	(*PutRequest)(nil),         // 4: longshore.v1.PutRequest
-	(*PutResponse)(nil),        // 5: longshore.v1.PutResponse
-	(*DeleteRequest)(nil),      // 6: longshore.v1.DeleteRequest
-	(*DeleteResponse)(nil),     // 7: longshore.v1.DeleteResponse
-	(*ScanRequest)(nil),        // 8: longshore.v1.ScanRequest
-	(*Pair)(nil),               // 9: longshore.v1.Pair
-	(*ScanResponse)(nil),       // 10: longshore.v1.ScanResponse
-	(*LocateRequest)(nil),      // 11: longshore.v1.LocateRequest
-	(*LocateResponse)(nil),     // 12: longshore.v1.LocateResponse
-	(*Route)(nil),              // 13: longshore.v1.Route
-	(*ListTablesRequest)(nil),  // 14: longshore.v1.ListTablesRequest
-	(*ListTablesResponse)(nil), // 15: longshore.v1.ListTablesResponse
-	(*Table)(nil),              // 16: longshore.v1.Table
+	(Reason)(0),                 // 0: longshore.v1.Reason
+	(*Failure)(nil),             // 1: longshore.v1.Failure
+	(*GetRequest)(nil),          // 2: longshore.v1.GetRequest
+	(*GetResponse)(nil),         // 3: longshore.v1.GetResponse
+	(*PutRequest)(nil),          // 4: longshore.v1.PutRequest
+	(*PutResponse)(nil),         // 5: longshore.v1.PutResponse
+	(*DeleteRequest)(nil),       // 6: longshore.v1.DeleteRequest
+	(*DeleteResponse)(nil),      // 7: longshore.v1.DeleteResponse
+	(*ScanRequest)(nil),         // 8: longshore.v1.ScanRequest
+	(*Pair)(nil),                // 9: longshore.v1.Pair
+	(*ScanResponse)(nil),        // 10: longshore.v1.ScanResponse
+	(*LocateRequest)(nil),       // 11: longshore.v1.LocateRequest
+	(*LocateResponse)(nil),      // 12: longshore.v1.LocateResponse
+	(*Route)(nil),               // 13: longshore.v1.Route
+	(*ListTablesRequest)(nil),   // 14: longshore.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),  // 15: longshore.v1.ListTablesResponse
+	(*Table)(nil),               // 16: longshore.v1.Table
+	(*WaitTablesRequest)(nil),   // 17: longshore.v1.WaitTablesRequest
+	(*WaitTablesResponse)(nil),  // 18: longshore.v1.WaitTablesResponse
+	(*ListServersRequest)(nil),  // 19: longshore.v1.ListServersRequest
+	(*ListServersResponse)(nil), // 20: longshore.v1.ListServersResponse
 }
 var file_api_kv_proto_depIdxs = []int32{
 	0,  // 0: longshore.v1.Failure.reason:type_name -> longshore.v1.Reason
@@ -1250,14 +1450,18 @@ var file_api_kv_proto_depIdxs = []int32{
 	8,  // 7: longshore.v1.KV.Scan:input_type -> longshore.v1.ScanRequest
 	11, // 8: longshore.v1.Directory.Locate:input_type -> longshore.v1.LocateRequest
 	14, // 9: longshore.v1.Directory.ListTables:input_type -> longshore.v1.ListTablesRequest
-	3,  // 10: longshore.v1.KV.Get:output_type -> longshore.v1.GetResponse
-	5,  // 11: longshore.v1.KV.Put:output_type -> longshore.v1.PutResponse
-	7,  // 12: longshore.v1.KV.Delete:output_type -> longshore.v1.DeleteResponse
-	10, // 13: longshore.v1.KV.Scan:output_type -> longshore.v1.ScanResponse
-	12, // 14: longshore.v1.Directory.Locate:output_type -> longshore.v1.LocateResponse
-	15, // 15: longshore.v1.Directory.ListTables:output_type -> longshore.v1.ListTablesResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
+	17, // 10: longshore.v1.Directory.WaitTables:input_type -> longshore.v1.WaitTablesRequest
+	19, // 11: longshore.v1.Directory.ListServers:input_type -> longshore.v1.ListServersRequest
+	3,  // 12: longshore.v1.KV.Get:output_type -> longshore.v1.GetResponse
+	5,  // 13: longshore.v1.KV.Put:output_type -> longshore.v1.PutResponse
+	7,  // 14: longshore.v1.KV.Delete:output_type -> longshore.v1.DeleteResponse
+	10, // 15: longshore.v1.KV.Scan:output_type -> longshore.v1.ScanResponse
+	12, // 16: longshore.v1.Directory.Locate:output_type -> longshore.v1.LocateResponse
+	15, // 17: longshore.v1.Directory.ListTables:output_type -> longshore.v1.ListTablesResponse
+	18, // 18: longshore.v1.Directory.WaitTables:output_type -> longshore.v1.WaitTablesResponse
+	20, // 19: longshore.v1.Directory.ListServers:output_type -> longshore.v1.ListServersResponse
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1274,7 +1478,7 @@ func file_api_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

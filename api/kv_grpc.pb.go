@@ -243,20 +243,29 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Directory_Locate_FullMethodName     = "/longshore.v1.Directory/Locate"
-	Directory_ListTables_FullMethodName = "/longshore.v1.Directory/ListTables"
+	Directory_Locate_FullMethodName      = "/longshore.v1.Directory/Locate"
+	Directory_ListTables_FullMethodName  = "/longshore.v1.Directory/ListTables"
+	Directory_WaitTables_FullMethodName  = "/longshore.v1.Directory/WaitTables"
+	Directory_ListServers_FullMethodName = "/longshore.v1.Directory/ListServers"
 )
 
 // DirectoryClient is the client API for Directory service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Directory finds tables. The leading coordinator serves it.
+// Directory finds tables. Every node serves it, and so does the leading coordinator.
+// A server that has too many calls refuses some, with UNAVAILABLE and a time to retry.
 type DirectoryClient interface {
 	// Locate fails unless the table is ready. Its answer is linearizable.
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	// ListTables streams tables in name order.
 	ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTablesResponse], error)
+	// WaitTables returns once each pattern matches a table, and all that match are ready.
+	// No node says "being restored" of them afterwards. It fails with RESTORE_FAILED if
+	// one of them fails or its restore is cancelled. After UNAVAILABLE, call another node.
+	WaitTables(ctx context.Context, in *WaitTablesRequest, opts ...grpc.CallOption) (*WaitTablesResponse, error)
+	// ListServers names a few live nodes to send waits, listings and repeated look-ups to.
+	ListServers(ctx context.Context, in *ListServersRequest, opts ...grpc.CallOption) (*ListServersResponse, error)
 }
 
 type directoryClient struct {
@@ -296,16 +305,43 @@ func (c *directoryClient) ListTables(ctx context.Context, in *ListTablesRequest,
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Directory_ListTablesClient = grpc.ServerStreamingClient[ListTablesResponse]
 
+func (c *directoryClient) WaitTables(ctx context.Context, in *WaitTablesRequest, opts ...grpc.CallOption) (*WaitTablesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitTablesResponse)
+	err := c.cc.Invoke(ctx, Directory_WaitTables_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *directoryClient) ListServers(ctx context.Context, in *ListServersRequest, opts ...grpc.CallOption) (*ListServersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListServersResponse)
+	err := c.cc.Invoke(ctx, Directory_ListServers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DirectoryServer is the server API for Directory service.
 // All implementations must embed UnimplementedDirectoryServer
 // for forward compatibility.
 //
-// Directory finds tables. The leading coordinator serves it.
+// Directory finds tables. Every node serves it, and so does the leading coordinator.
+// A server that has too many calls refuses some, with UNAVAILABLE and a time to retry.
 type DirectoryServer interface {
 	// Locate fails unless the table is ready. Its answer is linearizable.
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
 	// ListTables streams tables in name order.
 	ListTables(*ListTablesRequest, grpc.ServerStreamingServer[ListTablesResponse]) error
+	// WaitTables returns once each pattern matches a table, and all that match are ready.
+	// No node says "being restored" of them afterwards. It fails with RESTORE_FAILED if
+	// one of them fails or its restore is cancelled. After UNAVAILABLE, call another node.
+	WaitTables(context.Context, *WaitTablesRequest) (*WaitTablesResponse, error)
+	// ListServers names a few live nodes to send waits, listings and repeated look-ups to.
+	ListServers(context.Context, *ListServersRequest) (*ListServersResponse, error)
 	mustEmbedUnimplementedDirectoryServer()
 }
 
@@ -321,6 +357,12 @@ func (UnimplementedDirectoryServer) Locate(context.Context, *LocateRequest) (*Lo
 }
 func (UnimplementedDirectoryServer) ListTables(*ListTablesRequest, grpc.ServerStreamingServer[ListTablesResponse]) error {
 	return status.Error(codes.Unimplemented, "method ListTables not implemented")
+}
+func (UnimplementedDirectoryServer) WaitTables(context.Context, *WaitTablesRequest) (*WaitTablesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitTables not implemented")
+}
+func (UnimplementedDirectoryServer) ListServers(context.Context, *ListServersRequest) (*ListServersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListServers not implemented")
 }
 func (UnimplementedDirectoryServer) mustEmbedUnimplementedDirectoryServer() {}
 func (UnimplementedDirectoryServer) testEmbeddedByValue()                   {}
@@ -372,6 +414,42 @@ func _Directory_ListTables_Handler(srv interface{}, stream grpc.ServerStream) er
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Directory_ListTablesServer = grpc.ServerStreamingServer[ListTablesResponse]
 
+func _Directory_WaitTables_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitTablesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServer).WaitTables(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Directory_WaitTables_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServer).WaitTables(ctx, req.(*WaitTablesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Directory_ListServers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListServersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServer).ListServers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Directory_ListServers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServer).ListServers(ctx, req.(*ListServersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Directory_ServiceDesc is the grpc.ServiceDesc for Directory service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -382,6 +460,14 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Locate",
 			Handler:    _Directory_Locate_Handler,
+		},
+		{
+			MethodName: "WaitTables",
+			Handler:    _Directory_WaitTables_Handler,
+		},
+		{
+			MethodName: "ListServers",
+			Handler:    _Directory_ListServers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
