@@ -31,6 +31,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Zones before evenness, and room as a share of the disk](zones.md)
 - [Making a refusal final](final-refusals.md)
 - [Old disks](old-disks.md)
+- [Full, frozen and damaged disks](full-disks.md)
 - [Holes in a database](holes.md)
 - [Finding and repairing damage that nobody reads](damage-at-rest.md)
 - [Idle groups](idle-groups.md)
