@@ -126,8 +126,11 @@ const (
 	ControlJobRequest_ACTION_RESUME      ControlJobRequest_Action = 2
 	ControlJobRequest_ACTION_CANCEL      ControlJobRequest_Action = 3
 	ControlJobRequest_ACTION_LIMIT       ControlJobRequest_Action = 4
-	ControlJobRequest_ACTION_FIRST       ControlJobRequest_Action = 5
-	ControlJobRequest_ACTION_PREFER      ControlJobRequest_Action = 10
+	// Ranks the patterns in `first` ahead of all others.
+	ControlJobRequest_ACTION_FIRST ControlJobRequest_Action = 5
+	// Takes back the ranks of the patterns in `first`.
+	ControlJobRequest_ACTION_UNDO_FIRST ControlJobRequest_Action = 20
+	ControlJobRequest_ACTION_PREFER     ControlJobRequest_Action = 10
 )
 
 // Enum value maps for ControlJobRequest_Action.
@@ -139,6 +142,7 @@ var (
 		3:  "ACTION_CANCEL",
 		4:  "ACTION_LIMIT",
 		5:  "ACTION_FIRST",
+		20: "ACTION_UNDO_FIRST",
 		10: "ACTION_PREFER",
 	}
 	ControlJobRequest_Action_value = map[string]int32{
@@ -148,6 +152,7 @@ var (
 		"ACTION_CANCEL":      3,
 		"ACTION_LIMIT":       4,
 		"ACTION_FIRST":       5,
+		"ACTION_UNDO_FIRST":  20,
 		"ACTION_PREFER":      10,
 	}
 )
@@ -176,7 +181,7 @@ func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlJobRequest_Action.Descriptor instead.
 func (ControlJobRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type ChangeTableRequest_Action int32
@@ -228,7 +233,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -277,7 +282,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type RestoreRequest struct {
@@ -287,8 +292,9 @@ type RestoreRequest struct {
 	Id      string   `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Tables  []string `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	Exclude []string `protobuf:"bytes,4,rep,name=exclude,proto3" json:"exclude,omitempty"`
-	First   []string `protobuf:"bytes,5,rep,name=first,proto3" json:"first,omitempty"`
-	Prefix  string   `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Globs for the tables to load before the others, the most urgent first.
+	First  []string `protobuf:"bytes,5,rep,name=first,proto3" json:"first,omitempty"`
+	Prefix string   `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Zero chooses a size.
 	ShardSize int64 `protobuf:"varint,7,opt,name=shard_size,json=shardSize,proto3" json:"shard_size,omitempty"`
 	// Bytes a second from the store, for the whole cluster. Zero is no limit.
@@ -298,6 +304,8 @@ type RestoreRequest struct {
 	Policy    *Policy `protobuf:"bytes,11,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Random for each command. A repeat finds its job even if that has ended.
 	Token uint64 `protobuf:"fixed64,12,opt,name=token,proto3" json:"token,omitempty"`
+	// Tables whose names in the backup agree up to the first of this separator open at one moment.
+	GroupBy string `protobuf:"bytes,60,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	// Let this restore fill disks to 93% of their size, not only to 85%. A repeat may set it for a running job.
 	Emergency     bool       `protobuf:"varint,40,opt,name=emergency,proto3" json:"emergency,omitempty"`
 	Prefer        Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
@@ -417,6 +425,13 @@ func (x *RestoreRequest) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *RestoreRequest) GetGroupBy() string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return ""
 }
 
 func (x *RestoreRequest) GetEmergency() bool {
@@ -1022,6 +1037,12 @@ type Job struct {
 	Selection *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
 	// Only in the answer to Restore or Backup: the job had ended before this command, which did nothing.
 	Repeated bool `protobuf:"varint,63,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// For a restore with `group_by`. A group is done or has failed when all its tables are or have.
+	Groups       int64 `protobuf:"varint,65,opt,name=groups,proto3" json:"groups,omitempty"`
+	GroupsDone   int64 `protobuf:"varint,66,opt,name=groups_done,json=groupsDone,proto3" json:"groups_done,omitempty"`
+	GroupsFailed int64 `protobuf:"varint,67,opt,name=groups_failed,json=groupsFailed,proto3" json:"groups_failed,omitempty"`
+	// For a restore: the operator's priorities, the most urgent first.
+	Ranks []*Rank `protobuf:"bytes,68,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	// For a backup: selected tables that it lacks, because they were not restored yet.
 	TablesLeftOut int64 `protobuf:"varint,40,opt,name=tables_left_out,json=tablesLeftOut,proto3" json:"tables_left_out,omitempty"`
 	// Set if the backup that the job writes or restores is partial.
@@ -1307,6 +1328,34 @@ func (x *Job) GetRepeated() bool {
 	return false
 }
 
+func (x *Job) GetGroups() int64 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *Job) GetGroupsDone() int64 {
+	if x != nil {
+		return x.GroupsDone
+	}
+	return 0
+}
+
+func (x *Job) GetGroupsFailed() int64 {
+	if x != nil {
+		return x.GroupsFailed
+	}
+	return 0
+}
+
+func (x *Job) GetRanks() []*Rank {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
 func (x *Job) GetTablesLeftOut() int64 {
 	if x != nil {
 		return x.TablesLeftOut
@@ -1328,6 +1377,60 @@ func (x *Job) GetDoubledUp() int64 {
 	return 0
 }
 
+// Rank is one level of priority in a restore.
+type Rank struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Patterns []string               `protobuf:"bytes,1,rep,name=patterns,proto3" json:"patterns,omitempty"`
+	// It came with the request, so it matches names in the backup. A later one also matches names with the prefix.
+	FromStart     bool `protobuf:"varint,2,opt,name=from_start,json=fromStart,proto3" json:"from_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rank) Reset() {
+	*x = Rank{}
+	mi := &file_api_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rank) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rank) ProtoMessage() {}
+
+func (x *Rank) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rank.ProtoReflect.Descriptor instead.
+func (*Rank) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Rank) GetPatterns() []string {
+	if x != nil {
+		return x.Patterns
+	}
+	return nil
+}
+
+func (x *Rank) GetFromStart() bool {
+	if x != nil {
+		return x.FromStart
+	}
+	return false
+}
+
 // Selection says which tables of a backup a restore takes, and which it leaves out.
 type Selection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1342,13 +1445,15 @@ type Selection struct {
 	// Other tables that match one of `exclude`, and the first 100 of their names.
 	Excluded      int64    `protobuf:"varint,6,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	ExcludedNames []string `protobuf:"bytes,7,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
+	// As in the request.
+	GroupBy       string `protobuf:"bytes,8,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1465,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1478,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Selection) GetTables() []string {
@@ -1425,6 +1530,13 @@ func (x *Selection) GetExcludedNames() []string {
 	return nil
 }
 
+func (x *Selection) GetGroupBy() string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return ""
+}
+
 type ListJobTablesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1434,7 +1546,7 @@ type ListJobTablesRequest struct {
 
 func (x *ListJobTablesRequest) Reset() {
 	*x = ListJobTablesRequest{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1558,7 @@ func (x *ListJobTablesRequest) String() string {
 func (*ListJobTablesRequest) ProtoMessage() {}
 
 func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1571,7 @@ func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListJobTablesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListJobTablesRequest) GetId() string {
@@ -1478,7 +1590,7 @@ type ListJobTablesResponse struct {
 
 func (x *ListJobTablesResponse) Reset() {
 	*x = ListJobTablesResponse{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1602,7 @@ func (x *ListJobTablesResponse) String() string {
 func (*ListJobTablesResponse) ProtoMessage() {}
 
 func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1615,7 @@ func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListJobTablesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListJobTablesResponse) GetTables() []*JobTable {
@@ -1537,7 +1649,7 @@ type JobTable struct {
 
 func (x *JobTable) Reset() {
 	*x = JobTable{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1661,7 @@ func (x *JobTable) String() string {
 func (*JobTable) ProtoMessage() {}
 
 func (x *JobTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1674,7 @@ func (x *JobTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobTable.ProtoReflect.Descriptor instead.
 func (*JobTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobTable) GetName() string {
@@ -1631,7 +1743,7 @@ type Phase struct {
 
 func (x *Phase) Reset() {
 	*x = Phase{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1755,7 @@ func (x *Phase) String() string {
 func (*Phase) ProtoMessage() {}
 
 func (x *Phase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1768,7 @@ func (x *Phase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Phase.ProtoReflect.Descriptor instead.
 func (*Phase) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Phase) GetName() string {
@@ -1688,7 +1800,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1812,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1825,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Traffic) GetStoreBytes() int64 {
@@ -1768,7 +1880,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1892,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1905,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1822,7 +1934,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1946,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1959,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListJobsRequest) GetFrom() uint64 {
@@ -1868,7 +1980,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1992,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2005,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1924,7 +2036,7 @@ type ControlJobRequest struct {
 
 func (x *ControlJobRequest) Reset() {
 	*x = ControlJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2048,7 @@ func (x *ControlJobRequest) String() string {
 func (*ControlJobRequest) ProtoMessage() {}
 
 func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2061,7 @@ func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJobRequest.ProtoReflect.Descriptor instead.
 func (*ControlJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControlJobRequest) GetId() string {
@@ -2002,7 +2114,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2126,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2139,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type ListShardsResponse struct {
@@ -2039,7 +2151,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2163,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2176,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -2094,7 +2206,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2218,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2231,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -2186,7 +2298,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2310,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2323,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type ListNodesResponse struct {
@@ -2227,7 +2339,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2351,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2364,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2303,7 +2415,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2427,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2440,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Node) GetName() string {
@@ -2445,7 +2557,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2569,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2582,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -2516,7 +2628,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2640,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2653,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type ChangeNodeRequest struct {
@@ -2555,7 +2667,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2679,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2692,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -2614,7 +2726,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2738,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2751,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -2665,7 +2777,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2789,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2802,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -2733,7 +2845,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2857,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2870,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -2784,7 +2896,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2908,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2921,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -2830,7 +2942,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2954,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2967,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -2890,7 +3002,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3014,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3027,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -2975,7 +3087,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3099,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3112,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type StatusResponse struct {
@@ -3021,7 +3133,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3145,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3158,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -3110,7 +3222,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3234,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3247,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Problem) GetKind() string {
@@ -3184,7 +3296,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xab\x03\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xc6\x03\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3200,7 +3312,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\adry_run\x18\n" +
 	" \x01(\bR\x06dryRun\x12,\n" +
 	"\x06policy\x18\v \x01(\v2\x14.longshore.v1.PolicyR\x06policy\x12\x14\n" +
-	"\x05token\x18\f \x01(\x06R\x05token\x12\x1c\n" +
+	"\x05token\x18\f \x01(\x06R\x05token\x12\x19\n" +
+	"\bgroup_by\x18< \x01(\tR\agroupBy\x12\x1c\n" +
 	"\temergency\x18( \x01(\bR\temergency\x120\n" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
@@ -3251,7 +3364,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xc3\t\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xcb\n" +
+	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -3294,11 +3408,20 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rended_unix_ms\x18@ \x01(\x03R\vendedUnixMs\x12\x16\n" +
 	"\x06digest\x18= \x01(\tR\x06digest\x125\n" +
 	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x1a\n" +
-	"\brepeated\x18? \x01(\bR\brepeated\x12&\n" +
+	"\brepeated\x18? \x01(\bR\brepeated\x12\x16\n" +
+	"\x06groups\x18A \x01(\x03R\x06groups\x12\x1f\n" +
+	"\vgroups_done\x18B \x01(\x03R\n" +
+	"groupsDone\x12#\n" +
+	"\rgroups_failed\x18C \x01(\x03R\fgroupsFailed\x12(\n" +
+	"\x05ranks\x18D \x03(\v2\x12.longshore.v1.RankR\x05ranks\x12&\n" +
 	"\x0ftables_left_out\x18( \x01(\x03R\rtablesLeftOut\x12>\n" +
 	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\x12\x1d\n" +
 	"\n" +
-	"doubled_up\x18P \x01(\x03R\tdoubledUp\"\xe0\x01\n" +
+	"doubled_up\x18P \x01(\x03R\tdoubledUp\"A\n" +
+	"\x04Rank\x12\x1a\n" +
+	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x1d\n" +
+	"\n" +
+	"from_start\x18\x02 \x01(\bR\tfromStart\"\xfb\x01\n" +
 	"\tSelection\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
 	"\aexclude\x18\x02 \x03(\tR\aexclude\x12\x16\n" +
@@ -3306,7 +3429,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rbackup_tables\x18\x04 \x01(\x03R\fbackupTables\x12!\n" +
 	"\fnot_selected\x18\x05 \x01(\x03R\vnotSelected\x12\x1a\n" +
 	"\bexcluded\x18\x06 \x01(\x03R\bexcluded\x12%\n" +
-	"\x0eexcluded_names\x18\a \x03(\tR\rexcludedNames\"&\n" +
+	"\x0eexcluded_names\x18\a \x03(\tR\rexcludedNames\x12\x19\n" +
+	"\bgroup_by\x18\b \x01(\tR\agroupBy\"&\n" +
 	"\x14ListJobTablesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"G\n" +
 	"\x15ListJobTablesResponse\x12.\n" +
@@ -3339,7 +3463,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\"M\n" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xf2\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x89\x03\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
@@ -3348,14 +3472,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x03(\tR\x05first\x120\n" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\x06R\x05token\"\x8f\x01\n" +
+	" \x01(\x06R\x05token\"\xa6\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
 	"\rACTION_RESUME\x10\x02\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x03\x12\x10\n" +
 	"\fACTION_LIMIT\x10\x04\x12\x10\n" +
-	"\fACTION_FIRST\x10\x05\x12\x11\n" +
+	"\fACTION_FIRST\x10\x05\x12\x15\n" +
+	"\x11ACTION_UNDO_FIRST\x10\x14\x12\x11\n" +
 	"\rACTION_PREFER\x10\n" +
 	"\"\x13\n" +
 	"\x11ListShardsRequest\"A\n" +
@@ -3493,7 +3618,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                // 0: longshore.v1.Preference
 	(Source)(0),                    // 1: longshore.v1.Source
@@ -3508,34 +3633,35 @@ var file_api_admin_proto_goTypes = []any{
 	(*BackupRequest)(nil),          // 10: longshore.v1.BackupRequest
 	(*MissingTables)(nil),          // 11: longshore.v1.MissingTables
 	(*Job)(nil),                    // 12: longshore.v1.Job
-	(*Selection)(nil),              // 13: longshore.v1.Selection
-	(*ListJobTablesRequest)(nil),   // 14: longshore.v1.ListJobTablesRequest
-	(*ListJobTablesResponse)(nil),  // 15: longshore.v1.ListJobTablesResponse
-	(*JobTable)(nil),               // 16: longshore.v1.JobTable
-	(*Phase)(nil),                  // 17: longshore.v1.Phase
-	(*Traffic)(nil),                // 18: longshore.v1.Traffic
-	(*GetJobRequest)(nil),          // 19: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),        // 20: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 21: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),      // 22: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),      // 23: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 24: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                  // 25: longshore.v1.Shard
-	(*ListNodesRequest)(nil),       // 26: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 27: longshore.v1.ListNodesResponse
-	(*Node)(nil),                   // 28: longshore.v1.Node
-	(*ChangeTableRequest)(nil),     // 29: longshore.v1.ChangeTableRequest
-	(*ChangeTableResponse)(nil),    // 30: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),      // 31: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),     // 32: longshore.v1.ChangeNodeResponse
-	(*RecoverRequest)(nil),         // 33: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 34: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),          // 35: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 36: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),          // 37: longshore.v1.VerifiedTable
-	(*StatusRequest)(nil),          // 38: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),         // 39: longshore.v1.StatusResponse
-	(*Problem)(nil),                // 40: longshore.v1.Problem
+	(*Rank)(nil),                   // 13: longshore.v1.Rank
+	(*Selection)(nil),              // 14: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),   // 15: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),  // 16: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),               // 17: longshore.v1.JobTable
+	(*Phase)(nil),                  // 18: longshore.v1.Phase
+	(*Traffic)(nil),                // 19: longshore.v1.Traffic
+	(*GetJobRequest)(nil),          // 20: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),        // 21: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),       // 22: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),      // 23: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),      // 24: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),     // 25: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                  // 26: longshore.v1.Shard
+	(*ListNodesRequest)(nil),       // 27: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 28: longshore.v1.ListNodesResponse
+	(*Node)(nil),                   // 29: longshore.v1.Node
+	(*ChangeTableRequest)(nil),     // 30: longshore.v1.ChangeTableRequest
+	(*ChangeTableResponse)(nil),    // 31: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),      // 32: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),     // 33: longshore.v1.ChangeNodeResponse
+	(*RecoverRequest)(nil),         // 34: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 35: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),          // 36: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 37: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),          // 38: longshore.v1.VerifiedTable
+	(*StatusRequest)(nil),          // 39: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),         // 40: longshore.v1.StatusResponse
+	(*Problem)(nil),                // 41: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -3545,55 +3671,56 @@ var file_api_admin_proto_depIdxs = []int32{
 	8,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
 	9,  // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
 	0,  // 6: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
-	17, // 7: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	18, // 8: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	18, // 7: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	19, // 8: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
 	9,  // 9: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	13, // 10: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	11, // 11: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	16, // 12: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	12, // 13: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	2,  // 14: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	0,  // 15: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
-	25, // 16: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	28, // 17: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	3,  // 18: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	4,  // 19: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	37, // 20: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	40, // 21: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	28, // 22: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 23: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 24: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	5,  // 25: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 26: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	19, // 27: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	14, // 28: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	20, // 29: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	22, // 30: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	23, // 31: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	26, // 32: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	29, // 33: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	31, // 34: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	33, // 35: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	35, // 36: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	38, // 37: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	7,  // 38: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 39: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 40: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	15, // 41: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	21, // 42: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 43: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	24, // 44: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	27, // 45: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	30, // 46: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	32, // 47: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	34, // 48: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	36, // 49: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	39, // 50: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 10: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	13, // 11: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
+	11, // 12: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	17, // 13: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	12, // 14: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	2,  // 15: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	0,  // 16: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
+	26, // 17: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	29, // 18: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	3,  // 19: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	4,  // 20: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	38, // 21: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	41, // 22: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	29, // 23: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 24: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 25: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	5,  // 26: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 27: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	20, // 28: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	15, // 29: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	21, // 30: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	23, // 31: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	24, // 32: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	27, // 33: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	30, // 34: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	32, // 35: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	34, // 36: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	36, // 37: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	39, // 38: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	7,  // 39: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 40: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 41: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	16, // 42: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	22, // 43: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 44: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	25, // 45: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	28, // 46: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	31, // 47: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	33, // 48: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	35, // 49: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	37, // 50: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	40, // 51: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	39, // [39:52] is the sub-list for method output_type
+	26, // [26:39] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3607,7 +3734,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -938,6 +938,13 @@ type JobRecord struct {
 	// Until all the tables are written: the sorted hashes of their names, which
 	// nothing else may take. A job without them holds every name until then.
 	Claims []uint64 `protobuf:"fixed64,61,rep,packed,name=claims,proto3" json:"claims,omitempty"`
+	// Zero unless the request has a separator.
+	Groups       int64 `protobuf:"varint,63,opt,name=groups,proto3" json:"groups,omitempty"`
+	GroupsDone   int64 `protobuf:"varint,64,opt,name=groups_done,json=groupsDone,proto3" json:"groups_done,omitempty"`
+	GroupsFailed int64 `protobuf:"varint,65,opt,name=groups_failed,json=groupsFailed,proto3" json:"groups_failed,omitempty"`
+	// How often the operator has changed the ranks. Until the first time, they are the request's.
+	Rerankings uint64      `protobuf:"varint,66,opt,name=rerankings,proto3" json:"rerankings,omitempty"`
+	Ranks      []*api.Rank `protobuf:"bytes,67,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	// Set for a backup, which has no request and no plan.
 	Backup *BackupRecord `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Orders the jobs that have ended, for forgetting the oldest.
@@ -1219,6 +1226,41 @@ func (x *JobRecord) GetSelection() *api.Selection {
 func (x *JobRecord) GetClaims() []uint64 {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *JobRecord) GetGroups() int64 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *JobRecord) GetGroupsDone() int64 {
+	if x != nil {
+		return x.GroupsDone
+	}
+	return 0
+}
+
+func (x *JobRecord) GetGroupsFailed() int64 {
+	if x != nil {
+		return x.GroupsFailed
+	}
+	return 0
+}
+
+func (x *JobRecord) GetRerankings() uint64 {
+	if x != nil {
+		return x.Rerankings
+	}
+	return 0
+}
+
+func (x *JobRecord) GetRanks() []*api.Rank {
+	if x != nil {
+		return x.Ranks
 	}
 	return nil
 }
@@ -2845,9 +2887,16 @@ func (x *Exempt) GetNode() string {
 	return ""
 }
 
+// Prioritize replaces a job's ranks. In logs of the first release it has only shards, which all get rank 1.
 type Prioritize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint64               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint64               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The new rank of each of them.
+	ShardRanks []uint32 `protobuf:"varint,2,rep,packed,name=shard_ranks,json=shardRanks,proto3" json:"shard_ranks,omitempty"`
+	Job        uint64   `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	// What the job's `rerankings` is expected to be.
+	Rerankings    uint64      `protobuf:"varint,4,opt,name=rerankings,proto3" json:"rerankings,omitempty"`
+	Ranks         []*api.Rank `protobuf:"bytes,5,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2885,6 +2934,34 @@ func (*Prioritize) Descriptor() ([]byte, []int) {
 func (x *Prioritize) GetShards() []uint64 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Prioritize) GetShardRanks() []uint32 {
+	if x != nil {
+		return x.ShardRanks
+	}
+	return nil
+}
+
+func (x *Prioritize) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Prioritize) GetRerankings() uint64 {
+	if x != nil {
+		return x.Rerankings
+	}
+	return 0
+}
+
+func (x *Prioritize) GetRanks() []*api.Rank {
+	if x != nil {
+		return x.Ranks
 	}
 	return nil
 }
@@ -3426,7 +3503,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\x89\v\n" +
+	"\bRENAMING\x10\x05\"\xb1\f\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -3468,7 +3545,15 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bended_ms\x18\x1e \x01(\x03R\aendedMs\x125\n" +
 	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\x125\n" +
 	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x16\n" +
-	"\x06claims\x18= \x03(\x06R\x06claims\x128\n" +
+	"\x06claims\x18= \x03(\x06R\x06claims\x12\x16\n" +
+	"\x06groups\x18? \x01(\x03R\x06groups\x12\x1f\n" +
+	"\vgroups_done\x18@ \x01(\x03R\n" +
+	"groupsDone\x12#\n" +
+	"\rgroups_failed\x18A \x01(\x03R\fgroupsFailed\x12\x1e\n" +
+	"\n" +
+	"rerankings\x18B \x01(\x04R\n" +
+	"rerankings\x12(\n" +
+	"\x05ranks\x18C \x03(\v2\x12.longshore.v1.RankR\x05ranks\x128\n" +
 	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\x12%\n" +
 	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\x12>\n" +
 	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\">\n" +
@@ -3598,10 +3683,17 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\".\n" +
 	"\x06Exempt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"$\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xa1\x01\n" +
 	"\n" +
 	"Prioritize\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\x04R\x06shards\"]\n" +
+	"\x06shards\x18\x01 \x03(\x04R\x06shards\x12\x1f\n" +
+	"\vshard_ranks\x18\x02 \x03(\rR\n" +
+	"shardRanks\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x1e\n" +
+	"\n" +
+	"rerankings\x18\x04 \x01(\x04R\n" +
+	"rerankings\x12(\n" +
+	"\x05ranks\x18\x05 \x03(\v2\x12.longshore.v1.RankR\x05ranks\"]\n" +
 	"\x04Move\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x0e\n" +
@@ -3693,14 +3785,15 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Totals)(nil),                    // 42: longshore.internal.Totals
 	(*api.Traffic)(nil),               // 43: longshore.v1.Traffic
 	(*api.Selection)(nil),             // 44: longshore.v1.Selection
-	(*BackupRecord)(nil),              // 45: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 46: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 47: longshore.v1.Balance
-	(*StepBackup)(nil),                // 48: longshore.internal.StepBackup
-	(*Content)(nil),                   // 49: longshore.internal.Content
-	(*Replica)(nil),                   // 50: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 51: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 52: longshore.v1.ChangeTableRequest
+	(*api.Rank)(nil),                  // 45: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 46: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 47: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 48: longshore.v1.Balance
+	(*StepBackup)(nil),                // 49: longshore.internal.StepBackup
+	(*Content)(nil),                   // 50: longshore.internal.Content
+	(*Replica)(nil),                   // 51: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 52: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 53: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -3721,68 +3814,70 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	43, // 15: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
 	10, // 16: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
 	44, // 17: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	45, // 18: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	46, // 19: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	43, // 20: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	47, // 21: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	12, // 22: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	7,  // 23: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	15, // 24: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16, // 25: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	17, // 26: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	18, // 27: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	20, // 28: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	21, // 29: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	22, // 30: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	23, // 31: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	24, // 32: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	25, // 33: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	26, // 34: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	27, // 35: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	28, // 36: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	29, // 37: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	32, // 38: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	33, // 39: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	34, // 40: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	35, // 41: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	13, // 42: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	13, // 43: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	13, // 44: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	30, // 45: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	14, // 46: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	31, // 47: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	36, // 48: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	6,  // 49: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	9,  // 50: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	48, // 51: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	13, // 52: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 53: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	9,  // 54: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	8,  // 55: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	19, // 56: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	49, // 57: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	50, // 58: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	42, // 59: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	43, // 60: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	37, // 61: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	13, // 62: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	13, // 63: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	51, // 64: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	40, // 65: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	10, // 66: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	13, // 67: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	13, // 68: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	13, // 69: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	13, // 70: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	13, // 71: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	13, // 72: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	13, // 73: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	52, // 74: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	45, // 18: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	46, // 19: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	47, // 20: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	43, // 21: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	48, // 22: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	12, // 23: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	7,  // 24: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	15, // 25: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16, // 26: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	17, // 27: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	18, // 28: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	20, // 29: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	21, // 30: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	22, // 31: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	23, // 32: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	24, // 33: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	25, // 34: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	26, // 35: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	27, // 36: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	28, // 37: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	29, // 38: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	32, // 39: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	33, // 40: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	34, // 41: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	35, // 42: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	13, // 43: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	13, // 44: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	13, // 45: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	30, // 46: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	14, // 47: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	31, // 48: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	36, // 49: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	6,  // 50: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	9,  // 51: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	49, // 52: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	13, // 53: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 54: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	9,  // 55: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	8,  // 56: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	19, // 57: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	50, // 58: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	51, // 59: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	42, // 60: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	43, // 61: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	37, // 62: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	13, // 63: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	13, // 64: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	52, // 65: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	40, // 66: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	10, // 67: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	45, // 68: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	13, // 69: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	13, // 70: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	13, // 71: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	13, // 72: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	13, // 73: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	13, // 74: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	13, // 75: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	53, // 76: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
