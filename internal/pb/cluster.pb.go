@@ -304,9 +304,11 @@ type Report struct {
 	Jobs   []*JobReport   `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Probes []*ProbeResult `protobuf:"bytes,5,rep,name=probes,proto3" json:"probes,omitempty"`
 	// In a session's first report, and whenever it has changed.
-	Connectivity  *Connectivity `protobuf:"bytes,50,opt,name=connectivity,proto3" json:"connectivity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Connectivity *Connectivity `protobuf:"bytes,50,opt,name=connectivity,proto3" json:"connectivity,omitempty"`
+	// In each timed report: the witnesses of the node's disk that do not answer, if too few do.
+	MissingWitnesses []string `protobuf:"bytes,60,rep,name=missing_witnesses,json=missingWitnesses,proto3" json:"missing_witnesses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -384,6 +386,13 @@ func (x *Report) GetProbes() []*ProbeResult {
 func (x *Report) GetConnectivity() *Connectivity {
 	if x != nil {
 		return x.Connectivity
+	}
+	return nil
+}
+
+func (x *Report) GetMissingWitnesses() []string {
+	if x != nil {
+		return x.MissingWitnesses
 	}
 	return nil
 }
@@ -1045,7 +1054,9 @@ type Orders struct {
 	EndedJobs []uint64    `protobuf:"varint,7,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
 	Probes    []*Probe    `protobuf:"bytes,8,rep,name=probes,proto3" json:"probes,omitempty"`
 	// All the cuts that backups need at this revision.
-	Cuts          []uint64 `protobuf:"fixed64,20,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts []uint64 `protobuf:"fixed64,20,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
+	// Sent first, and again when they change.
+	Witnesses     *Witnesses `protobuf:"bytes,60,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1154,68 @@ func (x *Orders) GetCuts() []uint64 {
 	return nil
 }
 
+func (x *Orders) GetWitnesses() *Witnesses {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// Witnesses tells a node which nodes may witness its disk.
+type Witnesses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of preference.
+	Candidates []*Peer `protobuf:"bytes,1,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The nodes that will never return.
+	Gone          []string `protobuf:"bytes,2,rep,name=gone,proto3" json:"gone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witnesses) Reset() {
+	*x = Witnesses{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witnesses) ProtoMessage() {}
+
+func (x *Witnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
+func (*Witnesses) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Witnesses) GetCandidates() []*Peer {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *Witnesses) GetGone() []string {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
 type Peer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1156,7 +1229,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1241,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1254,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Peer) GetName() string {
@@ -1238,7 +1311,7 @@ type JobOrder struct {
 
 func (x *JobOrder) Reset() {
 	*x = JobOrder{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1323,7 @@ func (x *JobOrder) String() string {
 func (*JobOrder) ProtoMessage() {}
 
 func (x *JobOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1336,7 @@ func (x *JobOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOrder.ProtoReflect.Descriptor instead.
 func (*JobOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JobOrder) GetJob() uint64 {
@@ -1358,7 +1431,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1443,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1456,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1432,7 +1505,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1517,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1530,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileRange) GetFile() string {
@@ -1493,7 +1566,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1578,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1591,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -1550,7 +1623,7 @@ type AvailabilityRequest struct {
 
 func (x *AvailabilityRequest) Reset() {
 	*x = AvailabilityRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1635,7 @@ func (x *AvailabilityRequest) String() string {
 func (*AvailabilityRequest) ProtoMessage() {}
 
 func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1648,7 @@ func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type AvailabilityResponse struct {
@@ -1588,7 +1661,7 @@ type AvailabilityResponse struct {
 
 func (x *AvailabilityResponse) Reset() {
 	*x = AvailabilityResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1673,7 @@ func (x *AvailabilityResponse) String() string {
 func (*AvailabilityResponse) ProtoMessage() {}
 
 func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1686,7 @@ func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AvailabilityResponse) GetAllServing() bool {
@@ -1633,7 +1706,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1718,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1731,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -1686,7 +1759,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1771,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1784,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -1735,7 +1808,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1820,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1833,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -1797,7 +1870,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1882,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1895,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *File) GetName() string {
@@ -1873,7 +1946,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1958,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1971,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -1931,7 +2004,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2016,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2029,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -1981,7 +2054,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2066,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2079,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -2048,7 +2121,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04disk\x18\x04 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acluster\x18\x06 \x01(\x06R\acluster\"\xfd\x02\n" +
+	"\acluster\x18\x06 \x01(\x06R\acluster\"\xaa\x03\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -2057,7 +2130,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04disk\x18\x1e \x01(\v2\x1e.longshore.internal.DiskReportR\x04disk\x121\n" +
 	"\x04jobs\x18\x04 \x03(\v2\x1d.longshore.internal.JobReportR\x04jobs\x127\n" +
 	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\x12D\n" +
-	"\fconnectivity\x182 \x01(\v2 .longshore.internal.ConnectivityR\fconnectivity\"\xa8\x01\n" +
+	"\fconnectivity\x182 \x01(\v2 .longshore.internal.ConnectivityR\fconnectivity\x12+\n" +
+	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\"\xa8\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +
@@ -2138,7 +2212,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06\"\xd3\x02\n" +
+	"\aCLIENTS\x10\x06\"\x90\x03\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -2149,7 +2223,13 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ended_jobs\x18\a \x03(\x04R\tendedJobs\x121\n" +
 	"\x06probes\x18\b \x03(\v2\x19.longshore.internal.ProbeR\x06probes\x12\x12\n" +
-	"\x04cuts\x18\x14 \x03(\x06R\x04cuts\"\\\n" +
+	"\x04cuts\x18\x14 \x03(\x06R\x04cuts\x12;\n" +
+	"\twitnesses\x18< \x01(\v2\x1d.longshore.internal.WitnessesR\twitnesses\"Y\n" +
+	"\tWitnesses\x128\n" +
+	"\n" +
+	"candidates\x18\x01 \x03(\v2\x18.longshore.internal.PeerR\n" +
+	"candidates\x12\x12\n" +
+	"\x04gone\x18\x02 \x03(\tR\x04gone\"\\\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2238,7 +2318,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
@@ -2254,72 +2334,75 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*Damage)(nil),               // 11: longshore.internal.Damage
 	(*JobReport)(nil),            // 12: longshore.internal.JobReport
 	(*Orders)(nil),               // 13: longshore.internal.Orders
-	(*Peer)(nil),                 // 14: longshore.internal.Peer
-	(*JobOrder)(nil),             // 15: longshore.internal.JobOrder
-	(*Probe)(nil),                // 16: longshore.internal.Probe
-	(*FileRange)(nil),            // 17: longshore.internal.FileRange
-	(*ProbeResult)(nil),          // 18: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),  // 19: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil), // 20: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),      // 21: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),         // 22: longshore.internal.ManifestPart
-	(*TableFiles)(nil),           // 23: longshore.internal.TableFiles
-	(*File)(nil),                 // 24: longshore.internal.File
-	(*ChecksumRequest)(nil),      // 25: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 26: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 27: longshore.internal.ReplicaSums
-	nil,                          // 28: longshore.internal.ReplicaSums.TablesEntry
-	(*Totals)(nil),               // 29: longshore.internal.Totals
-	(*api.Traffic)(nil),          // 30: longshore.v1.Traffic
-	(*Shard)(nil),                // 31: longshore.internal.Shard
-	(api.Source)(0),              // 32: longshore.v1.Source
-	(*api.Policy)(nil),           // 33: longshore.v1.Policy
-	(api.Preference)(0),          // 34: longshore.v1.Preference
+	(*Witnesses)(nil),            // 14: longshore.internal.Witnesses
+	(*Peer)(nil),                 // 15: longshore.internal.Peer
+	(*JobOrder)(nil),             // 16: longshore.internal.JobOrder
+	(*Probe)(nil),                // 17: longshore.internal.Probe
+	(*FileRange)(nil),            // 18: longshore.internal.FileRange
+	(*ProbeResult)(nil),          // 19: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),  // 20: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil), // 21: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),      // 22: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),         // 23: longshore.internal.ManifestPart
+	(*TableFiles)(nil),           // 24: longshore.internal.TableFiles
+	(*File)(nil),                 // 25: longshore.internal.File
+	(*ChecksumRequest)(nil),      // 26: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 27: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 28: longshore.internal.ReplicaSums
+	nil,                          // 29: longshore.internal.ReplicaSums.TablesEntry
+	(*Totals)(nil),               // 30: longshore.internal.Totals
+	(*api.Traffic)(nil),          // 31: longshore.v1.Traffic
+	(*Shard)(nil),                // 32: longshore.internal.Shard
+	(api.Source)(0),              // 33: longshore.v1.Source
+	(*api.Policy)(nil),           // 34: longshore.v1.Policy
+	(api.Preference)(0),          // 35: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	3,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	9,  // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	5,  // 2: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
 	12, // 3: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	18, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	19, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
 	7,  // 5: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
 	0,  // 6: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	8,  // 7: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 8: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	29, // 9: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	30, // 9: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	11, // 10: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	10, // 11: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	30, // 12: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	31, // 12: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 13: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	31, // 14: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	14, // 15: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	15, // 16: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	16, // 17: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	32, // 18: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	33, // 19: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	34, // 20: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	17, // 21: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	23, // 22: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	29, // 23: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	24, // 24: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	27, // 25: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	28, // 26: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	29, // 27: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	4,  // 28: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	21, // 29: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	6,  // 30: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	19, // 31: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	25, // 32: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	13, // 33: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	22, // 34: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	7,  // 35: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	20, // 36: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	26, // 37: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	33, // [33:38] is the sub-list for method output_type
-	28, // [28:33] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	32, // 14: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	15, // 15: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	16, // 16: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	17, // 17: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	14, // 18: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	15, // 19: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	33, // 20: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	34, // 21: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	35, // 22: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	18, // 23: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	24, // 24: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	30, // 25: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	25, // 26: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	28, // 27: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	29, // 28: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	30, // 29: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	4,  // 30: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	22, // 31: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	6,  // 32: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	20, // 33: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	26, // 34: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	13, // 35: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	23, // 36: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	7,  // 37: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	21, // 38: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	27, // 39: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	35, // [35:40] is the sub-list for method output_type
+	30, // [30:35] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -2334,7 +2417,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

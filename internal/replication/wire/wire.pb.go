@@ -35,25 +35,33 @@ const (
 	// Asks the receiving host about the group; `to` is not used.
 	Envelope_ASK    Envelope_Kind = 4
 	Envelope_ANSWER Envelope_Kind = 5
+	// Asks the receiving host to have `stamp` witnessed.
+	Envelope_CERTIFY Envelope_Kind = 30
+	// The sending host's stamps are witnessed up to `stamp`.
+	Envelope_CERTIFIED Envelope_Kind = 31
 )
 
 // Enum value maps for Envelope_Kind.
 var (
 	Envelope_Kind_name = map[int32]string{
-		0: "RAFT",
-		1: "HELLO",
-		2: "ABSENT",
-		3: "RESIGN",
-		4: "ASK",
-		5: "ANSWER",
+		0:  "RAFT",
+		1:  "HELLO",
+		2:  "ABSENT",
+		3:  "RESIGN",
+		4:  "ASK",
+		5:  "ANSWER",
+		30: "CERTIFY",
+		31: "CERTIFIED",
 	}
 	Envelope_Kind_value = map[string]int32{
-		"RAFT":   0,
-		"HELLO":  1,
-		"ABSENT": 2,
-		"RESIGN": 3,
-		"ASK":    4,
-		"ANSWER": 5,
+		"RAFT":      0,
+		"HELLO":     1,
+		"ABSENT":    2,
+		"RESIGN":    3,
+		"ASK":       4,
+		"ANSWER":    5,
+		"CERTIFY":   30,
+		"CERTIFIED": 31,
 	}
 )
 
@@ -267,7 +275,16 @@ type Envelope struct {
 	// The term of the entry at `match`, or 0 if the leader has truncated it.
 	MatchTerm uint64 `protobuf:"varint,12,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	// The sender's commit index. A leader stays awake until its followers' reach its own.
-	Commit        uint64 `protobuf:"varint,13,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit uint64 `protobuf:"varint,13,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The term of the entry at `commit`.
+	CommitTerm uint64 `protobuf:"varint,30,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// The sender is empty after a crash in an install, and `commit` is that snapshot's position.
+	Emptied bool `protobuf:"varint,31,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// With a vote or an acknowledgement: the first stamp that follows it on the sender's disk.
+	// Unset if that disk has no witnesses.
+	Stamp *Stamp `protobuf:"bytes,32,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// With a vote: the run of the candidate that asked for it.
+	Candidate     uint64 `protobuf:"fixed64,33,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +406,34 @@ func (x *Envelope) GetMatchTerm() uint64 {
 func (x *Envelope) GetCommit() uint64 {
 	if x != nil {
 		return x.Commit
+	}
+	return 0
+}
+
+func (x *Envelope) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *Envelope) GetEmptied() bool {
+	if x != nil {
+		return x.Emptied
+	}
+	return false
+}
+
+func (x *Envelope) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Envelope) GetCandidate() uint64 {
+	if x != nil {
+		return x.Candidate
 	}
 	return 0
 }
@@ -803,6 +848,371 @@ func (x *SnapshotHeader) GetState() []byte {
 	return nil
 }
 
+// Stamp marks a point in a disk's history. A disk that holds it holds everything written before it.
+type Stamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run of the host that wrote it.
+	Run uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Counts up from 1 within the run.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Stamp) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Stamp) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// StampRecord is what a host stores about its own disk.
+type StampRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest stamp of each recent run, oldest run first.
+	Stamps    []*Stamp   `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty"`
+	Witnesses []*Witness `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The previous witnesses, until most of them hold a stamp from after the change.
+	Former        []*Witness `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampRecord) Reset() {
+	*x = StampRecord{}
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampRecord) ProtoMessage() {}
+
+func (x *StampRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampRecord.ProtoReflect.Descriptor instead.
+func (*StampRecord) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StampRecord) GetStamps() []*Stamp {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *StampRecord) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *StampRecord) GetFormer() []*Witness {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+type Witness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Witness) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Witness) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// WitnessRecord is what a witness stores about another host's disk.
+type WitnessRecord struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stamps []*Stamp               `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty"`
+	// One of the stamps came from a run that had proven its disk, and so stands for all earlier ones.
+	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRecord) Reset() {
+	*x = WitnessRecord{}
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRecord) ProtoMessage() {}
+
+func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
+func (*WitnessRecord) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WitnessRecord) GetStamps() []*Stamp {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *WitnessRecord) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+type NoteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the sender's disk, and the witness that the request is meant for.
+	Disk    string `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Witness string `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
+	Stamp   *Stamp `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Stamps from the witness's last reply that the disk holds, and that the witness may now forget.
+	Held []*Stamp `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
+	// If the sender has proven its disk: the run in the witness's last reply.
+	ProvenTo      uint64 `protobuf:"fixed64,5,opt,name=proven_to,json=provenTo,proto3" json:"proven_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteRequest) Reset() {
+	*x = NoteRequest{}
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteRequest) ProtoMessage() {}
+
+func (x *NoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteRequest.ProtoReflect.Descriptor instead.
+func (*NoteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *NoteRequest) GetDisk() string {
+	if x != nil {
+		return x.Disk
+	}
+	return ""
+}
+
+func (x *NoteRequest) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *NoteRequest) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *NoteRequest) GetHeld() []*Stamp {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *NoteRequest) GetProvenTo() uint64 {
+	if x != nil {
+		return x.ProvenTo
+	}
+	return 0
+}
+
+type NoteReply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *WitnessRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// The witness's run, and whether a proven sender has addressed that run. If so, the record is up
+	// to date even if the witness's own disk was rolled back.
+	Run           uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	Sure          bool   `protobuf:"varint,3,opt,name=sure,proto3" json:"sure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteReply) Reset() {
+	*x = NoteReply{}
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteReply) ProtoMessage() {}
+
+func (x *NoteReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteReply.ProtoReflect.Descriptor instead.
+func (*NoteReply) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *NoteReply) GetRecord() *WitnessRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *NoteReply) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *NoteReply) GetSure() bool {
+	if x != nil {
+		return x.Sure
+	}
+	return false
+}
+
 var File_internal_replication_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_replication_wire_wire_proto_rawDesc = "" +
@@ -820,7 +1230,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
-	"\x04data\x18\b \x01(\fR\x04data\"\xcc\x03\n" +
+	"\x04data\x18\b \x01(\fR\x04data\"\xf7\x04\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -836,7 +1246,12 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x06answer\x18\v \x01(\v2\x1f.longshore.internal.raft.AnswerR\x06answer\x12\x1d\n" +
 	"\n" +
 	"match_term\x18\f \x01(\x04R\tmatchTerm\x12\x16\n" +
-	"\x06commit\x18\r \x01(\x04R\x06commit\"H\n" +
+	"\x06commit\x18\r \x01(\x04R\x06commit\x12\x1f\n" +
+	"\vcommit_term\x18\x1e \x01(\x04R\n" +
+	"commitTerm\x12\x18\n" +
+	"\aemptied\x18\x1f \x01(\bR\aemptied\x124\n" +
+	"\x05stamp\x18  \x01(\v2\x1e.longshore.internal.raft.StampR\x05stamp\x12\x1c\n" +
+	"\tcandidate\x18! \x01(\x06R\tcandidate\"d\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\n" +
@@ -846,7 +1261,9 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x06RESIGN\x10\x03\x12\a\n" +
 	"\x03ASK\x10\x04\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x05\"\x8d\x01\n" +
+	"\x06ANSWER\x10\x05\x12\v\n" +
+	"\aCERTIFY\x10\x1e\x12\r\n" +
+	"\tCERTIFIED\x10\x1f\"\x8d\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
@@ -886,9 +1303,33 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12=\n" +
 	"\benvelope\x18\x03 \x01(\v2!.longshore.internal.raft.EnvelopeR\benvelope\x127\n" +
 	"\x06roster\x18\x04 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\fR\x05state2R\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\"/\n" +
+	"\x05Stamp\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xbf\x01\n" +
+	"\vStampRecord\x126\n" +
+	"\x06stamps\x18\x01 \x03(\v2\x1e.longshore.internal.raft.StampR\x06stamps\x12>\n" +
+	"\twitnesses\x18\x02 \x03(\v2 .longshore.internal.raft.WitnessR\twitnesses\x128\n" +
+	"\x06former\x18\x03 \x03(\v2 .longshore.internal.raft.WitnessR\x06former\"7\n" +
+	"\aWitness\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"c\n" +
+	"\rWitnessRecord\x126\n" +
+	"\x06stamps\x18\x01 \x03(\v2\x1e.longshore.internal.raft.StampR\x06stamps\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xc2\x01\n" +
+	"\vNoteRequest\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
+	"\awitness\x18\x02 \x01(\tR\awitness\x124\n" +
+	"\x05stamp\x18\x03 \x01(\v2\x1e.longshore.internal.raft.StampR\x05stamp\x122\n" +
+	"\x04held\x18\x04 \x03(\v2\x1e.longshore.internal.raft.StampR\x04held\x12\x1b\n" +
+	"\tproven_to\x18\x05 \x01(\x06R\bprovenTo\"q\n" +
+	"\tNoteReply\x12>\n" +
+	"\x06record\x18\x01 \x01(\v2&.longshore.internal.raft.WitnessRecordR\x06record\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04sure\x18\x03 \x01(\bR\x04sure2\xa4\x01\n" +
 	"\x04Raft\x12J\n" +
-	"\x04Link\x12\x1e.longshore.internal.raft.Frame\x1a .longshore.internal.raft.LinkEnd(\x01B=Z;github.com/longshore-db/longshore/internal/replication/wireb\x06proto3"
+	"\x04Link\x12\x1e.longshore.internal.raft.Frame\x1a .longshore.internal.raft.LinkEnd(\x01\x12P\n" +
+	"\x04Note\x12$.longshore.internal.raft.NoteRequest\x1a\".longshore.internal.raft.NoteReplyB=Z;github.com/longshore-db/longshore/internal/replication/wireb\x06proto3"
 
 var (
 	file_internal_replication_wire_wire_proto_rawDescOnce sync.Once
@@ -903,7 +1344,7 @@ func file_internal_replication_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replication_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_replication_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_replication_wire_wire_proto_goTypes = []any{
 	(Envelope_Kind)(0),     // 0: longshore.internal.raft.Envelope.Kind
 	(*LinkEnd)(nil),        // 1: longshore.internal.raft.LinkEnd
@@ -914,23 +1355,39 @@ var file_internal_replication_wire_wire_proto_goTypes = []any{
 	(*Seat)(nil),           // 6: longshore.internal.raft.Seat
 	(*Record)(nil),         // 7: longshore.internal.raft.Record
 	(*SnapshotHeader)(nil), // 8: longshore.internal.raft.SnapshotHeader
+	(*Stamp)(nil),          // 9: longshore.internal.raft.Stamp
+	(*StampRecord)(nil),    // 10: longshore.internal.raft.StampRecord
+	(*Witness)(nil),        // 11: longshore.internal.raft.Witness
+	(*WitnessRecord)(nil),  // 12: longshore.internal.raft.WitnessRecord
+	(*NoteRequest)(nil),    // 13: longshore.internal.raft.NoteRequest
+	(*NoteReply)(nil),      // 14: longshore.internal.raft.NoteReply
 }
 var file_internal_replication_wire_wire_proto_depIdxs = []int32{
-	0, // 0: longshore.internal.raft.Envelope.kind:type_name -> longshore.internal.raft.Envelope.Kind
-	4, // 1: longshore.internal.raft.Envelope.answer:type_name -> longshore.internal.raft.Answer
-	5, // 2: longshore.internal.raft.Answer.roster:type_name -> longshore.internal.raft.Roster
-	6, // 3: longshore.internal.raft.Roster.seats:type_name -> longshore.internal.raft.Seat
-	6, // 4: longshore.internal.raft.Roster.wanted:type_name -> longshore.internal.raft.Seat
-	5, // 5: longshore.internal.raft.Record.roster:type_name -> longshore.internal.raft.Roster
-	3, // 6: longshore.internal.raft.SnapshotHeader.envelope:type_name -> longshore.internal.raft.Envelope
-	5, // 7: longshore.internal.raft.SnapshotHeader.roster:type_name -> longshore.internal.raft.Roster
-	2, // 8: longshore.internal.raft.Raft.Link:input_type -> longshore.internal.raft.Frame
-	1, // 9: longshore.internal.raft.Raft.Link:output_type -> longshore.internal.raft.LinkEnd
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: longshore.internal.raft.Envelope.kind:type_name -> longshore.internal.raft.Envelope.Kind
+	4,  // 1: longshore.internal.raft.Envelope.answer:type_name -> longshore.internal.raft.Answer
+	9,  // 2: longshore.internal.raft.Envelope.stamp:type_name -> longshore.internal.raft.Stamp
+	5,  // 3: longshore.internal.raft.Answer.roster:type_name -> longshore.internal.raft.Roster
+	6,  // 4: longshore.internal.raft.Roster.seats:type_name -> longshore.internal.raft.Seat
+	6,  // 5: longshore.internal.raft.Roster.wanted:type_name -> longshore.internal.raft.Seat
+	5,  // 6: longshore.internal.raft.Record.roster:type_name -> longshore.internal.raft.Roster
+	3,  // 7: longshore.internal.raft.SnapshotHeader.envelope:type_name -> longshore.internal.raft.Envelope
+	5,  // 8: longshore.internal.raft.SnapshotHeader.roster:type_name -> longshore.internal.raft.Roster
+	9,  // 9: longshore.internal.raft.StampRecord.stamps:type_name -> longshore.internal.raft.Stamp
+	11, // 10: longshore.internal.raft.StampRecord.witnesses:type_name -> longshore.internal.raft.Witness
+	11, // 11: longshore.internal.raft.StampRecord.former:type_name -> longshore.internal.raft.Witness
+	9,  // 12: longshore.internal.raft.WitnessRecord.stamps:type_name -> longshore.internal.raft.Stamp
+	9,  // 13: longshore.internal.raft.NoteRequest.stamp:type_name -> longshore.internal.raft.Stamp
+	9,  // 14: longshore.internal.raft.NoteRequest.held:type_name -> longshore.internal.raft.Stamp
+	12, // 15: longshore.internal.raft.NoteReply.record:type_name -> longshore.internal.raft.WitnessRecord
+	2,  // 16: longshore.internal.raft.Raft.Link:input_type -> longshore.internal.raft.Frame
+	13, // 17: longshore.internal.raft.Raft.Note:input_type -> longshore.internal.raft.NoteRequest
+	1,  // 18: longshore.internal.raft.Raft.Link:output_type -> longshore.internal.raft.LinkEnd
+	14, // 19: longshore.internal.raft.Raft.Note:output_type -> longshore.internal.raft.NoteReply
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_wire_wire_proto_init() }
@@ -945,7 +1402,7 @@ func file_internal_replication_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_wire_proto_rawDesc), len(file_internal_replication_wire_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

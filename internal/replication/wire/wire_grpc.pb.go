@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Raft_Link_FullMethodName = "/longshore.internal.raft.Raft/Link"
+	Raft_Note_FullMethodName = "/longshore.internal.raft.Raft/Note"
 )
 
 // RaftClient is the client API for Raft service.
@@ -29,6 +30,8 @@ type RaftClient interface {
 	// Link carries everything but snapshots from one host to another, in order.
 	// A newer Link from the same host ends the older one.
 	Link(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Frame, LinkEnd], error)
+	// Note has a witness store a disk's newest stamp, and returns all that it holds for that disk.
+	Note(ctx context.Context, in *NoteRequest, opts ...grpc.CallOption) (*NoteReply, error)
 }
 
 type raftClient struct {
@@ -52,6 +55,16 @@ func (c *raftClient) Link(ctx context.Context, opts ...grpc.CallOption) (grpc.Cl
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_LinkClient = grpc.ClientStreamingClient[Frame, LinkEnd]
 
+func (c *raftClient) Note(ctx context.Context, in *NoteRequest, opts ...grpc.CallOption) (*NoteReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteReply)
+	err := c.cc.Invoke(ctx, Raft_Note_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RaftServer is the server API for Raft service.
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
@@ -59,6 +72,8 @@ type RaftServer interface {
 	// Link carries everything but snapshots from one host to another, in order.
 	// A newer Link from the same host ends the older one.
 	Link(grpc.ClientStreamingServer[Frame, LinkEnd]) error
+	// Note has a witness store a disk's newest stamp, and returns all that it holds for that disk.
+	Note(context.Context, *NoteRequest) (*NoteReply, error)
 	mustEmbedUnimplementedRaftServer()
 }
 
@@ -71,6 +86,9 @@ type UnimplementedRaftServer struct{}
 
 func (UnimplementedRaftServer) Link(grpc.ClientStreamingServer[Frame, LinkEnd]) error {
 	return status.Error(codes.Unimplemented, "method Link not implemented")
+}
+func (UnimplementedRaftServer) Note(context.Context, *NoteRequest) (*NoteReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Note not implemented")
 }
 func (UnimplementedRaftServer) mustEmbedUnimplementedRaftServer() {}
 func (UnimplementedRaftServer) testEmbeddedByValue()              {}
@@ -100,13 +118,36 @@ func _Raft_Link_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_LinkServer = grpc.ClientStreamingServer[Frame, LinkEnd]
 
+func _Raft_Note_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServer).Note(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Raft_Note_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServer).Note(ctx, req.(*NoteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Raft_ServiceDesc is the grpc.ServiceDesc for Raft service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Raft_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "longshore.internal.raft.Raft",
 	HandlerType: (*RaftServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Note",
+			Handler:    _Raft_Note_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Link",
