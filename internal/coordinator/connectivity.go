@@ -56,7 +56,7 @@ func (c *coordinator) GetConnectivity(context.Context, *pb.ConnectivityRequest) 
 	return process.Connectivity(c.pool), nil
 }
 
-// watchNetwork keeps the jobs' warnings current, and tests the nodes at the ends of any path that
+// watchNetwork keeps the other coordinators' reports current, and tests the nodes at the ends of any path that
 // not even a relay can bridge.
 func (l *leader) watchNetwork() {
 	tested := map[*session]time.Time{}
@@ -65,18 +65,12 @@ func (l *leader) watchNetwork() {
 		unlock := l.rlock()
 		reporters := l.reporters()
 		unlock()
-		paths := brokenPaths(reporters, time.Now())
-		warnings := describeNetwork(reporters, paths, l.network.refusedNodes(), time.Now())
-		l.network.mu.Lock()
-		l.network.warnings = warnings
-		l.network.mu.Unlock()
-
 		for s, when := range tested {
 			if time.Since(when) > retestAfter {
 				delete(tested, s)
 			}
 		}
-		for _, p := range paths {
+		for _, p := range brokenPaths(reporters, time.Now()) {
 			if p.via != "" || p.from.session == nil || p.to.session == nil {
 				continue
 			}
@@ -160,7 +154,7 @@ func expiring(reporters []reporter, now time.Time) []reporter {
 	return soon
 }
 
-// describeNetwork returns the warnings for a job or a dry run.
+// describeNetwork puts the most pressing trouble into a few lines.
 func describeNetwork(reporters []reporter, paths []brokenPath, refused []refusedNode, now time.Time) (warnings []string) {
 	if soon := expiring(reporters, now); len(soon) > 0 {
 		var names []string
@@ -181,9 +175,8 @@ func describeNetwork(reporters []reporter, paths []brokenPath, refused []refused
 	return warnings
 }
 
-// networkWarnings returns the warnings as they are now.
+// networkWarnings returns the warnings for a job or a dry run. The caller holds the lock.
 func (l *leader) networkWarnings() []string {
-	defer l.rlock()()
 	reporters, now := l.reporters(), time.Now()
 	return describeNetwork(reporters, brokenPaths(reporters, now), l.network.refusedNodes(), now)
 }
@@ -206,13 +199,6 @@ func (l *leader) networkFacts() problems.Network {
 		facts.Expiring[r.name] = r.expires().Format(time.RFC3339)
 	}
 	return facts
-}
-
-// recentWarnings returns the warnings as they were a second ago, at no cost.
-func (n *network) recentWarnings() []string {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.warnings
 }
 
 // withNetworkNotes adds to a listing of the members their broken paths and refusals, and a row for

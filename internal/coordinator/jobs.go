@@ -48,7 +48,7 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	status.Digest, status.EndedUnixMs, status.Selection = hex.EncodeToString(job.Digest), job.EndedMs, job.Selection
 	status.Reason, status.Bottleneck = sendable(status.Reason), sendable(status.Bottleneck)
 	if job.State == pb.JobRecord_RUNNING {
-		status.Warnings = l.network.recentWarnings()
+		status.Warnings = l.networkWarnings()
 	}
 	return status
 }

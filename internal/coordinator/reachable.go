@@ -55,7 +55,6 @@ type network struct {
 	mu           sync.Mutex // taken after the leader's lock, never before
 	refused      map[run]refusedNode
 	coordinators []reporter // as last heard
-	warnings     []string   // as of the last round of watchNetwork
 }
 
 // noteHello records that a node was refused for cause, or admitted if that is nil.

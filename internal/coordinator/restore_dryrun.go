@@ -29,7 +29,9 @@ func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.
 			probe.Expect(summary, rates, r)
 		}
 	}
+	unlock := l.rlock()
 	summary.Notes = append(summary.Notes, l.networkWarnings()...)
+	unlock()
 	for _, err := range []error{taken, noRoom, unreadable} {
 		if err != nil {
 			summary.Refusals = append(summary.Refusals, err.Error())

@@ -10,11 +10,12 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
-	stallLimit   = 10 * time.Second // without a byte moving
-	firstStall   = time.Second      // for a body's first request, as asking again for the rest costs little
+	firstStall   = time.Second // for a body's first request, as asking again for the rest costs little
 	firstBackoff = 25 * time.Millisecond
 	maxBackoff   = 2 * time.Second
 
@@ -25,7 +26,10 @@ const (
 	throttleCost = 1
 )
 
-var errStalled = fmt.Errorf("the store moved no data for %v", stallLimit)
+// stallPatience is how long a request may go without a byte moving, after so many stalls in a row.
+var stallPatience = parallel.Patience{First: 6 * time.Second, Most: 24 * time.Second}
+
+var errStalled = errors.New("the store moved no data")
 
 // PatientStore is a backup.Source and backup.Sink that rides out passing trouble: it retries a bounded
 // number of times, abandons stalled requests, and resumes a broken body where it ended.
@@ -82,7 +86,7 @@ func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker
 func retry(ctx context.Context, attempt func(*watchdog) error) error {
 	var failures backoff
 	for {
-		w := watch(ctx)
+		w := watch(ctx, stallPatience.After(failures.stalls))
 		err := w.end(attempt(w))
 		if err == nil {
 			return nil
@@ -94,7 +98,7 @@ func retry(ctx context.Context, attempt func(*watchdog) error) error {
 }
 
 // backoff counts failures since the last progress.
-type backoff struct{ attempts, cost int }
+type backoff struct{ attempts, stalls, cost int }
 
 // wait sleeps before the next attempt, or returns the error to give up with.
 func (b *backoff) wait(ctx context.Context, err error) error {
@@ -109,6 +113,7 @@ func (b *backoff) wait(ctx context.Context, err error) error {
 		b.cost += throttleCost
 	case errors.Is(err, errStalled):
 		b.cost += stallCost
+		b.stalls++
 	default:
 		b.cost += errorCost
 	}
@@ -124,16 +129,17 @@ func (b *backoff) wait(ctx context.Context, err error) error {
 	}
 }
 
-// watchdog cancels a request that makes no progress for stallLimit.
+// watchdog cancels a request that makes no progress for its limit.
 type watchdog struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	timer  *time.Timer
+	limit  time.Duration
 }
 
-func watch(ctx context.Context) *watchdog {
+func watch(ctx context.Context, limit time.Duration) *watchdog {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &watchdog{ctx, cancel, time.AfterFunc(stallLimit, func() { cancel(errStalled) })}
+	return &watchdog{ctx, cancel, time.AfterFunc(limit, func() { cancel(errStalled) }), limit}
 }
 
 // end releases the request, and returns err with a stall named as such.
@@ -141,7 +147,7 @@ func (w *watchdog) end(err error) error {
 	w.timer.Stop()
 	w.cancel(nil)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(w.ctx), errStalled) {
-		return errStalled
+		return fmt.Errorf("%w for %v", errStalled, w.limit)
 	}
 	return err
 }
@@ -153,7 +159,7 @@ type watchedBody struct {
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
-	b.w.timer.Reset(stallLimit)
+	b.w.timer.Reset(b.w.limit)
 	return b.ReadSeeker.Read(p)
 }
 
@@ -174,7 +180,7 @@ type resumingReader struct {
 
 func (r *resumingReader) open() error {
 	for {
-		r.watchdog = watch(r.ctx)
+		r.watchdog = watch(r.ctx, stallPatience.After(r.failures.stalls))
 		r.requests++
 		object, err := r.store.Read(r.watchdog.ctx, r.name, r.offset, -1)
 		if err != nil {
@@ -202,7 +208,7 @@ func (r *resumingReader) Read(p []byte) (int, error) {
 			r.err = r.open()
 			continue
 		}
-		limit := stallLimit
+		limit := r.watchdog.limit
 		if r.requests == 1 {
 			limit = firstStall
 		}

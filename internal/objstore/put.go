@@ -21,7 +21,7 @@ func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) 
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		w := watch(context.WithoutCancel(ctx))
+		w := watch(context.WithoutCancel(ctx), outer.limit)
 		upload := &uploadBody{body: watchedBody{body, w}, ctx: ctx, size: size}
 		defer context.AfterFunc(ctx, func() {
 			if !upload.sent() {

@@ -39,7 +39,7 @@ type s3Store struct {
 	service, region string // that requests are signed for
 	checksums       bool
 	client          *s3.Client
-	transport       *http.Transport
+	transport       namingTransport
 	signer          *v4.Signer
 	credentials     *credentials
 }
@@ -54,7 +54,7 @@ func openS3(ctx context.Context, at location, o Options) (*s3Store, error) {
 		service:     "s3",
 		region:      cfg.Region,
 		checksums:   cfg.RequestChecksumCalculation == aws.RequestChecksumCalculationWhenSupported,
-		transport:   cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport(), // carries any AWS_CA_BUNDLE
+		transport:   newNamingTransport(cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()), // carries any AWS_CA_BUNDLE
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		credentials: &credentials{region: at.region, provider: cfg.Credentials},
 	}
@@ -146,11 +146,7 @@ func (s *s3Store) get(ctx context.Context, name string, offset, length int64) (*
 	} else if offset > 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	resp, err := s.transport.RoundTrip(req)
-	if err != nil && ctx.Err() == nil {
-		err = fmt.Errorf("the store at %s does not answer (%w): check that it is running and reachable", req.URL.Host, err)
-	}
-	return resp, err
+	return s.transport.RoundTrip(req)
 }
 
 // objectSize checks that resp is a body that starts at offset, and returns the whole object's size.
