@@ -20,6 +20,8 @@ import (
 const (
 	queueTime = 50 * time.Millisecond
 	minWindow = 2 << 20
+	// backlogWindows of writes that wait are enough to keep the disk busy through a pause in their source.
+	backlogWindows = 4
 
 	// An operation is overdue once it has taken overdueAfter longer than the quickest bulk write.
 	overdueAfter = 20 * time.Millisecond
@@ -59,14 +61,15 @@ func classOf(ctx context.Context) Class {
 type Budget struct {
 	clientAt atomic.Int64 // the time of the last client request, counted from processStart
 
-	mu       sync.Mutex
-	governor pace.Governor
-	meter    pace.Meter
+	mu                sync.Mutex
+	governor          pace.Governor
+	meter, preempting pace.Meter
 
-	inFlight int64
-	waiting  []*waiter     // for the window, oldest first
-	rate     float64       // recent bytes a second, which size the window
-	quickest time.Duration // of all bulk writes
+	inFlight     int64
+	waiting      []*waiter // for the window, oldest first
+	waitingBytes int64
+	rate         float64       // recent bytes a second, which size the window
+	quickest     time.Duration // of all bulk writes
 
 	step         pace.Load
 	stepBegan    time.Time
@@ -129,6 +132,7 @@ func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 		b.inFlight -= n
 		for len(b.waiting) > 0 && b.fits(b.waiting[0].bytes) {
 			b.inFlight += b.waiting[0].bytes
+			b.waitingBytes -= b.waiting[0].bytes
 			close(b.waiting[0].admitted)
 			b.waiting = b.waiting[1:]
 		}
@@ -146,24 +150,64 @@ func (b *Budget) Wait(ctx context.Context, n int64) error {
 	return ctx.Err()
 }
 
-// Spend counts n bytes that could not wait, such as those of a flush, so that other work makes room for them.
-func (b *Budget) Spend(n int64) {
+// Preempt pays for n bytes that go ahead of background work, such as those of a flush. While such work is held to a
+// rate, it makes room for them, and they keep to that rate themselves. Otherwise it returns at once.
+func (b *Budget) Preempt(n int64) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	now := time.Now()
-	b.count(now, n)
-	b.meter.Spend(now, float64(n), b.limit())
+	var wait time.Duration
+	if now.Sub(b.workedAt) < idleGap {
+		b.count(now, n)
+		b.meter.Spend(now, float64(n), b.limit())
+		b.preempting.Spend(now, float64(n), b.limit())
+		wait = b.preempting.Due().Sub(now)
+	}
+	b.mu.Unlock()
+	time.Sleep(wait)
 }
 
-// Backlogged reports whether a window's worth of writes is waiting to start, so that more would only wait too.
+// Reserve pays for n bytes that are about to arrive, or refunds them if negative. It never waits: its caller
+// starts nothing before Due.
+func (b *Budget) Reserve(class Class, n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if class != Urgent {
+		b.meter.Spend(time.Now(), float64(n), b.limit())
+	}
+}
+
+// Due returns when work that pays with Reserve may next start.
+func (b *Budget) Due(class Class) time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if now := time.Now(); class != Urgent && b.meter.Due().After(now) {
+		b.step.Held, b.heldAt = true, now
+		return b.meter.Due()
+	}
+	return time.Time{}
+}
+
+// Count notes that n bytes have arrived for work that pays with Reserve.
+func (b *Budget) Count(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.step.Bytes += n
+	b.step.Backlog = true
+	b.count(time.Now(), 0)
+}
+
+// Backlogged reports whether so many writes wait for their turn that more would only wait too.
 func (b *Budget) Backlogged() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var bytes int64
-	for _, w := range b.waiting {
-		bytes += w.bytes
-	}
-	return bytes > 4*b.window()
+	return b.waitingBytes > backlogWindows*b.window() || time.Until(b.meter.Due()) > backlogWindows*queueTime
+}
+
+// Busy reports whether writes are waiting for their turn.
+func (b *Budget) Busy() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.waiting) > 0
 }
 
 // Yielded returns the share of the resource's capacity that background work is giving up for clients.
@@ -205,7 +249,7 @@ func (b *Budget) enter(n int64) {
 		return
 	}
 	w := &waiter{n, make(chan struct{})}
-	b.waiting = append(b.waiting, w)
+	b.waiting, b.waitingBytes = append(b.waiting, w), b.waitingBytes+n
 	b.mu.Unlock()
 	<-w.admitted
 }

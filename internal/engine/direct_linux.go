@@ -1,9 +1,21 @@
 package engine
 
-import "golang.org/x/sys/unix"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
 // bypassCache has a descriptor's writes go straight to the disk, where the file system can do that.
 func bypassCache(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT) }
 
 // preferHugePages has untouched memory come in huge pages, where the kernel has some to give.
 func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
+// flushRange writes a range of a file from the page cache to the disk, and waits for that. It does not make it durable.
+func flushRange(file vfs.File, offset, length int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		_, err := file.SyncTo(offset + length)
+		return err
+	}
+	return unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}

@@ -2,6 +2,13 @@
 
 package engine
 
+import "github.com/cockroachdb/pebble/v2/vfs"
+
 func bypassCache(uintptr) {}
 
 func preferHugePages([]byte) {}
+
+func flushRange(file vfs.File, offset, length int64) error {
+	_, err := file.SyncTo(offset + length)
+	return err
+}

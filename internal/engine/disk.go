@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/longshore-db/longshore/internal/budget"
 	"github.com/longshore-db/longshore/internal/space"
 )
 
@@ -66,6 +67,8 @@ type Disk struct {
 
 	answers          atomic.Int64 // counts the writes and syncs that have returned
 	frozen, readOnly atomic.Bool
+
+	budget budget.Budget
 
 	fullWarnings rate.Sometimes
 	broken       chan struct{}

@@ -107,7 +107,7 @@ func (e *Engine) openData(fresh bool) error {
 	if err := e.checkJournals(); err != nil {
 		return err
 	}
-	packs, err := openPackStore(e.fs, e.path(packDir))
+	packs, err := openPackStore(e.fs, e.path(packDir), &e.budget)
 	if err != nil {
 		return err
 	}

@@ -34,10 +34,13 @@ func (f databaseFS) Unwrap() vfs.FS { return f.FS }
 func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasSuffix(name, ".sst") {
 		file, err := f.FS.Create(name, category)
-		if err == nil && category == compactionWrites {
+		if err != nil {
+			return nil, err
+		}
+		if file = (upkeepFile{file, &f.disk.budget}); category == compactionWrites {
 			file = &yieldingFile{File: file, disk: f.disk, delay: compactionRetry}
 		}
-		return file, err
+		return file, nil
 	}
 	if err := f.disk.unseal(name); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,11 +70,12 @@ func (f *journalFile) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (f *journalFile) Sync() error     { return f.afterSync(f.File.Sync()) }
-func (f *journalFile) SyncData() error { return f.afterSync(f.File.SyncData()) }
+func (f *journalFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f *journalFile) SyncData() error { return f.sync(f.File.SyncData) }
 
-func (f *journalFile) afterSync(err error) error {
-	if err != nil {
+func (f *journalFile) sync(sync func() error) error {
+	began, err := time.Now(), sync()
+	if f.fs.disk.budget.Observe(began); err != nil {
 		return err
 	}
 	f.synced = f.written

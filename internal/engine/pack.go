@@ -27,6 +27,9 @@ type Pack struct {
 	// unwritten is the pack's part of Engine.promised. Bytes that are written twice can make it negative.
 	unwritten atomic.Int64
 
+	rank     atomic.Int32   // its budget.Class
+	flushing sync.WaitGroup // chunks on their way to the disk
+
 	mu     sync.RWMutex // shared by every use, so that Close waits for them
 	closed bool
 }
@@ -36,6 +39,7 @@ type packPart struct {
 	start, end int64
 	file       *packFile
 	base       int64 // the part's place in file
+	chunks     *chunks
 }
 
 // CreatePack starts a pack with parts of the given sizes, and sets room aside for it. It fails with
@@ -53,7 +57,7 @@ func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
 		if size < 0 {
 			return nil, fmt.Errorf("a pack cannot have %d bytes", size)
 		}
-		p.parts[i] = packPart{start: p.size, end: p.size + size}
+		p.parts[i] = packPart{start: p.size, end: p.size + size, chunks: new(chunks)}
 		p.size += size
 	}
 	if err := e.promise(p.size, limit); err != nil {
@@ -66,9 +70,14 @@ func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
 	return p, nil
 }
 
+// partAt returns the part that holds offset, or else the nearest one.
+func (p *Pack) partAt(offset int64) *packPart {
+	return &p.parts[sort.Search(len(p.parts)-1, func(i int) bool { return offset < p.parts[i].end })]
+}
+
 // locate returns the file that holds size bytes at offset, and their place in it.
 func (p *Pack) locate(offset, size int64) (*packFile, int64, error) {
-	part := p.parts[sort.Search(len(p.parts)-1, func(i int) bool { return offset < p.parts[i].end })]
+	part := p.partAt(offset)
 	if offset < 0 || size > part.end-offset {
 		return nil, 0, fmt.Errorf("%d bytes at %d are outside the part from %d to %d of a pack", size, offset, part.start, part.end)
 	}
@@ -100,6 +109,7 @@ func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
 	err = p.whileOpen(func() error {
 		n, err = file.writer.WriteAt(b, at)
 		p.account(int64(n))
+		p.writeBack(p.partAt(offset), offset, int64(n))
 		return err
 	})
 	return n, err
@@ -115,7 +125,14 @@ func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
 		return p.WriteAt(b, offset)
 	}
 	err = p.whileOpen(func() error {
-		n, err = file.writer.writeDirect(b, at)
+		for n < len(b) && err == nil {
+			var written int
+			chunk := b[n:min(n+chunkSize, len(b))]
+			end := p.engine.budget.Begin(p.context(), int64(len(chunk)))
+			written, err = file.writer.writeDirect(chunk, at+int64(n))
+			end()
+			n += written
+		}
 		p.account(int64(n))
 		return err
 	})
@@ -162,6 +179,7 @@ func (p *Pack) Close() (err error) {
 		return nil
 	}
 	p.closed = true
+	p.flushing.Wait()
 	p.account(p.size)
 	defer p.engine.janitor.packClosed()
 	for _, part := range p.parts {

@@ -8,9 +8,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/budget"
 )
 
 const (
@@ -25,6 +28,7 @@ const (
 type packStore struct {
 	fs       vfs.FS
 	dir      string
+	budget   *budget.Budget
 	dirSyncs batcher[struct{}]
 	creating sync.Mutex
 
@@ -49,12 +53,12 @@ type packFile struct {
 	idleAt  *list.Element
 }
 
-func openPackStore(fsys vfs.FS, dir string) (*packStore, error) {
+func openPackStore(fsys vfs.FS, dir string, budget *budget.Budget) (*packStore, error) {
 	names, err := fsys.List(dir)
 	if err != nil {
 		return nil, err
 	}
-	s := &packStore{fs: fsys, dir: dir, files: make(map[uint64]*packFile, len(names))}
+	s := &packStore{fs: fsys, dir: dir, budget: budget, files: make(map[uint64]*packFile, len(names))}
 	s.dirSyncs.run = func([]struct{}) error { return SyncDir(fsys, dir) }
 	for _, name := range names {
 		if id, err := strconv.ParseUint(strings.TrimSuffix(name, packSuffix), 16, 64); err == nil {
@@ -193,6 +197,7 @@ func (s *packStore) readAt(id uint64, b []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	defer s.endRead(file)
+	defer s.budget.Observe(time.Now())
 	return reader.ReadAt(b, offset)
 }
 

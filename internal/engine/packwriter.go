@@ -3,14 +3,11 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-const writeBackBytes = 1 << 20
 
 // packWriter writes and syncs one pack file. It creates the file on the first write, and has a
 // descriptor only while there are unsynced writes.
@@ -22,9 +19,6 @@ type packWriter struct {
 	file vfs.File
 	// direct bypasses the page cache. It is set only while file is, whose sync covers its writes too.
 	direct vfs.File
-
-	unflushed atomic.Int64 // bytes written since writeBack last ran
-	flushing  sync.Mutex
 
 	syncs  batcher[struct{}]
 	listed bool // the directory entry is durable; guarded by syncs
@@ -43,9 +37,7 @@ func (w *packWriter) WriteAt(b []byte, offset int64) (int, error) {
 		w.mu.RLock()
 		if w.file != nil {
 			defer w.mu.RUnlock()
-			n, err := w.file.WriteAt(b, offset)
-			w.writeBack(n)
-			return n, err
+			return w.file.WriteAt(b, offset)
 		}
 		w.mu.RUnlock()
 		if err := w.open(false); err != nil {
@@ -69,17 +61,15 @@ func (w *packWriter) writeDirect(b []byte, offset int64) (int, error) {
 	}
 }
 
-// writeBack hands the disk the pack's bytes a little at a time. Left to the final sync, they would
-// reach it in one burst, and every log write on that disk would wait behind them. It also waits
-// for the previous hand-over, so a slow disk slows the writer. It needs mu.
-func (w *packWriter) writeBack(written int) {
-	if w.unflushed.Add(int64(written)) < writeBackBytes || !w.flushing.TryLock() {
+// flush writes a range to the disk and waits for it, unless a sync has taken that over.
+func (w *packWriter) flush(offset, length int64) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	if w.file == nil {
 		return
 	}
-	defer w.flushing.Unlock()
-	w.unflushed.Store(0)
 	// The kernel reports a failed write only once, so the final sync would not see it again.
-	if _, err := w.file.SyncTo(math.MaxInt64 >> 1); err != nil {
+	if err := flushRange(w.file, offset, length); err != nil {
 		w.fail(err)
 	}
 }

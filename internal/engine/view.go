@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,7 +58,7 @@ func (v *View) Close() {
 }
 
 // Each calls visit, in key order, for the pairs that lie in both span and the view, and stops at
-// its first error. The slices are valid only during the call.
+// its first error. The slices are valid only during the call. It reads within the disk's budget.
 func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value []byte) error) error {
 	e := v.engine
 	if err := e.enter(); err != nil {
@@ -70,13 +72,16 @@ func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value [
 	if err != nil {
 		return err
 	}
-	unchecked := checkEvery
+	if err := e.interrupted(ctx); err != nil {
+		return errors.Join(err, iter.Close())
+	}
+	var unchecked int
 	return e.walk(iter, span, func(key, value []byte) error {
 		if unchecked += len(key) + len(value); unchecked >= checkEvery {
-			unchecked = 0
-			if err := e.interrupted(ctx); err != nil {
+			if err := cmp.Or(e.budget.Wait(ctx, int64(unchecked)), e.interrupted(ctx)); err != nil {
 				return err
 			}
+			unchecked = 0
 		}
 		return visit(key, value)
 	})

@@ -33,7 +33,7 @@ func TestReplicasShareOneDownload(t *testing.T) {
 	nodes := []*node{w.node(1), w.node(2), w.node(3)}
 	var shards []*pb.Shard
 	var stored int64
-	for id := range uint64(3 * copiesAtOnce) {
+	for id := range uint64(3 * sharedShards) {
 		w.shard(id+1, 3, 3, 1+int(id*id%150))
 		shards = append(shards, w.change(id+1, func(s *pb.Shard) { s.Leader = 1 + id%3 }))
 		stored += shards[id].StoredBytes
@@ -80,15 +80,23 @@ func TestCopyingStartsBeforeTheLeaderHasFinished(t *testing.T) {
 
 func TestABadPeerOnlyCostsTime(t *testing.T) {
 	t.Parallel()
-	frame := func(index uint32) []byte { return binary.BigEndian.AppendUint32(nil, index) }
-	for name, answer := range map[string]func(right []byte) []byte{
-		"flips":    func(right []byte) []byte { return flipped(right, 500) },
-		"cuts":     func(right []byte) []byte { return right[:len(right)/3] },
-		"both":     func(right []byte) []byte { return flipped(right, 10)[:500] },
-		"repeats":  func(right []byte) []byte { return append(right[:len(right)-20], right...) },
-		"invents":  func([]byte) []byte { return frame(99) },
-		"has none": func([]byte) []byte { return nil },
-		"silent":   nil,
+	event := func(e event) []byte { return binary.BigEndian.AppendUint32(nil, uint32(e)) }
+	for name, c := range map[string]struct {
+		path   string
+		answer func(right []byte) []byte
+	}{
+		"flips":          {readPath, func(right []byte) []byte { return flipped(right, 500) }},
+		"cuts":           {readPath, func(right []byte) []byte { return right[:len(right)/3] }},
+		"both":           {readPath, func(right []byte) []byte { return flipped(right, 10)[:500] }},
+		"repeats":        {readPath, func(right []byte) []byte { return append(right[:len(right)-20], right...) }},
+		"sends nothing":  {readPath, func([]byte) []byte { return nil }},
+		"silent reads":   {readPath, nil},
+		"invents a file": {watchPath, func([]byte) []byte { return event(eventChecked + 99) }},
+		"never finishes": {watchPath, func([]byte) []byte { return event(eventReading + 1) }},
+		"cuts an event":  {watchPath, func(right []byte) []byte { return right[:len(right)-1] }},
+		"repeats events": {watchPath, func(right []byte) []byte { return append(right, right...) }},
+		"has none":       {watchPath, func([]byte) []byte { return nil }},
+		"silent watches": {watchPath, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -99,13 +107,17 @@ func TestABadPeerOnlyCostsTime(t *testing.T) {
 			leader.share(s)
 			leader.outcome(s)
 			leader.serveWith(func(out http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != c.path {
+					leader.ServeHTTP(out, r)
+					return
+				}
 				right := httptest.NewRecorder()
 				leader.ServeHTTP(right, r)
-				if answer == nil {
+				if c.answer == nil {
 					<-r.Context().Done()
 					return
 				}
-				_, _ = out.Write(answer(right.Body.Bytes()))
+				_, _ = out.Write(c.answer(right.Body.Bytes()))
 			})
 			follower.share(s)
 			follower.seal(s)
@@ -156,6 +168,10 @@ func TestALeaderThatSendsSlowlyIsLeft(t *testing.T) {
 	leader.share(followed)
 	leader.outcome(followed)
 	leader.serveWith(func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == watchPath {
+			leader.ServeHTTP(out, r)
+			return
+		}
 		right := httptest.NewRecorder()
 		leader.ServeHTTP(right, r)
 		for parallel.Sleep(r.Context(), tickEvery) {
@@ -245,7 +261,7 @@ func TestMalformedCopyRequestsAreRefused(t *testing.T) {
 	t.Parallel()
 	n := newWorld(t).node(1)
 	out := httptest.NewRecorder()
-	n.ServeHTTP(out, httptest.NewRequest(http.MethodPost, copyPath+"?shard=one", nil))
+	n.ServeHTTP(out, httptest.NewRequest(http.MethodPost, watchPath+"?shard=one", nil))
 	if out.Code != http.StatusBadRequest {
 		t.Errorf("answered %d", out.Code)
 	}

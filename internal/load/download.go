@@ -21,9 +21,13 @@ type download struct {
 	cancel  context.CancelFunc
 	pack    *pack
 	files   []file // one for each entry
-	cold    bool   // this node is not expected to read the pack back, or to send it to peers
+	// cold says that this node is not expected to read the pack back, or to send it to peers.
+	cold atomic.Bool
 
-	cursor   int     // no file before it has unrequested bytes
+	// The store is asked for files in order, from the one at origin round to the one before it. None of the
+	// first cursor of them is left for the store.
+	origin, cursor int
+
 	again    []piece // failed, and ready to be requested again
 	left     int     // files that are neither checked nor damaged
 	requests int     // in flight
@@ -33,11 +37,13 @@ type download struct {
 	fetched  atomic.Int64
 	deadline *time.Timer // set at the first damaged file
 
-	copy      *peerCopy // while it runs, unrequested files are left to it
-	refusedBy string    // a leader that has nothing more to give
+	peers    []*peer
+	watching context.Context // of the peers
+	// Files that one of sources has, or one of readers is reading, are not read from the store.
+	sources, readers peerSet
 
-	checked []*file       // in the order that they were checked
-	changed chan struct{} // if set, closed when a file is next settled
+	events  []event       // for the peers that watch this download
+	changed chan struct{} // if set, closed at the next event
 }
 
 // file is the state of one entry.
@@ -57,6 +63,10 @@ type file struct {
 
 	checked bool   // the pack holds the right bytes, which never change again
 	damage  string // what is lastingly wrong in the store
+
+	heldBy, readBy peerSet // the peers that have the file, and that are reading it from the store
+	copied         bool    // some of its bytes were asked of a peer
+	distrusted     bool    // bytes from a peer gave the wrong hash, so it has to come from the store
 
 	hashTries int // complete copies with the wrong hash
 	tries     int // sets the backoff: failures since bytes last arrived, and hashTries
@@ -78,14 +88,20 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	transfers, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d.replica, d.job, d.ctx, d.cancel = r, o.job, transfers, cancel
+	watching, stopWatching := context.WithCancel(l.ctx)
+	d.watching = watching
 	if r.download != nil && !d.inherit(r.download) {
 		l.discard(r)
 	}
 	l.locked(func() {
-		r.download, d.cold = d, r.active() && !r.readsBack() && !r.leads()
+		r.download = d
+		d.cold.Store(r.active() && !r.readsBack() && !r.leads())
 		if d.left == 0 {
 			close(d.ended)
 			return
+		}
+		if o.job.began.IsZero() {
+			o.job.began = time.Now()
 		}
 		o.job.fetching = insert(o.job.fetching, d, compareDownloads)
 		l.poke()
@@ -100,9 +116,12 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 		}
 		o.job.fetching = slices.DeleteFunc(o.job.fetching, func(other *download) bool { return other == d })
 	})
-	// Nobody watches what still runs, and nothing needs it. A copy gets a moment to read the end of
-	// its answer, which keeps the connection.
-	defer time.AfterFunc(tickEvery, cancel).Stop()
+	if transfers.Err() != nil {
+		stopWatching()
+	} else {
+		// A watch that is left to end by itself keeps its connection for the next shard.
+		time.AfterFunc(peerGrace, stopWatching)
+	}
 	d.writers.Wait()
 	if ctx.Err() == nil {
 		l.Log.Debug("downloaded a shard", "shard", r.shardID, "bytes", c.size, "parts", len(d.pack.parts))
@@ -141,7 +160,7 @@ func (d *download) inherit(old *download) bool {
 		if was.checked {
 			f.checked, f.next = true, f.Size
 			d.fetched.Add(f.Size)
-			d.checked = append(d.checked, f)
+			d.announce(eventChecked, f)
 			d.left--
 		} else if was.damage == "" {
 			f.refusals, f.hashes = was.refusals, was.hashes
@@ -150,33 +169,82 @@ func (d *download) inherit(old *download) bool {
 	return true
 }
 
-// wants reports whether the download has bytes that nobody is fetching.
-func (d *download) wants() bool {
-	for d.cursor < len(d.files) && d.files[d.cursor].next == d.files[d.cursor].Size {
-		d.cursor++
-	}
-	return (len(d.again) > 0 || d.cursor < len(d.files)) && d.ctx.Err() == nil
+// current returns the file at the cursor.
+func (d *download) current() *file { return &d.files[(d.origin+d.cursor)%len(d.files)] }
+
+// nextAgain returns the position of the first failed piece that is for the store, or -1.
+func (d *download) nextAgain() int {
+	return slices.IndexFunc(d.again, func(p piece) bool { return p.file.heldBy&d.sources == 0 })
 }
+
+// wants reports whether the download has bytes for the store that nobody is fetching.
+func (d *download) wants() bool {
+	for ; d.cursor < len(d.files); d.cursor++ {
+		if f := d.current(); f.next < f.Size && f.heldBy&d.sources == 0 && (f.next > 0 || f.readBy&d.readers == 0) {
+			break
+		}
+	}
+	return (d.cursor < len(d.files) || d.nextAgain() >= 0) && d.ctx.Err() == nil
+}
+
+// resumes reports whether the next piece, of a download that wants one, is of a file that this node has begun.
+func (d *download) resumes() bool { return d.nextAgain() >= 0 || d.current().next > 0 }
 
 // opensPart reports whether the next piece, of a download that wants one, is the first in its part of the pack.
-func (d *download) opensPart() bool {
-	return len(d.again) == 0 && d.files[d.cursor].beginsPart && d.files[d.cursor].next == 0
+func (d *download) opensPart() bool { return !d.resumes() && d.current().beginsPart }
+
+// startAt has the store read from the file at a position on.
+func (d *download) startAt(origin int) {
+	if d.origin != origin {
+		d.origin, d.cursor = origin, 0
+	}
 }
 
-// take returns the next piece, of about size bytes at most, of a download that wants one.
+// take returns the next piece for the store, of about size bytes at most, of a download that wants one.
 func (d *download) take(size int64) piece {
 	d.started = true
-	if len(d.again) > 0 {
-		p := d.again[0].head(size)
-		if d.again[0].from = p.to; p.to == d.again[0].to {
-			d.again = d.again[1:]
-		}
-		return p
+	if i := d.nextAgain(); i >= 0 {
+		return d.takeAgain(i, size)
 	}
-	f := &d.files[d.cursor]
+	if f := d.current(); f.next == 0 {
+		d.announce(eventReading, f)
+	}
+	return d.current().take(size)
+}
+
+func (d *download) takeAgain(i int, size int64) piece {
+	p := d.again[i].head(size)
+	if d.again[i].from = p.to; p.to == d.again[i].to {
+		d.again = slices.Delete(d.again, i, i+1)
+	}
+	return p
+}
+
+// take returns about size of the file's unrequested bytes.
+func (f *file) take(size int64) piece {
 	p := piece{f, f.next, f.Size}.head(size)
 	f.next = p.to
 	return p
+}
+
+// continueHash returns the file's hash if p starts where that ends, and otherwise nil.
+func (p piece) continueHash() hash.Hash {
+	f := p.file
+	if p.from == 0 {
+		f.hash, f.hashed = sha256.New(), 0
+	}
+	if p.from != f.hashed {
+		return nil
+	}
+	return f.hash
+}
+
+// wrote accounts for n bytes of a piece, and reports whether they complete the file.
+func (f *file) wrote(n int64, hashed bool) bool {
+	if f.written += n; hashed {
+		f.hashed += n
+	}
+	return n > 0 && f.written == f.Size && f.damage == ""
 }
 
 // head returns the first of the equal parts, each about size, that p divides into.
@@ -191,11 +259,7 @@ func (p piece) head(size int64) piece {
 func (d *download) settle(f *file) {
 	f.hash = nil
 	if f.checked {
-		d.checked = append(d.checked, f)
-	}
-	if d.changed != nil {
-		close(d.changed)
-		d.changed = nil
+		d.announce(eventChecked, f)
 	}
 	if d.left--; d.left == 0 {
 		close(d.ended)

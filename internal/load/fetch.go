@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
@@ -63,6 +62,7 @@ type request struct {
 	order    *pb.JobOrder
 	hash     hash.Hash // nil unless the piece continues its file's hash
 	cost     pace.Cost
+	sent     time.Time
 	others   int // requests in flight when it was sent
 }
 
@@ -70,13 +70,8 @@ type request struct {
 func (l *Loader) send(d *download, p piece, now time.Time) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	j, f, size := d.job, p.file, p.to-p.from
-	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, order: j.order, others: l.window.InFlight()}
-	if q.from == 0 {
-		f.hash, f.hashed = sha256.New(), 0
-	}
-	if q.from == f.hashed {
-		q.hash = f.hash
-	}
+	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, order: j.order, sent: now, others: l.window.InFlight()}
+	q.hash = p.continueHash()
 	q.cost = l.window.Take(size)
 	l.charge(j, size, now)
 	j.requestMeter.Spend(now, 1, j.throttle.Rate())
@@ -91,7 +86,7 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 			err = context.Cause(ctx)
 		}
 		if l.finish(q, n, l.confirm(q, err)) {
-			l.check(q)
+			_ = l.check(d, f, q) // it has the file fetched again
 		}
 	})
 }
@@ -99,7 +94,7 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 // charge counts bytes from the store against the limits, or refunds them if negative.
 func (l *Loader) charge(j *job, bytes int64, now time.Time) {
 	j.limitMeter.Spend(now, float64(bytes), float64(j.order.GetRateLimit()))
-	l.yieldMeter.Spend(now, float64(bytes), l.yieldRate)
+	l.Link.Reserve(j.class(), bytes)
 }
 
 // read streams a piece into the pack, and returns how many bytes it wrote.
@@ -151,7 +146,7 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 // it wrote. It holds one buffer, so a slow disk slows the sender.
 func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64, error) {
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
-	if d.cold && p.to-p.from == p.file.Size && p.file.Size >= partSize {
+	if d.cold.Load() && p.to-p.from == p.file.Size && p.file.Size >= partSize {
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
 		buffer, err := engine.NewColdBuffer()
 		if err != nil {
@@ -198,10 +193,7 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 	delete(l.requests, q)
 	d.requests--
 	l.window.Give(q.cost)
-	f.written += n
-	if q.hash != nil {
-		f.hashed += n
-	}
+	complete := f.wrote(n, q.hash != nil)
 	if n > 0 {
 		f.stalls, f.refusals = 0, evidence{}
 		f.tries = f.hashTries
@@ -213,34 +205,49 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 		j.failures = streak{}
 	}
 	l.dispatch(now)
-	return f.written == f.Size && f.damage == ""
+	return complete
 }
 
-// check compares a complete file with its entry's hash.
-func (l *Loader) check(q *request) {
-	d, f := q.download, q.file
+// check compares a complete file with its entry's hash, and has it fetched again if they differ. Its last
+// piece came from q, or from a peer if that is nil.
+func (l *Loader) check(d *download, f *file, q *request) error {
 	sum, err := d.sum(f, f.hash, f.hashed)
-	if err == nil && !bytes.Equal(sum, f.Sha256) {
+	switch {
+	case err != nil || bytes.Equal(sum, f.Sha256):
+	case f.copied:
+		err = fmt.Errorf("%s has the wrong hash, with bytes from a peer", f.Name)
+	default:
 		err = l.confirm(q, flaw(fmt.Sprintf("%s has the SHA-256 %x, and the manifest says %x", f.Name, sum, f.Sha256)))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
-		f.written = 0
+		f.distrusted = f.distrusted || f.copied
+		if f.written, f.copied = 0, false; f.distrusted {
+			f.heldBy = 0
+		}
 		f.hashTries++
 		d.fetched.Add(-f.Size)
 		l.fail(d, piece{f, 0, f.Size}, err, &f.hashes, time.Now())
-		return
+		return err
 	}
-	d.job.failures = streak{}
+	if q != nil {
+		d.job.failures = streak{}
+	}
 	f.checked = true
 	d.settle(f)
+	return nil
 }
 
 // fail has a piece requested again after a while, unless err proves its file damaged.
 func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Time) {
 	f, j := p.file, d.job
 	if d.ctx.Err() != nil || f.damage != "" {
+		return
+	}
+	if errors.Is(err, errOvertaken) {
+		d.again = append(d.again, p)
+		l.poke()
 		return
 	}
 	if wrong, isFlaw := errors.AsType[flaw](err); !isFlaw {

@@ -18,7 +18,7 @@ type precedence struct {
 
 // firsts returns the downloads of the tables that are wanted first.
 func (j *job) firsts() []*download {
-	if i := slices.IndexFunc(j.fetching, func(d *download) bool { return d.replica.priority() > 0 }); i >= 0 {
+	if i := slices.IndexFunc(j.fetching, func(d *download) bool { return !d.replica.order().Wanted() }); i >= 0 {
 		return j.fetching[:i]
 	}
 	return j.fetching

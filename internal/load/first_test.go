@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 func TestLaterShardsWaitWhileFirstOnesArrive(t *testing.T) {
 	at := func(priority uint32) *download {
-		return &download{replica: &replica{shard: &pb.Shard{Content: &pb.Content{Priority: priority}}}}
+		span := keys.TableSpan(1)
+		return &download{replica: &replica{shard: &pb.Shard{Start: span.Start, End: span.End, Content: &pb.Content{Priority: priority}}}}
 	}
 	j := &job{fetching: []*download{at(0), at(0), at(1), at(2)}}
 	for i, step := range []struct {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -32,10 +31,12 @@ const (
 
 // job is this node's part of one restore.
 type job struct {
-	id    uint64
-	order *pb.JobOrder // nil before SetJob
-	store lazyStore
-	root  rootCheck
+	id     uint64
+	order  *pb.JobOrder // nil before SetJob
+	began  time.Time    // when it first had a download
+	urgent atomic.Bool  // it does not yield to clients
+	store  lazyStore
+	root   rootCheck
 
 	// queue has the replicas with work left. Unless unsorted, it is in loading order.
 	queue    []*replica
@@ -55,11 +56,13 @@ type job struct {
 	requestMeter, limitMeter pace.Meter
 	chooser                  pace.Chooser
 	shunned                  map[string]shun // by peer
+	copies                   []*peerCopy     // in flight
 
 	hungry bool          // it has a request for the store, and waits for budget
-	idle   time.Duration // since it was last hungry
-	waited float64       // the recent share of time in which this node was not the limit
-	// Recent bytes a second. usualSpeed is storeSpeed when the job was last hungry.
+	idle   time.Duration // since it last read the store
+	limits limitShares
+	waited float64 // the recent share of time in which this node was not the limit
+	// Recent bytes a second. usualSpeed is storeSpeed when the job last read the store.
 	storeSpeed, usualSpeed, copySpeed float64
 	ticked                            struct{ store, peers int64 } // the counters at the last tick
 
@@ -74,6 +77,7 @@ func (l *Loader) SetJob(order *pb.JobOrder) {
 	j := l.job(order.Job)
 	old := j.order
 	j.order = order
+	j.urgent.Store(order.Prefer == api.Preference_PREFERENCE_RESTORE || j.tokens() > 0)
 	j.limitMeter.Rescale(time.Now(), float64(old.GetRateLimit()), float64(order.RateLimit))
 	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
 		l.reconcileJob(j)
@@ -102,7 +106,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 	var reports []*pb.JobReport
 	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
-			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waits(), CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
+			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waits(), Yielded: l.yielded(j), Limit: j.limit(), CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
 				StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
 				Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
 			}})
@@ -156,7 +160,7 @@ func (j *job) sort() {
 }
 
 func compareReplicas(a, b *replica) int {
-	return cmp.Or(cmp.Compare(a.priority(), b.priority()), cmp.Compare(a.shardID, b.shardID))
+	return a.order().Compare(b.order())
 }
 
 func compareDownloads(a, b *download) int { return compareReplicas(a.replica, b.replica) }
@@ -175,11 +179,16 @@ func (j *job) outageUntil() time.Time {
 	return j.lastSent.Add(outageGap)
 }
 
+// failing reports whether the store has stopped serving this node.
+func (j *job) failing(now time.Time) bool {
+	return j.failures.count >= outageFailures || j.failures.lasts(now)
+}
+
 // trouble says what has been stopping the job's work, if anything has.
 func (j *job) trouble(now time.Time) string {
 	// Requests for large files end seconds apart, so stalls in a row do not show that the others stand still.
 	harmless := errors.Is(j.failures.last, errStalled) && j.silence < troubleAfter
-	if len(j.fetching) > 0 && j.failures.lasts(now) && !harmless {
+	if len(j.fetching) > 0 && j.failures.lasts(now) && !harmless && !j.fetching[0].supplied() {
 		return j.failures.last.Error()
 	}
 	for _, r := range j.queue {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/budget"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/limits"
@@ -34,6 +35,8 @@ type Config struct {
 	Node    string
 	Engine  *engine.Engine
 	Control pb.ControlClient
+	// Link is the budget of the node's network link, or nil for one that no client shares. The disk's is the engine's.
+	Link *budget.Budget
 	// Dial opens connections to stores.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Peers reaches other nodes, at the address that Address gives ("" if unknown).
@@ -57,7 +60,6 @@ type Loader struct {
 	wake    parallel.Signal
 	reading slots // read-backs and inspections, which are bound by CPU
 	tidying slots
-	clients clients
 
 	longReadBack   int64 // bytes, for all the cores
 	maxConnections int   // to stores
@@ -71,11 +73,9 @@ type Loader struct {
 	behind struct{ shards, bytes, long int64 }
 	unread int64 // bytes that are being read back, or wait to be
 
-	window     pace.Window
-	slack      bool    // the window has had room since the last tick
-	inflow     float64 // recent bytes a second, from stores and peers
-	yieldRate  float64
-	yieldMeter pace.Meter
+	window pace.Window
+	slack  bool    // the window has had room since the last tick
+	inflow float64 // recent bytes a second, from stores and peers
 
 	alarm                     *time.Timer
 	alarmAt, ticked, reported time.Time
@@ -84,6 +84,7 @@ type Loader struct {
 // New starts a Loader with the replicas that were loaded before a restart. Call it after the node's
 // groups have claimed their leases, and before the engine's sweep.
 func New(config Config) (*Loader, error) {
+	config.Link = cmp.Or(config.Link, new(budget.Budget))
 	config.grace = cmp.Or(config.grace, peerGrace)
 	if config.open == nil {
 		config.open = objstore.Open
@@ -154,7 +155,7 @@ func (l *Loader) Want(shard *pb.Shard, id uint64) {
 		r.interrupt()
 	}
 	r.job = l.job(shard.Job)
-	r.job.unsorted = r.job.unsorted || r.shard != nil && r.priority() != shard.GetContent().GetPriority()
+	r.job.unsorted = r.job.unsorted || r.shard != nil && r.order() != shard.LoadOrder()
 	r.shard = shard
 	l.reconcile(r)
 	l.report(r)

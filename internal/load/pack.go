@@ -31,7 +31,7 @@ func (p *pack) add(size int64) (begins bool) {
 	return begins
 }
 
-// openPack makes a download's pack, unless it has one.
+// openPack makes a download's pack, unless it has one, and gives it the job's present class.
 func (l *Loader) openPack(d *download) (err error) {
 	p := d.pack
 	p.mu.Lock()
@@ -39,6 +39,9 @@ func (l *Loader) openPack(d *download) (err error) {
 	if p.file == nil {
 		p.file, err = l.Engine.CreatePack(l.DiskLimit(d.job.id), p.parts...)
 		p.troubled.Store(err != nil)
+	}
+	if err == nil {
+		p.file.SetClass(d.job.class())
 	}
 	return err
 }

@@ -43,9 +43,17 @@ type replica struct {
 	reported int64              // the bytes fetched, as last reported
 }
 
-func (r *replica) epoch() uint64    { return r.shard.GetContent().GetEpoch() }
-func (r *replica) priority() uint32 { return r.shard.GetContent().GetPriority() }
-func (r *replica) leads() bool      { return r.shard.Leader == r.id }
+func (r *replica) epoch() uint64       { return r.shard.GetContent().GetEpoch() }
+func (r *replica) order() pb.LoadOrder { return r.shard.LoadOrder() }
+func (r *replica) leads() bool         { return r.shard.Leader == r.id }
+
+// position returns the replica's position among its shard's, counted from the planned leader's.
+func (r *replica) position() int {
+	index := func(id uint64) int {
+		return slices.IndexFunc(r.shard.Replicas, func(member *pb.Replica) bool { return member.Id == id })
+	}
+	return (index(r.id) - index(r.shard.Leader) + len(r.shard.Replicas)) % len(r.shard.Replicas)
+}
 
 // loaded reports whether the replica holds what was last ordered.
 func (r *replica) loaded() bool {

@@ -37,16 +37,8 @@ const (
 
 	lastShards = 9
 
-	// While sharing, a node starts only among its first maxLead unfinished shards. One that wins
-	// more than its part of the store thus waits for its leaders, and they get the store instead.
-	maxLead = 10
-
 	// requestWeight is what a request counts for, in bytes, when jobs share the budget.
 	requestWeight = 16 << 10
-
-	// Under a limit in bytes, one request asks for at most limitedPiece of a second's worth.
-	limitedPiece    = 0.1
-	minLimitedPiece = 16 << 10
 )
 
 // poke has the scheduler look for work.
@@ -79,7 +71,8 @@ func (l *Loader) run() {
 		}
 		l.keepTime(now)
 		for _, j := range l.jobs {
-			l.steerCopies(j, now)
+			l.steerPeers(j, now)
+			l.startCopies(j, now)
 		}
 		l.dispatch(now)
 		l.mu.Unlock()
@@ -152,7 +145,7 @@ func (l *Loader) mayRequest(j *job, now time.Time) bool {
 	if due.After(now) {
 		j.throttle.Held()
 	}
-	for _, other := range []time.Time{j.limitMeter.Due(), l.yieldMeter.Due(), j.outageUntil()} {
+	for _, other := range []time.Time{j.limitMeter.Due(), j.outageUntil()} {
 		if other.After(due) {
 			due = other
 		}
@@ -161,7 +154,7 @@ func (l *Loader) mayRequest(j *job, now time.Time) bool {
 		l.pokeAt(now, due)
 		return false
 	}
-	return true
+	return l.mayReceive(j, now)
 }
 
 // readers returns how many of a node's cores may read back at once. Using all of them costs more CPU and gains no time.
@@ -182,32 +175,48 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 		return nil
 	}
 	j.sort()
-	mode := j.mode()
-	if mode == pace.Measuring && !j.chooser.Sharing() {
-		mode = pace.Direct
+	if j.shares() {
+		return l.nextShared(j, now)
 	}
 	// Within a priority, a node's own shards go first at the end, which leaves no read-back for last.
 	// So do those that are wanted first while it measures the store, which wastes nothing if it then shares.
 	hurried := j.mode() == pace.Measuring && len(j.firsts()) > 0
-	ownFirst := mode == pace.Direct && j.tokens() == 0 && (j.ending() || hurried)
-	inStep := mode == pace.Shared && j.order.RateLimit == 0 // a limit gives equal parts by itself
-	var second *download                                    // to be taken if nothing better follows
-	for i, d := range j.pressing() {
-		if !d.wants() || !l.mayStart(d) || inStep && i >= maxLead && !d.started {
+	ownFirst := j.tokens() == 0 && (j.ending() || hurried)
+	var second *download // to be taken if nothing better follows
+	for _, d := range j.pressing() {
+		if !d.wants() || !l.mayStart(d) {
 			continue
 		}
-		own := len(d.again) > 0 || d.replica.leads() || mode != pace.Direct && l.source(d, now) == ""
 		switch {
-		case second != nil && mode == pace.Direct && d.replica.priority() > second.replica.priority():
+		case second != nil && d.replica.order().CompareUrgency(second.replica.order()) > 0:
 			return second
-		case d.copy != nil && len(d.again) == 0, mode == pace.Shared && !own:
-		case (own || mode == pace.Direct && !ownFirst) && !l.crowded(d):
+		case (!ownFirst || d.nextAgain() >= 0 || d.replica.leads()) && !l.crowded(d):
 			return d
 		case second == nil:
 			second = d
 		}
 	}
 	return second
+}
+
+// nextShared is nextDownload for a job that shares downloads. It prefers the shards that this node is to lead.
+func (l *Loader) nextShared(j *job, now time.Time) (other *download) {
+	for i, d := range j.pressing() {
+		// Under a rate limit, a node that waited for its peers would waste its part.
+		if i >= sharedShards && !(d.replica.leads() && j.order.RateLimit > 0) || !d.wants() || !l.mayStart(d) || l.awaitsPeers(d, now) {
+			continue
+		}
+		if d.replica.leads() || d.resumes() {
+			return d
+		}
+		if other == nil && l.mayReadForOthers(d, now) {
+			// The replicas start at different files, so that two seldom begin one at the same moment.
+			if d.startAt(len(d.files) * d.replica.position() / len(d.replica.shard.Replicas)); d.wants() {
+				other = d
+			}
+		}
+	}
+	return other
 }
 
 // crowded reports whether d's next piece would go to a file that is being written as fast as one can be.
@@ -228,16 +237,11 @@ func (l *Loader) pieceSize(d *download) int64 {
 	if j.tokens() == 0 && j.throttle.Rate() == 0 {
 		var left int64
 		for _, other := range j.fetching {
-			if other.copy == nil && other.replica.priority() <= d.replica.priority() {
+			if (!j.shares() || other == d || other.replica.leads()) && other.replica.order().CompareUrgency(d.replica.order()) <= 0 {
 				left += other.size - other.fetched.Load()
 			}
 		}
 		size = l.window.Piece(left)
 	}
-	for _, rate := range []float64{float64(j.order.RateLimit), l.yieldRate} {
-		if rate > 0 {
-			size = min(size, max(int64(rate*limitedPiece), minLimitedPiece))
-		}
-	}
-	return size
+	return l.limited(j, size, j.order.RateLimit)
 }

@@ -1,84 +1,129 @@
 package load
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/parallel"
 )
 
-// A copy names a shard, its epoch and its digest in the query. Its body has a bit for each wanted
-// file. The answer is a series of frames, each starting with four bytes: a file's position,
-// followed by the file; or waitFrame, which says that the sender is alive and has no more for now.
-// Files come as the sender checks them. The answer ends when no more will.
+// A shard's replicas make two kinds of request to each other. Both name the shard, its epoch and its
+// digest in the query.
+//
+//   - A watch is answered with a stream of events, which ends when no more will come.
+//   - A read lists ranges of checked files in its body, each as three varints: the file's position,
+//     the start and the end. The answer is their bytes, one range after another.
 const (
-	copyPath = "/load/copy"
-	// CopyPattern is where a node serves its Loader to other nodes.
-	CopyPattern = "POST " + copyPath
+	// PeerPattern is where a node serves its Loader to other nodes.
+	PeerPattern = "POST " + peerPath
+	peerPath    = "/load/peer/"
+	watchPath   = peerPath + "watch"
+	readPath    = peerPath + "read"
 
-	frameHeader = 4
-	waitFrame   = math.MaxUint32
-	maxWanted   = 16 << 20
+	maxReadBody = 1 << 20
 
-	waitFrameEvery = 500 * time.Millisecond
-	// gatherTime lets tiny files share a write.
-	gatherTime = 20 * time.Millisecond
+	// A watch gets a status at least every statusEvery, and events at most every gatherTime.
+	statusEvery = 500 * time.Millisecond
+	gatherTime  = 10 * time.Millisecond
 )
 
-// offer is one peer's request for files.
-type offer struct {
-	shard, epoch uint64
-	digest       []byte
-	wanted       []byte
-	began        time.Time
+// An event is a kind and a 30-bit number, and travels as four bytes.
+type event uint32
 
-	download *download // once there is one
-	seen     int       // of its checked files
+const (
+	// eventReading says that the sender has begun to read the file at this position from the store.
+	eventReading event = iota << eventBits
+	// eventChecked says that the sender has the file at this position, and will send it if asked.
+	eventChecked
+	// eventSpeed gives the sender's speed from the store, in speedUnits.
+	eventSpeed
+	// eventFailing says that the sender cannot read the store at all.
+	eventFailing
+
+	eventBits = 30
+	speedUnit = 1 << 10 // bytes a second
+)
+
+func (e event) kind() event { return e >> eventBits << eventBits }
+func (e event) number() int { return int(e - e.kind()) }
+
+// announce passes an event about a file to the peers that watch d, now or later.
+func (d *download) announce(kind event, f *file) {
+	d.events = append(d.events, kind+event(f.index))
+	if d.changed != nil {
+		close(d.changed)
+		d.changed = nil
+	}
 }
 
-// ServeHTTP sends a shard's checked files to another of its replicas, as they arrive.
+// peerQuery names the content that a peer asks about.
+type peerQuery struct {
+	shard, epoch uint64
+	digest       []byte
+}
+
+func (d *download) peerURL(address, path string) string {
+	return fmt.Sprintf("https://%s%s?shard=%d&epoch=%d&digest=%x", address, path, d.replica.shardID, d.epoch, d.digest)
+}
+
+// ServeHTTP answers a watch or a read from another of a shard's replicas.
 func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	o, err := parseOffer(w, r)
-	if err != nil {
-		http.Error(w, "bad request for a copy: "+err.Error(), http.StatusBadRequest)
+	var q peerQuery
+	var errs [3]error
+	query := r.URL.Query()
+	q.shard, errs[0] = strconv.ParseUint(query.Get("shard"), 10, 64)
+	q.epoch, errs[1] = strconv.ParseUint(query.Get("epoch"), 10, 64)
+	q.digest, errs[2] = hex.DecodeString(query.Get("digest"))
+	if err := errors.Join(errs[:]...); err != nil {
+		http.Error(w, "bad request from a peer: "+err.Error(), http.StatusBadRequest)
 		return
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
 	w.Header()["Content-Type"], w.Header()["Date"] = nil, nil
-	if err := l.serve(ctx, w, o); err != nil {
+	var err error
+	switch r.URL.Path {
+	case watchPath:
+		err = l.serveWatch(ctx, w, q)
+	case readPath:
+		d, pieces, refusal := l.parseRead(q, http.MaxBytesReader(w, r.Body, maxReadBody))
+		if refusal != nil {
+			http.Error(w, refusal.Error(), http.StatusConflict)
+			return
+		}
+		err = sendPieces(w, d, pieces)
+	default:
+		http.NotFound(w, r)
+	}
+	if err != nil {
 		panic(http.ErrAbortHandler) // a clean end would mean that there is nothing more
 	}
 }
 
-func parseOffer(w http.ResponseWriter, r *http.Request) (*offer, error) {
-	o, query := &offer{began: time.Now()}, r.URL.Query()
-	var errs [4]error
-	o.shard, errs[0] = strconv.ParseUint(query.Get("shard"), 10, 64)
-	o.epoch, errs[1] = strconv.ParseUint(query.Get("epoch"), 10, 64)
-	o.digest, errs[2] = hex.DecodeString(query.Get("digest"))
-	o.wanted, errs[3] = io.ReadAll(http.MaxBytesReader(w, r.Body, maxWanted))
-	return o, errors.Join(errs[:]...)
+// watcher is one peer's watch.
+type watcher struct {
+	peerQuery
+	began    time.Time
+	download *download // once there is one
+	seen     int       // of its events
 }
 
-func (l *Loader) serve(ctx context.Context, w http.ResponseWriter, o *offer) error {
+func (l *Loader) serveWatch(ctx context.Context, w http.ResponseWriter, q peerQuery) error {
 	var spoke time.Time
-	for ctx.Err() == nil {
-		files, changed, more := l.collect(o)
-		if err := sendFiles(w, o.download, files); err != nil || !more {
-			return err
-		}
-		if len(files) == 0 && time.Since(spoke) < waitFrameEvery {
-			wait := waitFrameEvery - time.Since(spoke)
+	for watcher := (&watcher{peerQuery: q, began: time.Now()}); ctx.Err() == nil; {
+		events, changed, more := l.collect(watcher)
+		if wait := statusEvery - time.Since(spoke); more && len(events) == 1 && wait > 0 {
 			if changed == nil {
 				wait = tickEvery
 			}
@@ -89,8 +134,10 @@ func (l *Loader) serve(ctx context.Context, w http.ResponseWriter, o *offer) err
 			}
 			continue
 		}
-		_, err := w.Write(binary.BigEndian.AppendUint32(nil, waitFrame))
-		if err = errors.Join(err, http.NewResponseController(w).Flush()); err != nil {
+		if err := binary.Write(w, binary.BigEndian, events); err != nil || !more {
+			return err
+		}
+		if err := http.NewResponseController(w).Flush(); err != nil {
 			return err
 		}
 		spoke = time.Now()
@@ -99,61 +146,87 @@ func (l *Loader) serve(ctx context.Context, w http.ResponseWriter, o *offer) err
 	return ctx.Err()
 }
 
-// collect returns the wanted files that have been checked since the last call, and whether more may
-// follow. If there is a download, changed is closed at its next file.
-func (l *Loader) collect(o *offer) (files []*file, changed <-chan struct{}, more bool) {
+// collect returns the events since the last call, followed by one about this node's access to the store,
+// and whether more may follow. If there is a download, changed is closed at its next event.
+func (l *Loader) collect(w *watcher) (events []event, changed <-chan struct{}, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := l.replicas[o.shard]
-	if r == nil || r.shard == nil || r.job.order == nil || r.epoch() < o.epoch {
-		return nil, nil, o.download == nil && time.Since(o.began) < l.grace
+	r := l.replicas[w.shard]
+	if r == nil || r.shard == nil || r.job.order == nil || r.epoch() < w.epoch {
+		// This node's orders may be a little behind the peer's.
+		return []event{eventSpeed}, nil, w.download == nil && time.Since(w.began) < l.grace
 	}
-	d := r.download
-	switch {
-	case r.epoch() > o.epoch:
-		return nil, nil, false
-	case d == nil || d.epoch != o.epoch:
-		return nil, nil, r.pending() && !r.loaded() && o.download == nil
-	case !bytes.Equal(d.digest, o.digest) || o.download != nil && o.download != d:
-		return nil, nil, false
+	status := eventSpeed + event(min(r.job.usualSpeed/speedUnit, 1<<eventBits-1))
+	if r.job.failing(time.Now()) {
+		status = eventFailing
 	}
-	o.download = d
-	for _, f := range d.checked[o.seen:] {
-		if f.index/8 < len(o.wanted) && o.wanted[f.index/8]&(1<<(f.index%8)) != 0 {
-			files = append(files, f)
-		}
+	d := l.downloadFor(w.peerQuery)
+	if d == nil || w.download != nil && w.download != d {
+		return []event{status}, nil, w.download == nil && r.epoch() == w.epoch && r.pending() && !r.loaded()
 	}
-	o.seen = len(d.checked)
+	w.download = d
+	d.cold.Store(false)
+	events = append(append(events, d.events[w.seen:]...), status)
+	w.seen = len(d.events)
 	if d.changed == nil {
 		d.changed = make(chan struct{})
 	}
-	return files, d.changed, d.left > 0 && d.ctx.Err() == nil
+	return events, d.changed, d.left > 0 && d.ctx.Err() == nil
 }
 
-// sendFiles writes checked files as frames, filling a buffer for each write.
-func sendFiles(w io.Writer, d *download, files []*file) error {
-	if len(files) == 0 {
-		return nil
+// downloadFor returns this node's download of the content that a peer asks about, or nil.
+func (l *Loader) downloadFor(q peerQuery) *download {
+	if r := l.replicas[q.shard]; r != nil && r.download != nil && r.download.epoch == q.epoch && bytes.Equal(r.download.digest, q.digest) {
+		return r.download
 	}
-	array := buffers.Get().(*[bufferSize]byte)
-	defer buffers.Put(array)
-	buffer := array[:0]
-	for _, f := range files {
-		buffer = binary.BigEndian.AppendUint32(buffer, uint32(f.index))
-		for at := int64(0); at < f.Size; {
-			n := min(int64(cap(buffer)-len(buffer)), f.Size-at)
-			buffer = buffer[:len(buffer)+int(n)]
-			if _, err := d.pack.file.ReadAt(buffer[len(buffer)-int(n):], f.offset+at); err != nil {
-				return err
-			}
-			if at += n; cap(buffer)-len(buffer) <= frameHeader {
-				if _, err := w.Write(buffer); err != nil {
-					return err
-				}
-				buffer = buffer[:0]
-			}
+	return nil
+}
+
+func encodeRead(pieces []piece) (body []byte) {
+	for _, p := range pieces {
+		for _, n := range []int64{int64(p.file.index), p.from, p.to} {
+			body = binary.AppendUvarint(body, uint64(n))
 		}
 	}
-	_, err := w.Write(buffer)
-	return err
+	return body
+}
+
+// parseRead returns the pieces that a read asks for, unless one is not a part of a checked file.
+func (l *Loader) parseRead(q peerQuery, body io.Reader) (d *download, pieces []piece, err error) {
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return nil, nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if d = l.downloadFor(q); d == nil {
+		return nil, nil, ErrNotLoaded
+	}
+	for in := bytes.NewReader(data); in.Len() > 0; {
+		index, _ := binary.ReadUvarint(in)
+		from, _ := binary.ReadUvarint(in)
+		to, err := binary.ReadUvarint(in)
+		if err != nil || index >= uint64(len(d.files)) || !d.files[index].checked || from > to || to > uint64(d.files[index].Size) {
+			return nil, nil, fmt.Errorf("this node does not have bytes %d to %d of file %d", from, to, index)
+		}
+		pieces = append(pieces, piece{&d.files[index], int64(from), int64(to)})
+	}
+	return d, pieces, nil
+}
+
+var sendBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferSize) }}
+
+// sendPieces writes pieces of checked files, filling a buffer for each write.
+func sendPieces(w http.ResponseWriter, d *download, pieces []piece) error {
+	w.Header().Set("Content-Length", strconv.FormatInt(lengthOf(pieces), 10))
+	out := sendBuffers.Get().(*bufio.Writer)
+	defer sendBuffers.Put(out)
+	out.Reset(struct{ io.Writer }{w}) // without ReadFrom, which would bypass the buffer
+	defer out.Reset(nil)
+	for _, p := range pieces {
+		if _, err := out.ReadFrom(io.NewSectionReader(d.pack.file, p.file.offset+p.from, p.to-p.from)); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
 }

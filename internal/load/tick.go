@@ -2,11 +2,11 @@ package load
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
@@ -21,40 +21,6 @@ const (
 	longestStall = 2 * time.Minute
 )
 
-// clients is the Loader's view of client latency. It has its own lock, as every request passes it.
-type clients struct {
-	mu          sync.Mutex
-	yield       pace.Yield
-	downloading bool
-}
-
-// ObserveClient notes how long a client's request took on this node. Downloads slow down while
-// requests take much longer than they do otherwise.
-func (l *Loader) ObserveClient(latency time.Duration) {
-	c := &l.clients
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.yield.Observe(latency, c.downloading)
-}
-
-// tick returns the rate that clients leave for downloads, or zero for no limit.
-func (c *clients) tick(dt time.Duration, inflow float64, downloading bool) float64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.downloading = downloading; downloading {
-		c.yield.Tick(dt, inflow)
-	} else {
-		c.yield.Rest()
-	}
-	return c.yield.Rate()
-}
-
-// yieldTo sets the rate that clients leave. What is owed is paid at the new rate.
-func (l *Loader) yieldTo(now time.Time, rate float64) {
-	l.yieldMeter.Rescale(now, l.yieldRate, rate)
-	l.yieldRate = rate
-}
-
 // keepTime ticks when a tick is due, for as long as there is something to fetch.
 func (l *Loader) keepTime(now time.Time) {
 	fetching := false
@@ -64,7 +30,6 @@ func (l *Loader) keepTime(now time.Time) {
 	switch {
 	case !fetching:
 		l.ticked = time.Time{}
-		l.yieldTo(now, l.clients.tick(0, 0, false))
 		return
 	case l.ticked.IsZero():
 		if now.Sub(l.reported) > forgetAfter && l.window.InFlight() == 0 {
@@ -85,14 +50,13 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 		l.reported = now
 	}
 	var store, peers int64
-	adaptive := false
 	for _, j := range l.jobs {
 		if !j.runs() || len(j.fetching) == 0 {
 			continue
 		}
 		s := l.tickJob(j, dt)
-		store, peers, adaptive = store+s.Store, peers+s.Peers, adaptive || j.tokens() == 0
-		l.judgeCopies(j, now)
+		store, peers = store+s.Store, peers+s.Peers
+		l.judgeSources(j, now)
 		for _, d := range j.fetching {
 			if report && d.fetched.Load() != d.replica.reported {
 				l.report(d.replica)
@@ -102,7 +66,7 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 	l.window.Tick(dt, store, !l.slack)
 	l.slack = false
 	l.inflow = pace.Smooth(l.inflow, float64(store+peers)/dt.Seconds(), dt, speedMemory)
-	l.yieldTo(now, l.clients.tick(dt, max(l.inflow, l.window.Rate()), adaptive))
+	l.Link.Count(store + peers)
 	l.hedge(now)
 }
 
@@ -112,17 +76,13 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	j.storeSpeed = pace.Smooth(j.storeSpeed, float64(s.Store)/dt.Seconds(), dt, speedMemory)
 	j.copySpeed = pace.Smooth(j.copySpeed, float64(s.Peers)/dt.Seconds(), dt, speedMemory)
 	j.ticked.store, j.ticked.peers = store, peers
-	if j.idle += dt; j.hungry {
-		j.usualSpeed, j.idle = j.storeSpeed, 0
-	}
 
 	j.precedence.tick(dt, j.firsts())
 	j.throttle.Tick(dt)
 	s.Throttled = j.throttle.Rate() > 0
-	s.Leads = slices.ContainsFunc(j.pressing(), func(d *download) bool { return d.replica.leads() && d.wants() })
+	s.Failing, s.Backlog = j.failing(time.Now()), len(j.copies) > 0
 	for _, d := range j.fetching {
 		s.Left += d.size - d.fetched.Load()
-		s.Backlog = s.Backlog || d.copy != nil && d.copy.sending.Load()
 	}
 	asking := false
 	for q := range l.requests {
@@ -132,6 +92,14 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 			asking = true
 		}
 	}
+	s.Reading = s.Hungry || asking || s.Store > 0
+	if j.idle += dt; s.Reading {
+		j.usualSpeed, j.idle = j.storeSpeed, 0
+	}
+	if l.Engine.Budget().Busy() {
+		s.Local = 1
+	}
+	j.limits.tick(dt, l.limitOf(j, s))
 	if s.Store > 0 {
 		j.silence = 0
 	} else if asking {
@@ -162,7 +130,7 @@ func (l *Loader) waiting(j *job, s pace.Sample) float64 {
 func (l *Loader) hedge(now time.Time) {
 	patience := l.window.Patience()
 	for q := range l.requests {
-		limit := min(patience<<min(q.file.stalls, 8), longestStall)
+		limit := parallel.Patience{First: patience, Most: longestStall}.After(q.file.stalls)
 		if q.download.job.tokens() > 0 {
 			limit = longestStall
 		}

@@ -30,7 +30,7 @@ func TestOnlyTimeSpentWaitingForTheStoreCountsAgainstIt(t *testing.T) {
 			if !c.local {
 				q.touch()
 			}
-			l := &Loader{requests: map[*request]struct{}{q: {}}}
+			l := &Loader{Config: newWorld(t).node(1).Config, requests: map[*request]struct{}{q: {}}, longReadBack: 1}
 			var now time.Time
 			j.failures.add(now, errStalled)
 			j.failures.add(now, errStalled)

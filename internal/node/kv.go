@@ -129,13 +129,14 @@ func scanPage(lease *engine.Lease, held keys.Span, table uint64, request *api.Sc
 	return page, nil
 }
 
-// observe counts a request, and lets restores and backups yield to slow ones. A scan's
-// time says more about its size than about the load.
+// observe counts a request.
 func (s *kv) observe(method string, began time.Time, err *error) {
-	took, reason := time.Since(began), api.ReasonOf(*err)
-	s.n.metrics.request(method, reason, took)
-	if method != "scan" && (*err == nil || reason == api.Reason_REASON_NO_SUCH_KEY) {
-		s.n.loader.ObserveClient(took)
-		s.n.uploads.ObserveClient(took)
-	}
+	s.n.metrics.request(method, api.ReasonOf(*err), time.Since(began))
+	s.n.noteClient()
+}
+
+// noteClient has background work make room for clients, who wait for this node's disk and link.
+func (n *node) noteClient() {
+	n.engine.Budget().NoteClient()
+	n.link.NoteClient()
 }

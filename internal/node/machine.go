@@ -28,6 +28,7 @@ func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error)
 	}
 	switch c := command.Command.(type) {
 	case *pb.ShardCommand_Write:
+		r.n.noteClient() // a write waits for its followers too
 		refusal, err := r.applyWrite(c.Write)
 		r.changes.Add(1)
 		return refusal, nil, err

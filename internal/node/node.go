@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/budget"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/load"
@@ -38,6 +39,7 @@ type node struct {
 	server  *rpc.Server
 	pool    *rpc.Pool
 	host    *replication.Host
+	link    budget.Budget // of the network link; the engine has the disk's
 	loader  *load.Loader
 	uploads *upload.Server
 	names   *names.Cache
@@ -69,7 +71,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.server = rpc.NewServer(cfg.Folder, cfg.Log)
 	n.pool = rpc.NewPool(cfg.Folder, cfg.Dial)
 	n.metrics = newMetrics(n)
-	n.uploads = upload.New(upload.Config{Replica: n.replicaToCut, Dial: cfg.Dial})
+	n.uploads = upload.New(upload.Config{Link: &n.link, Replica: n.replicaToCut, Dial: cfg.Dial})
 	coordinator := rpc.NewLeader(n.pool, cfg.Folder.Coordinators)
 	control := pb.NewControlClient(coordinator)
 	n.names = names.New(api.NewDirectoryClient(coordinator))
@@ -95,7 +97,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		return nil, err
 	}
 	n.loader, err = load.New(load.Config{
-		Node: cfg.Name, Engine: n.engine, Control: control, Dial: cfg.Dial, Peers: n.pool.HTTP(),
+		Node: cfg.Name, Engine: n.engine, Link: &n.link, Control: control, Dial: cfg.Dial, Peers: n.pool.HTTP(),
 		Address: n.address, Report: n.loaderReport, Log: cfg.Log,
 	})
 	if err != nil {
@@ -115,7 +117,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		r.start(g)
 	}
 
-	n.server.Handle(load.CopyPattern, trust.Node, n.loader)
+	n.server.Handle(load.PeerPattern, trust.Node, n.loader)
 	n.server.Handle("POST /debug/compact", trust.Operator, http.HandlerFunc(n.compact))
 	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, coordinator)})
 	pb.RegisterReplicasServer(n.server, &checksums{n: n})

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/longshore-db/longshore/internal/budget"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/parallel"
 )
@@ -92,7 +93,7 @@ func (s *scrubber) pace(ctx context.Context, bytes int) error {
 			return err
 		}
 	}
-	return nil
+	return s.engine.Budget().Wait(budget.WithClass(ctx, budget.Idle), int64(bytes))
 }
 
 // position returns 0 if none is stored or it cannot be read, which only makes the pass start over.

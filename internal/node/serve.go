@@ -94,9 +94,11 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 func (t target) read(ctx context.Context, f func(*shard.State, *engine.Lease) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
+	began := time.Now()
 	if err := t.replica.group.Load().Read(ctx); err != nil {
 		return err
 	}
+	t.replica.n.link.Observe(began) // confirming a read takes one round trip, and no disk
 	return t.replica.read(t.key, t.table.Version, f)
 }
 

@@ -2,17 +2,17 @@ package pace
 
 import "time"
 
-// Mode says where a node gets the shards that another node is to lead.
+// Mode says where a node gets its shards' files.
 type Mode int
 
 const (
 	// Measuring copies nothing, so as to measure the store alone. It fetches what the last verdict said.
 	Measuring Mode = iota
-	// Trying also copies from leaders. If the node runs out of its own shards it fetches others.
+	// Trying shares downloads for a trial.
 	Trying
 	// Direct fetches every shard from the store, in order.
 	Direct
-	// Shared fetches the node's own shards from the store, and copies the others from their leaders.
+	// Shared divides each shard's files among its replicas, which copy them from each other.
 	Shared
 )
 
@@ -43,6 +43,8 @@ const (
 	// nearFull of the most that the node could take.
 	worthwhile = 2 * time.Second
 	nearFull   = 0.8
+	// Replicas that share read a third each. One that reads under thinShare has a poor path to the store.
+	thinShare = 0.2
 )
 
 // Chooser decides, for one job on one node, whether to share downloads. A node cannot tell a slow
@@ -56,25 +58,27 @@ type Chooser struct {
 	gap     time.Duration
 
 	store, peers tally
-	local        time.Duration
-	backlog      time.Duration
-	starved      bool    // in this sample
-	alone        float64 // the store's rate without copying
-	fair         int
-	most         float64 // what the node could take, when that was found to be the limit
+	// The bytes since the mode last changed.
+	fromStore, received float64
+	local               time.Duration
+	backlog             time.Duration
+	starved             bool    // in this sample
+	alone               float64 // the store's rate without copying
+	fair                int
+	most                float64 // what the node could take, when that was found to be the limit
 }
 
 // Sample is what happened in one tick.
 type Sample struct {
 	Time         time.Duration
 	Store, Peers int64 // bytes received
-	// Hungry says that requests to the store were waiting, and Leads that some of the shards being
-	// fetched are the node's own.
-	Hungry, Leads bool
+	// Hungry says that requests to the store were waiting, and Reading that some were waiting or in flight.
+	Hungry, Reading bool
 	// Local is the share of the requests in flight that were busy with this node's disk or CPU.
 	Local     float64
 	Backlog   bool  // a peer had more to send than had arrived
 	Throttled bool  // the store limits the request rate
+	Failing   bool  // the store has stopped serving this node
 	Left      int64 // bytes still to fetch
 }
 
@@ -87,17 +91,18 @@ func (c *Chooser) Sharing() bool { return c.sharing }
 // Tick advances by one sample.
 func (c *Chooser) Tick(s Sample) {
 	switch {
-	case s.Throttled:
+	case s.Throttled || s.Failing:
 		c.sharing, c.gap = true, firstGap
 		c.enter(Shared)
 		return
-	case c.mode != Shared && c.sharing && !s.Leads:
-		c.enter(Shared) // going on would fetch what a leader fetches too
+	case c.mode != Shared && c.sharing && !s.Reading:
+		c.enter(Shared) // there is nothing to measure the store with
 		return
 	}
 	c.spent += s.Time
 	c.store.add(s.Store, s.Time)
 	c.peers.add(s.Peers, s.Time)
+	c.fromStore, c.received = c.fromStore+float64(s.Store), c.received+float64(s.Store+s.Peers)
 	c.local += time.Duration(s.Local * float64(s.Time))
 	if s.Backlog {
 		c.backlog += s.Time
@@ -125,7 +130,8 @@ func (c *Chooser) Tick(s Sample) {
 			c.enter(Measuring)
 		}
 	case Shared:
-		if c.spent >= c.gap && worth && s.Leads {
+		// Measuring stops the copies, which costs most where they bring nearly everything.
+		if c.spent >= c.gap && worth && s.Reading && (c.spent >= maxGap || c.fromStore > thinShare*c.received) {
 			c.enter(Measuring)
 		}
 	}

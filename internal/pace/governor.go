@@ -18,11 +18,13 @@ const (
 	backoff    = 0.95
 	minShare   = 0.85
 
-	// Each second without congestion adds slowGrowth to the rate. Past provenShare of the capacity,
-	// the capacity has evidently risen, and each second adds fastGrowth.
+	// Each second without congestion adds slowGrowth to the rate, or testGrowth until congestion has confirmed
+	// the capacity, which may have been measured during a passing stall. Past provenShare of the capacity, it has
+	// evidently risen, and each second adds fastGrowth.
 	slowGrowth  = 0.005
-	fastGrowth  = 0.25
-	provenShare = 1.03
+	testGrowth  = 0.05
+	fastGrowth  = 0.5
+	provenShare = 1.05
 )
 
 // Load is what happened at a disk or a link in one step.
@@ -43,6 +45,8 @@ type Load struct {
 // raises the rate slowly to notice when the capacity grows.
 type Governor struct {
 	capacity, rate float64 // bytes a second; zero until the resource has been congested
+
+	confirmed bool
 
 	congested int // steps in a row
 	measured  tally
@@ -68,9 +72,9 @@ func (g *Governor) Tick(s Load) {
 		}
 		return
 	}
-	if g.congested++; g.congested == 1 {
-		g.capacity = max(g.capacity, g.rate)
-	} else if s.Backlog {
+	if g.congested++; g.congested == 1 && s.Held {
+		g.capacity, g.confirmed = max(g.capacity, g.rate), true
+	} else if g.congested > 1 && s.Backlog {
 		g.measured.add(s.Bytes, s.Time)
 	}
 	if s.Held || s.Backlog {
@@ -81,7 +85,7 @@ func (g *Governor) Tick(s Load) {
 	}
 	// A resource that delivers all that the rate allows has not shown its capacity.
 	if delivered := g.measured.rate(); delivered > 0 && (g.rate == 0 || delivered < backoff*g.rate) {
-		g.capacity, g.rate = delivered, startShare*delivered
+		g.capacity, g.rate, g.confirmed = delivered, startShare*delivered, false
 	}
 	g.measured = tally{}
 }
@@ -90,6 +94,8 @@ func (g *Governor) grow(dt time.Duration) {
 	growth := slowGrowth
 	if g.rate > provenShare*g.capacity {
 		growth = fastGrowth
+	} else if !g.confirmed {
+		growth = testGrowth
 	}
 	g.rate *= 1 + growth*dt.Seconds()
 }

@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -107,57 +106,13 @@ func TestThrottleIgnoresStrayRefusalsAndLetsGo(t *testing.T) {
 	}
 }
 
-func TestYieldTradesBandwidthForLatency(t *testing.T) {
-	const link = 5e6
-	// run returns the mean rate when clients are slow above a share of the link.
-	run := func(y *Yield, slowAbove float64, length time.Duration) (mean float64) {
-		for t := tick; t <= length; t += tick {
-			rate, latency := link, 2*time.Millisecond
-			if y.Rate() > 0 {
-				rate = min(link, y.Rate())
-			}
-			if rate > slowAbove*link {
-				latency = 40 * time.Millisecond
-			}
-			for range 4 {
-				y.Observe(latency, true)
-			}
-			y.Tick(tick, rate)
-			mean += rate / link / float64(length/tick)
-		}
-		return mean
-	}
-	var y Yield
-	for range 100 {
-		y.Observe(2*time.Millisecond, false)
-	}
-	for _, c := range []struct{ slowAbove, low, high float64 }{{2, 0.99, 1.01}, {0.9, 0.85, 0.9}, {0, minYield - 0.01, minYield + 0.05}, {2, 0.99, 1.01}} {
-		run(&y, c.slowAbove, 20*time.Second)
-		if got := run(&y, c.slowAbove, 20*time.Second); got < c.low || got > c.high {
-			t.Errorf("with clients slow above %.1f of the link, used %.2f of it", c.slowAbove, got)
-		}
-	}
-}
-
-// Clients are late for some other reason, from a moment when the node downloads next to nothing.
-func TestYieldingThatBeginsInALullEnds(t *testing.T) {
-	const link = 5e6
-	for _, lull := range []float64{0.01, 100e3} {
-		var y Yield
-		y.Observe(2*time.Millisecond, false)
-		rate := lull
-		for at := tick; at < 40*time.Second; at += tick {
-			y.Observe(time.Second, true)
-			y.Tick(tick, rate)
-			if limit := y.Rate(); limit > 0 && limit < minYield*harmless {
-				t.Fatalf("after a lull at %v B/s, the limit is %v B/s", lull, limit)
-			} else if at > 2*time.Second {
-				rate = cmp.Or(limit, link)
-			}
-		}
-		if rate < minYield*link {
-			t.Errorf("40 s after a lull at %v B/s, the rate is %v B/s", lull, rate)
-		}
+func TestThrottleForgetsABurstOfRefusalsAtOnce(t *testing.T) {
+	nodes := make([]Throttle, 30)
+	throttled(nodes, 100, 1e6, 0, 2*time.Second)
+	throttled(nodes, 100, 0, 0, 4*time.Second)
+	throttled(nodes, 100, 1e6, 0, time.Second)
+	if accepted, _ := throttled(nodes, 100, 1e6, 0, time.Second); slices.Min(accepted) < 95 {
+		t.Errorf("a second after the burst, a node sends %.0f requests a second of 100", slices.Min(accepted))
 	}
 }
 
@@ -175,7 +130,7 @@ func choose(c *Chooser, link, storeShare float64, length time.Duration) (store, 
 			backlog = 0
 		}
 		store, peers = store+fromStore, peers+fromPeers
-		c.Tick(Sample{Time: tick, Store: int64(fromStore), Peers: int64(fromPeers), Backlog: backlog > 1, Hungry: true, Leads: true, Left: 1e12})
+		c.Tick(Sample{Time: tick, Store: int64(fromStore), Peers: int64(fromPeers), Backlog: backlog > 1, Hungry: true, Reading: true, Left: 1e12})
 	}
 	return store, peers
 }
@@ -208,7 +163,7 @@ func TestChooserSharesExactlyWhenTheStoreIsTheLimit(t *testing.T) {
 func TestChooserIsNotMisledByLeadersThatLag(t *testing.T) {
 	var c Chooser
 	for range 100 {
-		s := Sample{Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e12}
+		s := Sample{Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e12}
 		if c.Mode().Copies() {
 			s.Peers = 12e3
 		}
@@ -226,7 +181,7 @@ func TestChooserIsNotMisledByLumpsOnASlowLink(t *testing.T) {
 		var c Chooser
 		held := 0.0
 		for at := tick; at < 90*time.Second; at += tick {
-			s := Sample{Time: tick, Hungry: true, Leads: true, Backlog: c.Mode().Copies(), Left: 1e12}
+			s := Sample{Time: tick, Hungry: true, Reading: true, Backlog: c.Mode().Copies(), Left: 1e12}
 			for held += link * tick.Seconds(); held >= lump*float64(1+random.IntN(5)); held -= lump {
 				if c.Mode().Copies() && random.IntN(2) == 0 {
 					s.Peers += lump
@@ -243,8 +198,8 @@ func TestChooserIsNotMisledByLumpsOnASlowLink(t *testing.T) {
 
 func TestChooserMakesNoUselessTrial(t *testing.T) {
 	for why, s := range map[string]Sample{
-		"with a second's work left": {Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e6},
-		"with its disk behind":      {Time: tick, Store: 50e3, Hungry: true, Leads: true, Left: 1e12, Local: 0.8},
+		"with a second's work left": {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e6},
+		"with its disk behind":      {Time: tick, Store: 50e3, Hungry: true, Reading: true, Left: 1e12, Local: 0.8},
 	} {
 		var c Chooser
 		for range 200 {

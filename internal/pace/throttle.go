@@ -25,6 +25,11 @@ const (
 	// Once cleanRun expected 503s have not come, the store has room and growth speeds up.
 	cleanRun = 4
 
+	// A run of burstRefusals that then lasts for throttleMemory is an outage, which says nothing about the rate that the store
+	// bears. It is over once burstAccepted answers in a row are accepted, and the rate is then what it was before.
+	burstRefusals = 16
+	burstAccepted = 3
+
 	minRequestRate = 2
 	// Limiting ends when it has held nothing back for this long.
 	releaseAfter = 10 * time.Second
@@ -42,6 +47,10 @@ type Throttle struct {
 	lastAccepted                  float64
 	clean                         int
 	unneeded                      time.Duration
+
+	run    int           // refusals in a row
+	before float64       // the rate when they began
+	outage time.Duration // since they reached burstRefusals; zero if they have not
 }
 
 // Rate returns the requests a second to send, or zero for no limit.
@@ -50,11 +59,20 @@ func (t *Throttle) Rate() float64 { return t.rate }
 // Answered notes whether the store refused a request for its rate.
 func (t *Throttle) Answered(refused bool) {
 	if refused {
+		if t.run == 0 { // an acceptance among refusals is a limit, not the end of an outage
+			t.before, t.outage = t.rate, 0
+		}
 		t.refused++
+		t.run++
 		t.clean = 0
-	} else {
-		t.accepted++
-		t.clean++
+		return
+	}
+	t.accepted++
+	t.clean++
+	if t.run = 0; t.outage >= throttleMemory && t.clean == burstAccepted {
+		*t = Throttle{rate: t.before}
+	} else if t.outage < throttleMemory {
+		t.outage = 0
 	}
 }
 
@@ -63,6 +81,9 @@ func (t *Throttle) Held() { t.held = true }
 
 // Tick lets dt pass.
 func (t *Throttle) Tick(dt time.Duration) {
+	if t.run >= burstRefusals {
+		t.outage += dt
+	}
 	if t.elapsed += dt; t.elapsed < throttleStep || t.accepted+t.refused < stepAnswers && t.elapsed < throttleMemory {
 		return
 	}
@@ -70,6 +91,7 @@ func (t *Throttle) Tick(dt time.Duration) {
 	t.recentAccepted = Smooth(t.recentAccepted, accepted, t.elapsed, throttleMemory)
 	t.recentRefused = Smooth(t.recentRefused, refused, t.elapsed, throttleMemory)
 	switch {
+	case t.rate > 0 && t.outage > 0: // slower requests would only notice its end later
 	case t.rate > 0 && t.accepted+t.refused > 0:
 		t.adjust(accepted+refused, refused/(accepted+refused))
 	case t.rate == 0 && t.recentRefused >= engageCount && t.recentRefused >= engageShare*(t.recentAccepted+t.recentRefused):

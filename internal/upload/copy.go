@@ -83,7 +83,7 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 	maker := &fileMaker{
 		order: first.Order, store: objstore.Patient(meter), window: newWindow(first.Order.FileSize, int(c.width.Load())),
 		pace: func(ctx context.Context, n int) error {
-			return meter.pulse.during(func() error { return cmp.Or(pace.wait(ctx, n), s.clients.wait(ctx, n)) })
+			return meter.pulse.during(func() error { return cmp.Or(pace.wait(ctx, n), s.config.Link.Wait(ctx, int64(n))) })
 		},
 	}
 	var tables []*pb.CopiedTable

@@ -1,13 +1,14 @@
 // Package upload is a node's part in a backup. It pins its replicas' pairs at a
 // cut (steps.go), and writes pieces of them to the store as sorted files
-// (copy.go, files.go) at a pace that the job (pace.go), the node's clients
-// (clients.go) and its link (window.go) allow.
+// (copy.go, files.go) at a pace that the job (pace.go), the node's budgets
+// for background work and its link (window.go) allow.
 //
 // Nothing here is durable. A node that restarts has lost its part of every cut,
 // and says so; the other replicas still have theirs.
 package upload
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/longshore-db/longshore/internal/budget"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/objstore"
@@ -42,6 +44,8 @@ type Replica interface {
 
 // Config connects a Server to its node.
 type Config struct {
+	// Link is the budget of the node's network link, or nil for one that no client shares.
+	Link *budget.Budget
 	// Replica returns the local replica of a shard, or nil.
 	Replica func(shard uint64) Replica
 	// Dial opens connections to stores.
@@ -52,7 +56,6 @@ type Config struct {
 type Server struct {
 	pb.UnimplementedBackupsServer
 	config   Config
-	clients  *clients
 	ending   sync.WaitGroup // cuts that are not yet closed
 	patience int            // reports, before a copy counts as hung
 
@@ -95,7 +98,8 @@ type piece struct {
 
 // New returns a Server that holds no cut.
 func New(config Config) *Server {
-	return &Server{config: config, clients: newClients(), patience: hangReports, cuts: map[uint64]*cut{}}
+	config.Link = cmp.Or(config.Link, new(budget.Budget))
+	return &Server{config: config, patience: hangReports, cuts: map[uint64]*cut{}}
 }
 
 // Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.

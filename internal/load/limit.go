@@ -1,0 +1,51 @@
+package load
+
+import (
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// limitShares holds the recent share of the time for which each pb.JobReport_Limit held a job up.
+type limitShares [pb.JobReport_CLIENTS + 1]float64
+
+func (shares *limitShares) tick(dt time.Duration, limit pb.JobReport_Limit) {
+	for i := range shares {
+		var sample float64
+		if i == int(limit) {
+			sample = 1
+		}
+		shares[i] = pace.Smooth(shares[i], sample, dt, speedMemory)
+	}
+}
+
+// limit returns what has mostly held the job up lately.
+func (j *job) limit() pb.JobReport_Limit {
+	if len(j.fetching) == 0 {
+		return pb.JobReport_NONE
+	}
+	return pb.JobReport_Limit(slices.Index(j.limits[:], slices.Max(j.limits[:])))
+}
+
+// limitOf returns what held a job up in one tick.
+func (l *Loader) limitOf(j *job, s pace.Sample) pb.JobReport_Limit {
+	switch {
+	case l.yielded(j) > 0:
+		return pb.JobReport_CLIENTS
+	case l.Engine.Budget().Busy():
+		return pb.JobReport_DISK
+	case s.Local > 0.5 || l.readingBack() || slices.ContainsFunc(j.fetching, func(d *download) bool { return !l.mayStart(d) }):
+		return pb.JobReport_PROCESSOR
+	case j.shares() && len(j.copies) == copiesAtOnce:
+		return pb.JobReport_LINK
+	case j.shares() && (!s.Reading || s.Failing && s.Peers > 0):
+		return pb.JobReport_PEERS
+	case j.chooser.Sharing() || s.Throttled || j.order.GetRateLimit() > 0:
+		return pb.JobReport_STORE
+	case s.Reading:
+		return pb.JobReport_LINK
+	}
+	return pb.JobReport_NONE
+}

@@ -1,0 +1,75 @@
+package load
+
+import (
+	"context"
+	"io"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// brokenPath is the store as one node sees it, when its reads fail or hang.
+type brokenPath struct {
+	objstore.Store
+	read func(ctx context.Context) error
+}
+
+func (b brokenPath) Read(ctx context.Context, _ string, _, _ int64) (objstore.Object, error) {
+	return objstore.Object{}, b.read(ctx)
+}
+
+func TestANodeThatCannotReadTheStoreCopiesEvenTheShardsThatItLeads(t *testing.T) {
+	t.Parallel()
+	for name, read := range map[string]func(ctx context.Context) error{
+		"refused":     func(context.Context) error { return objstore.ErrDenied },
+		"unreachable": func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		for _, source := range []api.Source{api.Source_SOURCE_AUTO, api.Source_SOURCE_PEERS} {
+			t.Run(name+" "+source.String(), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t)
+				shards := []*pb.Shard{w.shard(1, 2, 3, 5), w.shard(2, 2, 3, 5)}
+				nodes := []*node{w.node(1), w.node(2), w.node(3)}
+				nodes[0].open = func(context.Context, string, objstore.Options) (objstore.Store, error) {
+					return brokenPath{w, read}, nil
+				}
+				for _, n := range nodes {
+					n.loadAs(&pb.JobOrder{Job: testJob, Source: source}, shards...)
+				}
+				for _, s := range shards {
+					for _, n := range nodes {
+						n.outcome(s)
+					}
+					nodes[0].seal(s)
+				}
+			})
+		}
+	}
+}
+
+func TestASharingNodeReadsForALeaderThatHasNotBegun(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 10, 10, 1)
+	leader, followers := w.node(1), []*node{w.node(2), w.node(3)}
+	// Refusals make the followers share. The leader has no order yet.
+	w.setFault(func(_ context.Context, _ string, nth int, _ []byte) (io.Reader, error) {
+		if nth == 1 {
+			return nil, objstore.ErrThrottled
+		}
+		return nil, nil
+	})
+	for _, n := range followers {
+		n.loadAs(&pb.JobOrder{Job: testJob}, s)
+	}
+	for _, n := range followers {
+		n.outcome(s)
+	}
+	leader.share(s)
+	leader.seal(s)
+	if got := leader.traffic(); got.PeerBytes < s.StoredBytes/2 {
+		t.Errorf("the leader copied %d of the %d bytes that its followers had", got.PeerBytes, s.StoredBytes)
+	}
+}

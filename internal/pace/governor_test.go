@@ -1,0 +1,73 @@
+package pace
+
+import (
+	"cmp"
+	"math"
+	"testing"
+	"time"
+)
+
+// govern runs background work against a resource that makes operations wait whenever it is asked for more
+// than its capacity. It returns the share of the capacity that was used, and of the time that was congested.
+func govern(g *Governor, capacity float64, length time.Duration, noisy func(step int) bool) (used, congested float64) {
+	steps := int(length / GovernorStep)
+	for step := range steps {
+		asked := cmp.Or(g.Rate(), math.Inf(1))
+		s := Load{Time: GovernorStep, Bytes: int64(min(asked, capacity) * GovernorStep.Seconds()), Backlog: true, Held: asked <= capacity}
+		if asked > capacity {
+			congested += 1 / float64(steps)
+			s.Held = g.Rate() > 0 && asked < 1.1*capacity
+		}
+		if asked > capacity || noisy != nil && noisy(step) {
+			s.Overdue = GovernorStep / 2
+		}
+		used += min(asked/capacity, 1) / float64(steps)
+		g.Tick(s)
+	}
+	return used, congested
+}
+
+func TestGovernorFollowsTheCapacityFromJustBelow(t *testing.T) {
+	var g Governor
+	// The second is a volume that runs out of burst credit, and the third one that has earned it again.
+	for _, capacity := range []float64{250e6, 55e6, 250e6} {
+		if used, congested := govern(&g, capacity, 30*time.Second, nil); congested > 0.06 || used < 0.5 {
+			t.Errorf("while finding %.0f B/s, used %.2f of it and was congested for %.3f of the time", capacity, used, congested)
+		}
+		if used, congested := govern(&g, capacity, 5*time.Minute, nil); congested > 0.02 || used < 0.95 {
+			t.Errorf("at %.0f B/s, used %.2f of it and was congested for %.3f of the time", capacity, used, congested)
+		}
+	}
+}
+
+func TestGovernorGivesUpLittleForDelayThatItDoesNotCause(t *testing.T) {
+	for name, noisy := range map[string]func(int) bool{
+		"always":       func(int) bool { return true },
+		"now and then": func(step int) bool { return step%20 < 4 },
+	} {
+		var g Governor
+		if used, _ := govern(&g, 100e6, 10*time.Minute, noisy); used < minShare-0.01 {
+			t.Errorf("with other delay %s, used %.2f of the capacity", name, used)
+		}
+	}
+}
+
+func TestGovernorSoonCorrectsACapacityMeasuredInAStall(t *testing.T) {
+	var g Governor
+	govern(&g, 100e6, time.Minute, nil)
+	govern(&g, 5e6, time.Second, nil)
+	govern(&g, 100e6, 10*time.Second, nil)
+	if used, _ := govern(&g, 100e6, 10*time.Second, nil); used < 0.9 {
+		t.Errorf("10 s after a stall, used %.2f of the capacity", used)
+	}
+}
+
+func TestGovernorSetsNoLimitOnAResourceThatIsNotTheBottleneck(t *testing.T) {
+	var g Governor
+	for range 100 {
+		g.Tick(Load{Time: GovernorStep, Bytes: 1e6, Overdue: GovernorStep})
+	}
+	if g.Rate() != 0 {
+		t.Errorf("the limit is %.0f B/s", g.Rate())
+	}
+}
