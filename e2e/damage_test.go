@@ -49,7 +49,7 @@ func TestDamagedFiles(t *testing.T) {
 			t.Fatalf("the failed tables are %v, want %s", failed, prefix+c.table)
 		}
 		o.fail("scan", prefix+c.table).says("being restored").prints("")
-		o.checkExport(contents{}.add(prefix, s.only(selection[1:]...)), "--tables", prefix+"*")
+		o.checkExport(contents{}.add(prefix, s.only(selection[1:]...)), "--tables", prefix+"*", "--allow-partial")
 
 		want.add(prefix, s.only(selection...))
 		o.run("put", prefix+selection[1], "written", "before the resume")
