@@ -290,11 +290,3 @@ func (o *operator) files(name string) map[string]int64 {
 	})
 	return sizes
 }
-
-// faults and checkShapeAfter date from when a fault loosened the balance bound. Use checkShape.
-var faults struct{}
-
-func (o *operator) checkShapeAfter(struct{}) {
-	o.Helper()
-	o.checkShape()
-}

@@ -163,7 +163,7 @@ func TestDisksThatAreTooSmallOrFillUp(t *testing.T) {
 	o.checkExport(s.only(ready), "--tables", ready)
 	setRoom(1 << 30)
 	o.succeeds(restore)
-	o.checkShapeAfter(faults)
+	o.checkShape()
 	o.checkData(s.contents)
 	o.awaitDisk(3*o.storedBytes(s, s.names()...), nodeNames(3)...)
 }
