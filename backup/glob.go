@@ -59,6 +59,20 @@ func (g Globs) Match(name string) bool {
 	return g.spells(name) || slices.ContainsFunc(g.wild, func(w wildcard) bool { return w.match(name) })
 }
 
+// Matching yields the patterns that match name. One may come twice.
+func (g Globs) Matching(name string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if g.spells(name) && !yield(name) {
+			return
+		}
+		for _, w := range g.wild {
+			if w.match(name) && !yield(w.pattern) {
+				return
+			}
+		}
+	}
+}
+
 // spells reports whether name is itself one of the patterns.
 func (g Globs) spells(name string) bool {
 	_, found := slices.BinarySearch(g.patterns, name)

@@ -13,29 +13,28 @@ import (
 // keptDamage is how many damaged files a job names. Each failed table has its own reason.
 const keptDamage = 10
 
-// exclude fails the damaged tables of a loading shard. A shared shard goes on
-// without them; a piece waits for the job to be resumed.
+// exclude fails the damaged tables of a loading shard, and their groups. A shared shard
+// goes on without them; one that is part of a larger unit waits for the job to be resumed.
 func (c *Catalog) exclude(cmd *pb.Exclude) error {
 	s, err := c.editLoading(cmd.Shard, cmd.Epoch)
 	if err != nil {
 		return err
 	}
 	pending := c.Pending(s)
-	damaged := slices.DeleteFunc(slices.Clone(pending), func(t *pb.TableRecord) bool { return cmd.Reasons[t.Id] == "" })
-	switch {
-	case len(damaged) == 0 || s.Job == 0:
+	if s.Job == 0 || !slices.ContainsFunc(pending, func(t *pb.TableRecord) bool { return cmd.Reasons[t.Id] != "" }) {
 		return fmt.Errorf("shard %d has none of the damaged tables: %w", s.Id, ErrStale)
-	case s.Content.Piece:
-		c.damagePiece(s, cmd.Reasons[damaged[0].Id])
+	}
+	failed := c.failGroups(c.jobs[s.Job], c.unitTables(s), cmd.Reasons)
+	if s.PartOfUnit() {
+		c.markDamaged(s)
 		return nil
 	}
-	for _, t := range damaged {
-		c.fail(t, cmd.Reasons[t.Id])
+	for _, t := range failed {
 		s.StoredBytes -= t.StoredBytes
 		s.LogicalBytes -= int64(t.Bytes)
 		s.Content.Files -= t.Files
 	}
-	if len(damaged) == len(pending) {
+	if len(failed) == len(pending) {
 		c.deleteShard(s.Id)
 		return nil
 	}
@@ -44,24 +43,16 @@ func (c *Catalog) exclude(cmd *pb.Exclude) error {
 	return nil
 }
 
-func (c *Catalog) damagePiece(s *pb.Shard, reason string) {
+func (c *Catalog) markDamaged(s *pb.Shard) {
 	c.unseal(c.jobs[s.Job], s)
-	c.fail(c.Pending(s)[0], reason)
 	s.State = pb.Shard_DAMAGED
 	c.putShard(s)
 }
 
-func (c *Catalog) fail(t *pb.TableRecord, reason string) {
-	job := c.jobs[t.Job]
+func noteDamage(job *pb.JobRecord, t *pb.TableRecord, reason string) {
 	if text := fmt.Sprintf("table %q: %s", t.Name, reason); len(job.Damage) < keptDamage && !slices.Contains(job.Damage, text) {
 		job.Damage = append(job.Damage, text)
 	}
-	if t.State == pb.TableRecord_FAILED {
-		return
-	}
-	c.editTable(t, func(t *pb.TableRecord) { t.State, t.Reason = pb.TableRecord_FAILED, reason })
-	job.TablesFailed++
-	c.noteProgress(job)
 }
 
 // revive makes a failed table, which the caller may change, one to restore again.
@@ -96,25 +87,25 @@ func (c *Catalog) rebuild(cmd *pb.Rebuild) error {
 		Start: s.Start, End: s.End, Content: s.Content,
 		StoredBytes: s.StoredBytes, LogicalBytes: s.LogicalBytes, Nodes: cmd.Nodes,
 	})
-	repaired := s.State == pb.Shard_DAMAGED && !c.hasDamagedPiece(s)
 	for _, t := range c.Pending(s) {
-		c.editTable(t, func(t *pb.TableRecord) {
-			t.MinRevision = c.header.Revision
-			if repaired {
-				c.revive(t)
-			}
-		})
+		c.editTable(t, func(t *pb.TableRecord) { t.MinRevision = c.header.Revision })
+	}
+	if s.State == pb.Shard_DAMAGED && !c.unitIsDamaged(s) {
+		tables := c.unitTables(s)
+		for _, t := range tables {
+			c.editTable(t, c.revive)
+		}
+		job.GroupsFailed -= countGroups(job, tables)
 	}
 	return nil
 }
 
-// hasDamagedPiece looks to the right of s first, since pieces are rebuilt from left to right.
-func (c *Catalog) hasDamagedPiece(s *pb.Shard) bool {
-	table, _ := s.Span().Tables()
-	whole := keys.TableSpan(table)
+// unitIsDamaged looks to the right of s first, since a unit's shards are rebuilt from left to right.
+func (c *Catalog) unitIsDamaged(s *pb.Shard) bool {
+	whole := s.UnitSpan()
 	for _, span := range []keys.Span{{Start: s.End, End: whole.End}, {Start: whole.Start, End: s.Start}} {
-		for piece := range c.ShardsIn(span) {
-			if piece.State == pb.Shard_DAMAGED && piece.Span().Overlaps(whole) {
+		for other := range c.ShardsIn(span) {
+			if other.State == pb.Shard_DAMAGED && other.Span().Overlaps(whole) {
 				return true
 			}
 		}
@@ -125,7 +116,7 @@ func (c *Catalog) hasDamagedPiece(s *pb.Shard) bool {
 // LeftOut reports whether t failed and was left out of a shared shard.
 func (c *Catalog) LeftOut(t *pb.TableRecord) bool {
 	for s := range c.ShardsIn(keys.TableSpan(t.GetId())) {
-		if s.Content.GetPiece() {
+		if s.PartOfUnit() {
 			return false
 		}
 		break
@@ -149,8 +140,10 @@ func (c *Catalog) retry(cmd *pb.Retry) error {
 	}
 	span := keys.TablesSpan(c.header.LastTable+1, uint64(len(cmd.Tables)))
 	spec := &pb.NewShard{Start: span.Start, End: span.End, Content: &pb.Content{}, Nodes: cmd.Nodes}
+	var tables []*pb.TableRecord
 	for _, id := range cmd.Tables {
 		t := proto.CloneOf(c.Table(id))
+		tables = append(tables, t)
 		c.deleteTable(t)
 		c.header.LastTable++
 		t.Id = c.header.LastTable
@@ -160,6 +153,7 @@ func (c *Catalog) retry(cmd *pb.Retry) error {
 		spec.LogicalBytes += int64(t.Bytes)
 		spec.Content.Files += t.Files
 	}
+	job.GroupsFailed -= countGroups(job, tables)
 	c.newShard(job, spec)
 	return nil
 }

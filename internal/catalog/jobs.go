@@ -82,12 +82,18 @@ func (c *Catalog) Unpublished(job *pb.JobRecord) (tables []*pb.TableRecord, shar
 			tables = append(tables, t)
 		}
 	}
-	for s := range c.ShardsIn(c.laterSpan(job)) {
-		if s.Job == job.Number && !s.Published {
-			shards = append(shards, s)
+	return tables, slices.Collect(c.UnpublishedShards(job))
+}
+
+// UnpublishedShards yields a job's unpublished shards, in key order.
+func (c *Catalog) UnpublishedShards(job *pb.JobRecord) iter.Seq[*pb.Shard] {
+	return func(yield func(*pb.Shard) bool) {
+		for s := range c.ShardsIn(c.laterSpan(job)) {
+			if s.Job == job.Number && !s.Published && !yield(s) {
+				return
+			}
 		}
 	}
-	return tables, shards
 }
 
 func (c *Catalog) putJob(job *pb.JobRecord) {

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -21,18 +20,18 @@ func (c *Catalog) editLoading(id, epoch uint64) (*pb.Shard, error) {
 	return proto.CloneOf(s), nil
 }
 
-// Pending returns the tables that s will publish.
+// Pending returns the tables whose data s is to hold.
 func (c *Catalog) Pending(s *pb.Shard) (tables []*pb.TableRecord) {
 	for t := range c.TablesIn(s.Span()) {
-		if s.Content.GetPiece() || t.State != pb.TableRecord_FAILED {
+		if s.PartOfUnit() || t.State != pb.TableRecord_FAILED {
 			tables = append(tables, t)
 		}
 	}
 	return tables
 }
 
-// AllSealed reports whether every piece of a table is sealed.
-func (c *Catalog) AllSealed(table uint64) bool { return c.unsealed[table] == 0 }
+// AllSealed reports whether every other shard of the unit of s, which is sealed, is sealed too.
+func (c *Catalog) AllSealed(s *pb.Shard) bool { return c.unsealed[s.UnitID()] == 0 }
 
 func totalsOf(tables ...*pb.TableRecord) *pb.Totals {
 	sum := &pb.Totals{}
@@ -78,14 +77,21 @@ func (c *Catalog) unseal(job *pb.JobRecord, s *pb.Shard) {
 	}
 }
 
-// Unit returns the shards that are published together with s: all the pieces
-// of its table, or s alone.
+// Unit returns the shards that are published together with s: all those of
+// its table or group, or s alone.
 func (c *Catalog) Unit(s *pb.Shard) []*pb.Shard {
-	if !s.Content.GetPiece() {
+	if !s.PartOfUnit() {
 		return []*pb.Shard{s}
 	}
-	table, _ := s.Span().Tables()
-	return slices.Collect(c.ShardsIn(keys.TableSpan(table)))
+	return slices.Collect(c.ShardsIn(s.UnitSpan()))
+}
+
+// unitTables returns the tables that are published together with s.
+func (c *Catalog) unitTables(s *pb.Shard) []*pb.TableRecord {
+	if !s.PartOfUnit() {
+		return c.Pending(s)
+	}
+	return slices.Collect(c.TablesIn(s.UnitSpan()))
 }
 
 // publish is the report: from this record on, the unit's tables are readable.
@@ -101,13 +107,18 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 	if !ready || job != nil && !Planned(job) {
 		return fmt.Errorf("publishing shard %d: %w", first.Id, ErrStale)
 	}
-	tables, readBack := c.Pending(first), &pb.Totals{}
+	tables, readBack := c.unitTables(first), &pb.Totals{}
 	for _, s := range unit {
 		readBack.Add(s.Content.ReadBack)
 	}
 	if !readBack.Equal(totalsOf(tables...)) {
+		reasons := map[uint64]string{}
+		for _, t := range tables {
+			reasons[t.Id] = "the data read back does not add up to the table's checksum"
+		}
+		c.failGroups(job, tables, reasons)
 		for _, s := range unit {
-			c.damagePiece(proto.CloneOf(s), "the data read back does not add up to the table's checksum")
+			c.markDamaged(proto.CloneOf(s))
 		}
 		return nil
 	}
@@ -121,6 +132,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 	}
 	if job != nil {
 		job.TablesDone += int64(len(tables))
+		job.GroupsDone += countGroups(job, tables)
 		job.Verified.Add(readBack)
 		c.noteProgress(job)
 	}

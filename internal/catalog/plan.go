@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -118,10 +119,18 @@ func (c *Catalog) newShard(job *pb.JobRecord, spec *pb.NewShard) *pb.Shard {
 }
 
 func (c *Catalog) prioritize(cmd *pb.Prioritize) error {
-	for _, id := range cmd.Shards {
+	ranks := cmd.ShardRanks
+	if cmd.Job == 0 {
+		ranks = slices.Repeat([]uint32{1}, len(cmd.Shards))
+	} else if job := c.jobs[cmd.Job]; job == nil || job.Rerankings != cmd.Rerankings {
+		return fmt.Errorf("ranking the tables of job %d: %w", cmd.Job, ErrStale)
+	} else {
+		job.Ranks, job.Rerankings = cmd.Ranks, job.Rerankings+1
+	}
+	for i, id := range cmd.Shards {
 		if s := c.shardByID[id]; s != nil && s.State == pb.Shard_LOADING {
 			s = proto.CloneOf(s)
-			s.Content.Priority = 0
+			s.Content.SetRank(ranks[i])
 			c.putShard(s)
 		}
 	}

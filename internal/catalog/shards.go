@@ -109,9 +109,8 @@ func (c *Catalog) index(s *pb.Shard, sign int) {
 	if !s.Published && s.State != pb.Shard_DAMAGED {
 		count(c.open, s.Job, sign)
 	}
-	if s.Content.GetPiece() && s.State != pb.Shard_SEALED {
-		table, _ := s.Span().Tables()
-		count(c.unsealed, table, sign)
+	if s.PartOfUnit() && s.State != pb.Shard_SEALED {
+		count(c.unsealed, s.UnitID(), sign)
 	}
 }
 

@@ -95,14 +95,20 @@ func newJobLimitCommand(env *environment) *cobra.Command {
 }
 
 func newJobFirstCommand(env *environment) *cobra.Command {
-	request := &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_FIRST}
-	return env.controlsJob(request, &cobra.Command{
+	request, undo := &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_FIRST}, false
+	command := env.controlsJob(request, &cobra.Command{
 		Use:     "first ID GLOB...",
-		Short:   "Load the matching tables of a restore before the others",
-		Example: "  longshore job first monday 'orders*' customers",
+		Short:   "Load the matching tables of a restore before all others, earlier priorities included",
+		Example: "  longshore job first monday 'orders*' customers\n  longshore job first monday customers --undo",
 		Args:    cobra.MinimumNArgs(2),
-		PreRun:  func(_ *cobra.Command, args []string) { request.First = args[1:] },
+		PreRun: func(_ *cobra.Command, args []string) {
+			if request.First = args[1:]; undo {
+				request.Action = api.ControlJobRequest_ACTION_UNDO_FIRST
+			}
+		},
 	})
+	command.Flags().BoolVar(&undo, "undo", false, "take back the priority of these patterns, written as job show lists them")
+	return command
 }
 
 // controlsJob makes command send request for the job that its first argument names.

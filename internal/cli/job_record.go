@@ -61,7 +61,32 @@ func describeSelection(s *api.Selection) string {
 	if s.Prefix != "" {
 		words = append(words, "with --prefix "+shellWord(s.Prefix))
 	}
+	if s.GroupBy != "" {
+		words = append(words, "with --group-by "+shellWord(s.GroupBy))
+	}
 	return strings.Join(words, " ")
+}
+
+// summarizeOrder adds a restore's groups and the operator's priorities.
+func summarizeOrder(f *facts, job *api.Job) {
+	if job.Groups > 0 {
+		f.add("Groups", "%s", describeGroups(job))
+	}
+	for i, rank := range job.Ranks {
+		words := make([]string, len(rank.Patterns))
+		for j, pattern := range rank.Patterns {
+			words[j] = shellWord(pattern)
+		}
+		f.add(fmt.Sprint("Rank ", i+1), "%s", strings.Join(words, " "))
+	}
+}
+
+func describeGroups(job *api.Job) string {
+	text := units.Count(job.GroupsDone) + " of " + counted(job.Groups, "group")
+	if job.GroupsFailed > 0 {
+		text += fmt.Sprintf(" (%s hidden because a table failed)", units.Count(job.GroupsFailed))
+	}
+	return text
 }
 
 // quoteNames lists the first names of so many.

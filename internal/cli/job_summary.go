@@ -34,6 +34,7 @@ func summarizeJob(job *api.Job) facts {
 		tables += fmt.Sprintf("; %s more left out, as not restored yet", units.Count(job.TablesLeftOut))
 	}
 	f.add("Tables", "%s", tables)
+	summarizeOrder(&f, job)
 	if lacks := job.BackupLacks; lacks != nil {
 		f.add("Partial", "the backup lacks %v that had not been restored when it was taken", backup.Missing{Count: lacks.Count, Names: lacks.Names})
 	}

@@ -78,7 +78,8 @@ The expected time comes from reading a sample of the data files for two seconds.
 	flags.Var((*units.SizeFlag)(&request.Split.ShardSize), "shard-size", "most stored bytes in a shard (default 256MiB, and less for a small backup)")
 	flags.StringArrayVar(&request.Selection.Include, "tables", nil, "only tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.Selection.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
-	flags.StringArrayVar(&request.First, "first", nil, "restore tables that match this `glob` before the others (repeatable)")
+	flags.StringArrayVar(&request.First, "first", nil, "restore tables that match this `glob` before the others (repeatable; the most urgent first)")
+	flags.StringVar(&request.GroupBy, "group-by", "", "keep together the tables whose names agree up to the first `separator`")
 	flags.BoolVar(&noProbe, "no-probe", false, "read no data file, and give no expected time")
 	return command
 }

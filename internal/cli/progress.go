@@ -45,6 +45,9 @@ func describeProgress(job *api.Job) string {
 	if job.TablesFailed > 0 {
 		text += fmt.Sprintf(" (%s failed)", units.Count(job.TablesFailed))
 	}
+	if job.Groups > 0 {
+		text += ", " + describeGroups(job)
+	}
 	return text
 }
 

@@ -34,13 +34,15 @@ The job runs in the cluster and outlives this command. Ctrl-C only detaches; rep
 attaches to its unfinished job.`,
 		Example: `  longshore restore s3://backups/monday --dry-run
   longshore restore s3://backups/monday --id monday --first 'orders*' --report monday.txt
+  longshore restore s3://backups/monday --group-by / --first 'acme/*'
   longshore restore ./backup --tables 'users/*' --prefix check/ --detach`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&request.Tables, "tables", nil, "restore only tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
-	flags.StringArrayVar(&request.First, "first", nil, "load tables that match this `glob` before the others (repeatable)")
+	flags.StringArrayVar(&request.First, "first", nil, "load tables that match this `glob` before the others (repeatable; the most urgent first)")
+	flags.StringVar(&request.GroupBy, "group-by", "", "open together the tables whose names agree up to the first `separator`")
 	flags.StringVar(&request.Prefix, "prefix", "", "put this before each table's name")
 	flags.Var((*units.SizeFlag)(&request.ShardSize), "shard-size", "shard size to aim for (default: up to 256MiB, less for small backups)")
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster reads from the store, such as 500MB/s")
@@ -52,6 +54,9 @@ attaches to its unfinished job.`,
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
 
 	command.PreRunE = func(_ *cobra.Command, args []string) (err error) {
+		if flags.Changed("group-by") && request.GroupBy == "" {
+			return usagef("--group-by needs a separator, such as /")
+		}
 		var known bool
 		if request.Source, known = restoreSources[source]; !known {
 			return usagef("unknown --source %q: use auto, store or peers", source)

@@ -107,7 +107,7 @@ func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selecti
 	const keptNames = 100
 	excluded := int64(len(m.Excluded))
 	return &api.Selection{
-		Tables: r.Tables, Exclude: r.Exclude, Prefix: r.Prefix,
+		Tables: r.Tables, Exclude: r.Exclude, Prefix: r.Prefix, GroupBy: r.GroupBy,
 		BackupTables: m.BackupTables, NotSelected: m.BackupTables - int64(len(m.Tables)) - excluded,
 		Excluded: excluded, ExcludedNames: m.Excluded[:min(excluded, keptNames)],
 	}

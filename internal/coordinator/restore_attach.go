@@ -68,7 +68,7 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 func (l *leader) findJob(r *api.RestoreRequest) (*pb.JobRecord, error) {
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !sameRestore(job.Request, r) {
-			return nil, fmt.Errorf("job %s exists with another backup or selection; choose another --id", r.Id)
+			return nil, fmt.Errorf("job %s exists with another backup, selection or grouping; choose another --id", r.Id)
 		}
 		return job, nil
 	}
@@ -89,5 +89,5 @@ func sameRestore(a, b *api.RestoreRequest) bool {
 	same := func(a, b []string) bool {
 		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
 	}
-	return a != nil && a.Url == b.Url && a.Prefix == b.Prefix && same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
+	return a != nil && a.Url == b.Url && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
 }

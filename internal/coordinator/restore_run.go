@@ -141,7 +141,7 @@ func (l *leader) loadManifest(ctx context.Context, r *api.RestoreRequest, digest
 	}
 	began := time.Now()
 	m, err := manifest.Load(ctx, manifest.Request{
-		URL: r.Url, Selection: backup.Selection{Include: r.Tables, Exclude: r.Exclude}, First: r.First,
+		URL: r.Url, Selection: backup.Selection{Include: r.Tables, Exclude: r.Exclude}, First: r.First, GroupBy: r.GroupBy,
 		Digest: digest, Opened: opened, Split: restore.SplitOptions(r, nodes), Dial: l.Dial,
 		SpoolFS: l.FS, SpoolPath: l.FS.PathJoin(l.spools(), fmt.Sprintf("%016x", rand.Uint64())),
 	})

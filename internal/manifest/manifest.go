@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,8 +26,10 @@ var ErrChanged = errors.New("the backup's manifest has changed since the job beg
 type Request struct {
 	URL       string
 	Selection backup.Selection
-	// First holds the globs of the tables to restore before the others.
+	// First holds the globs of the tables to restore before the others, the most urgent first.
 	First []string
+	// GroupBy, if set, is the separator that ends the name of a table's group.
+	GroupBy string
 	// Digest, if set, is what the root's digest must be.
 	Digest []byte
 	// Opened, if set, hears the root's digest before the rest is read.
@@ -62,7 +65,7 @@ type Manifest struct {
 // Load reads, validates and splits a backup's manifest. The same request gives
 // the same result for as long as the backup is the same.
 func Load(ctx context.Context, r Request) (*Manifest, error) {
-	first, err := backup.CompileGlobs(r.First)
+	first, err := plan.NewRanking(slices.Collect(slices.Chunk(r.First, 1)))
 	if err != nil {
 		return nil, fmt.Errorf("--first: %w", err)
 	}
@@ -85,7 +88,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	sizes, err := describe(tables, first)
+	sizes, err := describe(tables, first, r.GroupBy)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +110,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 }
 
 // describe returns what the splitter needs to know about tables.
-func describe(tables []backup.Table, first backup.Globs) ([]plan.Table, error) {
+func describe(tables []backup.Table, first plan.Ranking, separator string) ([]plan.Table, error) {
 	err := first.CheckMatched(func(yield func(string) bool) {
 		for _, t := range tables {
 			if !yield(t.Name) {
@@ -121,7 +124,8 @@ func describe(tables []backup.Table, first backup.Globs) ([]plan.Table, error) {
 	sizes := make([]plan.Table, len(tables))
 	for i, t := range tables {
 		sizes[i] = plan.Table{
-			Stored: t.StoredBytes, Logical: int64(t.Bytes), FirstFile: t.FirstFile, Files: t.Files, First: first.Match(t.Name),
+			Stored: t.StoredBytes, Logical: int64(t.Bytes), FirstFile: t.FirstFile, Files: t.Files,
+			Rank: first.Rank(t.Name), Grouped: separator != "", Group: plan.GroupName(t.Name, separator),
 		}
 	}
 	return sizes, nil

@@ -28,7 +28,7 @@ type model struct {
 // add appends a table with files of the given stored sizes, which hold ratio
 // times as many key and value bytes.
 func (m *model) add(first bool, ratio float64, sizes ...int64) {
-	t := Table{FirstFile: int64(len(m.files)), Files: int64(len(sizes)), First: first}
+	t := Table{FirstFile: int64(len(m.files)), Files: int64(len(sizes)), Rank: uint32(oneIf(first))}
 	for i, size := range sizes {
 		key := binary.BigEndian.AppendUint32(nil, uint32(i))
 		f := File{Stored: size, Logical: int64(float64(size)*ratio) + 1, FirstKey: append(key[:4:4], 'a'), LastKey: append(key[:4:4], 'z')}

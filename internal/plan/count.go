@@ -31,7 +31,7 @@ func mergeToEvenCount(shards []Shard, nodes int, bound int64) []Shard {
 		best, lightest := -1, bound+1
 		for i := range len(merged) - 1 {
 			a, b := &merged[i], &merged[i+1]
-			joinable := a.FirstTable == b.FirstTable || !a.Piece && !b.Piece
+			joinable := a.FirstTable == b.FirstTable || wholeTables(*a, *b)
 			if joinable && a.Stored+b.Stored < lightest {
 				best, lightest = i, a.Stored+b.Stored
 			}
@@ -48,12 +48,15 @@ func mergeToEvenCount(shards []Shard, nodes int, bound int64) []Shard {
 // That happens when merging has made a table whole again.
 func joinSmall(shards []Shard) (_ []Shard, ok bool) {
 	for i := range len(shards) - 1 {
-		if a, b := shards[i], shards[i+1]; (a.Small() || b.Small()) && !a.Piece && !b.Piece {
+		if a, b := shards[i], shards[i+1]; (a.Small() || b.Small()) && wholeTables(a, b) {
 			return slices.Concat(shards[:i], []Shard{join(a, b)}, shards[i+2:]), true
 		}
 	}
 	return shards, false
 }
+
+// wholeTables reports whether two shards hold whole tables that may share a shard.
+func wholeTables(a, b Shard) bool { return !a.Piece && !b.Piece && a.Group == b.Group }
 
 // join makes one shard of two pieces of a table, or of two runs of whole tables.
 func join(a, b Shard) Shard {
@@ -61,7 +64,7 @@ func join(a, b Shard) Shard {
 	a.Files += b.Files
 	a.Stored += b.Stored
 	a.Logical += b.Logical
-	a.First = a.First || b.First
+	a.Rank = max(a.Rank, b.Rank)
 	a.EndKey = b.EndKey
 	if a.StartKey == nil && a.EndKey == nil {
 		a.Piece, a.FirstFile = false, 0

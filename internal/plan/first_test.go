@@ -12,13 +12,13 @@ func TestFirstTablesLieEvenly(t *testing.T) {
 		for _, rank := range []int{0, 1, 5} {
 			m := heavyTailed(uint64(rank), 2000, 100_000, 60e9)
 			bySize := slices.SortedFunc(slices.Values(m.tables), func(a, b Table) int { return cmp.Compare(b.Stored, a.Stored) })
-			m.tables[slices.Index(m.tables, bySize[rank])].First = true
+			m.tables[slices.Index(m.tables, bySize[rank])].Rank = 1
 			split := m.split(Options{Nodes: n})
 			p := place(t, split.Shards, evenZones(n, 3))
 			first := make([]int64, n)
 			for i, team := range p.Replicas {
 				for _, node := range team {
-					first[node] += split.Shards[i].Stored * int64(oneIf(split.Shards[i].First))
+					first[node] += split.Shards[i].Stored * int64(split.Shards[i].Rank)
 				}
 			}
 			if skew(first) > 1.15 || p.ByteSkew > 1.05 || split.SmallShards() > 0 {

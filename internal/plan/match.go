@@ -74,7 +74,7 @@ func newMatcher(shards []Shard, teams []team, nodes []Node) *matcher {
 			ofBytes:  float64(s.Stored),
 			ofFiles:  float64(s.Files),
 			ofTables: float64(s.Tables * oneIf(!s.Piece)),
-			ofFirst:  float64(s.Stored) * float64(oneIf(s.First)),
+			ofFirst:  float64(s.Stored) * float64(oneIf(s.Rank > 0)),
 		}
 		for k, v := range m.loads[i] {
 			mean[k] += v * Copies / float64(len(nodes))

@@ -7,7 +7,7 @@
 package plan
 
 // Version changes whenever equal inputs would give a different Split.
-const Version = 3
+const Version = 4
 
 const (
 	// DefaultShardSize bounds a shard's stored bytes unless Options say otherwise.
@@ -36,7 +36,10 @@ type Table struct {
 	Logical   int64 // bytes of its keys and values
 	FirstFile int64 // position of its first file among the backup's
 	Files     int64
-	First     bool // the operator wants it before the others
+	Rank      uint32 // the operator's priority; higher ranks load sooner, and zero is none
+	// If Grouped is set, the table opens together with the others of its Group.
+	Grouped bool
+	Group   string
 }
 
 // File is what the splitter needs to know about a data file.
@@ -47,18 +50,20 @@ type File struct {
 
 // Split is a job's tables in plan order, cut into shards.
 //
-// Shards are in key order and tile the tables with no gap. A table that spans
-// shards shares none of them.
+// Shards are in key order and tile the tables with no gap. A table or group
+// that spans shards shares none of them.
 type Split struct {
 	// ShardSize is the size that the cuts aimed to stay within.
 	ShardSize int64
 	// Order lists the splitter's input tables in plan order.
 	Order []int
-	// Sections counts the tables that come first, that are kept whole, and that
-	// span shards, in that order. To avoid a small shard, one shard may hold
+	// Sections counts the tables that come first, whose groups are kept whole, and
+	// whose groups span shards, in that order. To avoid a small shard, one shard may hold
 	// tables of two sections.
 	Sections []int
 	Shards   []Shard
+	// Groups counts the groups. A table that is in none counts as one.
+	Groups int
 }
 
 // Shard is either a run of whole tables or a piece of one table.
@@ -69,7 +74,14 @@ type Shard struct {
 	Files              int64  // number of files, for either kind
 	StartKey, EndKey   []byte // a piece's bounds, end excluded; nil is the table's edge
 	Stored, Logical    int64
-	First              bool // holds a table that the operator wants first
+	Rank               uint32 // the highest of the groups that it holds
+	// Group is set if the shard has been given to a single group of several tables.
+	Group Range
+}
+
+// Range is a run of tables, as positions in plan order.
+type Range struct {
+	First, Count int
 }
 
 // Small reports whether the shard counts against P4.

@@ -181,7 +181,7 @@ func TestHeavyTailedBackupIsBalanced(t *testing.T) {
 func TestEarlyShardsAreSpread(t *testing.T) {
 	shards := equalShards(320)
 	for i := range shards {
-		shards[i].Piece, shards[i].First = i >= 20, i < 10
+		shards[i].Piece, shards[i].Rank = i >= 20, uint32(oneIf(i < 10))
 	}
 	p := place(t, shards, evenZones(30, 3))
 	first, early := make([]int, 30), make([]int, 30)

@@ -27,11 +27,13 @@ const (
 // never with files.
 type Splitter struct {
 	limits
-	first  limits // for the tables that are wanted first
-	bound  int64  // the operator's limit; limits.size may be lower
-	nodes  int
-	tables []Table
-	pieces map[int][]Shard // by input table, for those heavier than a shard
+	first   limits // for the tables that are wanted first
+	bound   int64  // the operator's limit; limits.size may be lower
+	nodes   int
+	tables  []Table
+	groups  []group
+	groupOf []int           // by input table
+	pieces  map[int][]Shard // by input table, for those heavier than a shard
 
 	// The table whose files are arriving.
 	table   int
@@ -44,9 +46,10 @@ type Splitter struct {
 // call Finish.
 func NewSplitter(tables []Table, o Options) *Splitter {
 	var total, first int64
-	for _, t := range tables {
-		total += t.Stored
-		first += t.Stored * int64(oneIf(t.First))
+	groups, groupOf := gather(tables)
+	for _, g := range groups {
+		total += g.total.stored
+		first += g.total.stored * int64(oneIf(g.rank > 0))
 	}
 	bound := min(cmp.Or(o.ShardSize, DefaultShardSize), largestSize)
 	size := bound
@@ -65,13 +68,15 @@ func NewSplitter(tables []Table, o Options) *Splitter {
 		firstSize = min(size, max(first/int64(o.Nodes*firstPerNode), leastFirstSize))
 	}
 	return &Splitter{
-		first:  limits{size: max(firstSize, 1), allowSmall: o.AllowSmall},
-		limits: limits{size: max(size, 1), allowSmall: o.AllowSmall},
-		bound:  bound,
-		nodes:  o.Nodes,
-		tables: tables,
-		pieces: map[int][]Shard{},
-		table:  -1,
+		first:   limits{size: max(firstSize, 1), allowSmall: o.AllowSmall},
+		limits:  limits{size: max(size, 1), allowSmall: o.AllowSmall},
+		bound:   bound,
+		nodes:   o.Nodes,
+		tables:  tables,
+		groups:  groups,
+		groupOf: groupOf,
+		pieces:  map[int][]Shard{},
+		table:   -1,
 	}
 }
 
@@ -81,23 +86,20 @@ func NewSplitter(tables []Table, o Options) *Splitter {
 func (s *Splitter) Add(table int, f File) {
 	t := s.tables[table]
 	total := amount{stored: t.Stored, logical: t.Logical, files: t.Files}
-	l := s.limits
-	if t.First {
-		l = s.first
-	}
+	l := s.limitsFor(s.groups[s.groupOf[table]])
 	if l.weight(total) <= l.size {
 		return
 	}
 	if table != s.table {
 		s.endTable()
 		s.table, s.cutter = table, newCutter(l, total)
-		s.current = []Shard{{Tables: 1, Piece: true, FirstFile: t.FirstFile, First: t.First}}
+		s.current = []Shard{{Tables: 1, Piece: true, FirstFile: t.FirstFile}}
 	}
 	piece := &s.current[len(s.current)-1]
 	if s.cutter.add(amount{stored: f.Stored, logical: f.Logical, files: 1}) {
 		piece.EndKey = separator(s.lastKey, f.FirstKey)
 		s.current = append(s.current, Shard{
-			Tables: 1, Piece: true, FirstFile: piece.FirstFile + piece.Files, StartKey: piece.EndKey, First: t.First,
+			Tables: 1, Piece: true, FirstFile: piece.FirstFile + piece.Files, StartKey: piece.EndKey,
 		})
 		piece = &s.current[len(s.current)-1]
 	}
@@ -105,6 +107,13 @@ func (s *Splitter) Add(table int, f File) {
 	piece.Stored += f.Stored
 	piece.Logical += f.Logical
 	s.lastKey = f.LastKey
+}
+
+func (s *Splitter) limitsFor(g group) limits {
+	if g.rank > 0 {
+		return s.first
+	}
+	return s.limits
 }
 
 func (s *Splitter) endTable() {
@@ -124,14 +133,14 @@ func separator(last, next []byte) []byte {
 	return slices.Clone(next[:min(n+1, len(next))])
 }
 
-// The groups of tables, in plan order. The two groups of whole tables are
-// neighbours, so that either can lend bytes to a shard of the other.
+// The classes of groups, in plan order. A cut group spans shards. The two classes of whole
+// groups are neighbours, so that either can lend bytes to a shard of the other.
 const (
 	firstCut = iota
 	firstWhole
 	laterWhole
 	laterCut
-	groups
+	classes
 )
 
 // Finish returns the split.
@@ -139,29 +148,30 @@ func (s *Splitter) Finish() Split {
 	s.endTable()
 	s.keepOneWhole()
 
-	var group [groups][]int
-	for i := range s.tables {
-		g := s.groupOf(i)
-		group[g] = append(group[g], i)
+	var class [classes][]group
+	for _, g := range s.groups {
+		c := s.classOf(g)
+		class[c] = append(class[c], g)
 	}
-	for _, tables := range group {
-		slices.SortFunc(tables, func(a, b int) int {
-			return cmp.Or(cmp.Compare(s.tables[a].Stored, s.tables[b].Stored), cmp.Compare(a, b))
-		})
+	var tables [classes]int
+	for c, groups := range class {
+		slices.SortStableFunc(groups, compareGroups)
+		tables[c] = int(sum(groups).tables)
 	}
 
 	split := Split{
 		ShardSize: s.size,
-		Sections:  []int{len(group[firstCut]) + len(group[firstWhole]), len(group[laterWhole]), len(group[laterCut])},
+		Sections:  []int{tables[firstCut] + tables[firstWhole], tables[laterWhole], tables[laterCut]},
+		Groups:    len(s.groups),
 	}
-	s.appendCut(&split, group[firstCut])
-	if s.enough(s.sum(group[firstWhole])) && s.enough(s.sum(group[laterWhole])) {
-		s.appendWhole(&split, group[firstWhole], s.first)
-		s.appendWhole(&split, group[laterWhole], s.limits)
+	s.appendCut(&split, class[firstCut])
+	if s.enough(sum(class[firstWhole])) && s.enough(sum(class[laterWhole])) {
+		split.appendWhole(class[firstWhole], s.first)
+		split.appendWhole(class[laterWhole], s.limits)
 	} else {
-		s.appendWhole(&split, slices.Concat(group[firstWhole], group[laterWhole]), s.limits)
+		split.appendWhole(slices.Concat(class[firstWhole], class[laterWhole]), s.limits)
 	}
-	s.appendCut(&split, group[laterCut])
+	s.appendCut(&split, class[laterCut])
 	split.Shards = mergeToEvenCount(split.Shards, s.nodes, s.bound)
 	if joined, ok := joinSmall(split.Shards); ok && !s.allowSmall {
 		split.Shards = mergeToEvenCount(joined, s.nodes, s.bound)
@@ -169,9 +179,11 @@ func (s *Splitter) Finish() Split {
 	return split
 }
 
-func (s *Splitter) groupOf(table int) int {
-	_, cut := s.pieces[table]
-	switch first := s.tables[table].First; {
+func (s *Splitter) classOf(g group) int {
+	l := s.limitsFor(g)
+	cut := len(g.tables) > 1 && l.weight(g.total) > l.size && s.enough(g.total) ||
+		slices.ContainsFunc(g.tables, func(table int) bool { return s.pieces[table] != nil })
+	switch first := g.rank > 0; {
 	case first && cut:
 		return firstCut
 	case first:
@@ -181,14 +193,6 @@ func (s *Splitter) groupOf(table int) int {
 	default:
 		return laterWhole
 	}
-}
-
-func (s *Splitter) sum(tables []int) amount {
-	var total amount
-	for _, i := range tables {
-		total = total.plus(s.tables[i].amount())
-	}
-	return total
 }
 
 // keepOneWhole takes back the cuts of the smallest table that has any, when the
@@ -217,31 +221,47 @@ func (s *Splitter) keepOneWhole() {
 	}
 }
 
-// appendCut adds tables that span shards.
-func (s *Splitter) appendCut(split *Split, tables []int) {
-	for _, table := range tables {
-		for _, piece := range s.pieces[table] {
-			piece.FirstTable = len(split.Order)
-			split.Shards = append(split.Shards, piece)
+// appendCut adds groups that span shards: first a group's whole tables, and then the pieces of its others.
+func (s *Splitter) appendCut(split *Split, groups []group) {
+	for _, g := range groups {
+		firstShard, span := len(split.Shards), Range{len(split.Order), len(g.tables)}
+		var whole []group
+		for _, table := range g.tables {
+			if s.pieces[table] == nil {
+				whole = append(whole, group{tables: []int{table}, total: s.tables[table].amount()})
+			}
 		}
-		split.Order = append(split.Order, table)
+		split.appendWhole(whole, s.limitsFor(g))
+		for _, table := range g.tables {
+			for _, piece := range s.pieces[table] {
+				piece.FirstTable = len(split.Order)
+				split.Shards = append(split.Shards, piece)
+			}
+			if s.pieces[table] != nil {
+				split.Order = append(split.Order, table)
+			}
+		}
+		for i := firstShard; i < len(split.Shards); i++ {
+			if split.Shards[i].Rank = g.rank; len(g.tables) > 1 {
+				split.Shards[i].Group = span
+			}
+		}
 	}
 }
 
-// appendWhole packs tables into shared shards.
-func (s *Splitter) appendWhole(split *Split, tables []int, l limits) {
-	c := newCutter(l, s.sum(tables))
-	for i, table := range tables {
-		t := s.tables[table]
-		if cut := c.add(t.amount()); cut || i == 0 {
-			split.Shards = append(split.Shards, Shard{FirstTable: len(split.Order)})
+// appendWhole packs groups into shared shards, and divides none.
+func (s *Split) appendWhole(groups []group, l limits) {
+	c := newCutter(l, sum(groups))
+	for i, g := range groups {
+		if cut := c.add(g.total); cut || i == 0 {
+			s.Shards = append(s.Shards, Shard{FirstTable: len(s.Order)})
 		}
-		shard := &split.Shards[len(split.Shards)-1]
-		shard.Tables++
-		shard.Files += t.Files
-		shard.Stored += t.Stored
-		shard.Logical += t.Logical
-		shard.First = shard.First || t.First
-		split.Order = append(split.Order, table)
+		shard := &s.Shards[len(s.Shards)-1]
+		shard.Tables += len(g.tables)
+		shard.Files += g.total.files
+		shard.Stored += g.total.stored
+		shard.Logical += g.total.logical
+		shard.Rank = max(shard.Rank, g.rank)
+		s.Order = append(s.Order, g.tables...)
 	}
 }

@@ -43,7 +43,7 @@ func TestShardsTileTheTables(t *testing.T) {
 			t.Fatalf("%d tables in order %v and sections %v", n, split.Order, split.Sections)
 		}
 		for position, table := range split.Order {
-			if m.tables[table].First != (position < split.Sections[0]) {
+			if (m.tables[table].Rank > 0) != (position < split.Sections[0]) {
 				t.Fatalf("position %d is on the wrong side of the first section", position)
 			}
 		}
@@ -76,7 +76,7 @@ func checkTiling(t *rapid.T, m *model, split Split) {
 			for _, f := range files {
 				want.Files, want.Stored, want.Logical = want.Files+1, want.Stored+f.Stored, want.Logical+f.Logical
 			}
-			want.First = want.First || table.First
+			want.Rank = max(want.Rank, table.Rank)
 		}
 		if shard.Tables == 0 || !reflect.DeepEqual(shard, want) {
 			t.Fatalf("shard %+v, want %+v", shard, want)

@@ -96,12 +96,11 @@ func Resume(v *health.View, job *pb.JobRecord) ([]*pb.Command, error) {
 	}
 	var retries []*pb.Retry
 	var sizes []int64
-	for _, t := range tables {
-		if !v.LeftOut(t) {
-			continue
-		}
+	tables = slices.DeleteFunc(tables, func(t *pb.TableRecord) bool { return !v.LeftOut(t) })
+	for i, t := range tables {
 		last := len(retries) - 1
-		if last < 0 || sizes[last] >= plan.SmallBytes && (sizes[last]+t.StoredBytes > job.ShardSize || len(retries[last].Tables) >= batchRecords) {
+		newGroup := i == 0 || catalog.GroupOf(job, t) != catalog.GroupOf(job, tables[i-1])
+		if last < 0 || newGroup && sizes[last] >= plan.SmallBytes && (sizes[last]+t.StoredBytes > job.ShardSize || len(retries[last].Tables) >= batchRecords) {
 			retries, sizes, last = append(retries, &pb.Retry{Job: job.Number}), append(sizes, 0), last+1
 		}
 		retries[last].Tables = append(retries[last].Tables, t.Id)

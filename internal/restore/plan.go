@@ -60,6 +60,9 @@ func NewJob(r *api.RestoreRequest, digest []byte, nodes int, split plan.Split) *
 		Id: r.Id, Request: r, RateLimit: r.RateLimit, Digest: digest,
 		Planner: plan.Version, ShardSize: split.ShardSize, PlannedNodes: int32(nodes), Shards: int64(len(split.Shards)),
 	}
+	if r.GroupBy != "" {
+		job.Groups = int64(split.Groups)
+	}
 	for _, tables := range split.Sections {
 		job.Sections = append(job.Sections, int64(tables))
 		job.Tables += int64(tables)
@@ -123,34 +126,15 @@ func newShard(job *pb.JobRecord, s plan.Shard) *pb.NewShard {
 	first := job.FirstTable + uint64(s.FirstTable)
 	shard := &pb.NewShard{
 		Start: keys.Encode(first, s.StartKey), End: keys.Encode(first+uint64(s.Tables), nil),
-		Content:     &pb.Content{Piece: s.Piece, FirstFile: s.FirstFile, Files: s.Files, Priority: 1},
+		Content:     &pb.Content{Piece: s.Piece, FirstFile: s.FirstFile, Files: s.Files},
 		StoredBytes: s.Stored, LogicalBytes: s.Logical,
 	}
 	if s.EndKey != nil {
 		shard.End = keys.Encode(first, s.EndKey)
 	}
-	switch {
-	case s.First:
-		shard.Content.Priority = 0
-	case s.Piece:
-		shard.Content.Priority = 2 // after small tables, of other jobs too
+	if s.Group.Count > 0 {
+		shard.Content.Group = &pb.GroupSpan{FirstTable: job.FirstTable + uint64(s.Group.First), Tables: uint64(s.Group.Count)}
 	}
+	shard.Content.SetRank(s.Rank)
 	return shard
-}
-
-// First returns the command that puts the job's tables that match ahead of its others.
-func First(v *health.View, job *pb.JobRecord, match func(name string) bool) (*pb.Command, bool) {
-	var shards []uint64
-	matched := false
-	tables, _ := v.Unpublished(job)
-	for _, t := range tables {
-		if !match(t.Name) && !match(t.Name[len(job.Request.Prefix):]) {
-			continue
-		}
-		matched = true
-		for s := range v.ShardsIn(keys.TableSpan(t.Id)) {
-			shards = append(shards, s.Id)
-		}
-	}
-	return &pb.Command{Kind: &pb.Command_Prioritize{Prioritize: &pb.Prioritize{Shards: slices.Compact(shards)}}}, matched
 }

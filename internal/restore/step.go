@@ -13,19 +13,18 @@ import (
 
 // Step returns the commands that follow from changes to these shards or their reports.
 func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
-	tried := map[uint64]bool{}   // by first table, since a table's pieces are published together
+	tried := map[uint64]bool{}   // by unit
 	counted := map[uint64]bool{} // by job
 	for _, s := range shards {
 		var command *pb.Command
-		table, _ := s.Span().Tables()
 		switch {
 		case s.State == pb.Shard_LOADING:
 			command = seal(v, s)
 			if seal := command.GetSeal(); seal != nil && !counted[s.Job] {
 				seal.Traffic, counted[s.Job] = proto.CloneOf(v.Flow(s.Job).Traffic), true
 			}
-		case s.State == pb.Shard_SEALED && !s.Published && v.Healthy(s) && !tried[table]:
-			tried[table] = true
+		case s.State == pb.Shard_SEALED && !s.Published && v.Healthy(s) && !tried[s.UnitID()]:
+			tried[s.UnitID()] = true
 			command = publish(v, s)
 		}
 		if command != nil {
@@ -71,9 +70,9 @@ func exclude(s *pb.Shard, damage []*pb.Damage) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}}
 }
 
-// publish reports the tables of s, once every shard that they lie in serves with all its replicas.
+// publish reports the tables of s, once every shard of their unit serves with all its replicas.
 func publish(v *health.View, s *pb.Shard) *pb.Command {
-	if table, _ := s.Span().Tables(); s.Content.Piece && !v.AllSealed(table) {
+	if !v.AllSealed(s) {
 		return nil
 	}
 	unit := v.Unit(s)

@@ -15,7 +15,7 @@ func TestFirstTablesKeepTheStoreOnlyWhileTheyUseIt(t *testing.T) {
 			if w.step(); pending() {
 				t.Fatal("no table is wanted first, and yet the others wait")
 			}
-			command, _ := restore.First(w.view, job, func(table string) bool { return table == "a/0000000" })
+			command, _ := restore.First(w.view, job, []string{"a/0000000"})
 			w.must(command)
 			for range 6 {
 				if w.step(); !pending() {

@@ -45,6 +45,7 @@ type world struct {
 	commands int
 	visited  int // shards that the leader has looked at after a change
 
+	groupSize  int   // if not zero, jobs open their tables in groups of so many
 	tinyShards bool  // jobs make a shard of every file
 	emergency  bool  // jobs may fill disks further
 	fileSize   int64 // of the backups' files
@@ -218,6 +219,9 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 	var described []plan.Table
 	for i, size := range sizes {
 		t := backup.Table{Name: fmt.Sprintf("%s/%07d", id, i), StoredBytes: size, FirstFile: int64(len(w.files))}
+		if w.groupSize > 0 {
+			t.Name = fmt.Sprintf("%s/%07d:%d", id, i/w.groupSize, i%w.groupSize)
+		}
 		for left := size; left > 0; left -= fileSize {
 			file := backup.Totals{Keys: 1, Bytes: uint64(2 * min(left, fileSize)), Checksum: w.rng.Uint64()}
 			w.files = append(w.files, &pb.Totals{Keys: file.Keys, Bytes: file.Bytes, Checksum: file.Checksum})
@@ -225,10 +229,15 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 			t.Files++
 		}
 		tables = append(tables, t)
-		described = append(described, plan.Table{Stored: size, Logical: 2 * size, FirstFile: t.FirstFile, Files: t.Files})
+		described = append(described, plan.Table{
+			Stored: size, Logical: 2 * size, FirstFile: t.FirstFile, Files: t.Files, Grouped: w.groupSize > 0, Group: plan.GroupName(t.Name, ":"),
+		})
 	}
 	request := &api.RestoreRequest{Id: id, Emergency: w.emergency}
 	nodes := restore.Nodes(w.view, request)
+	if w.groupSize > 0 {
+		request.GroupBy = ":"
+	}
 	if w.tinyShards {
 		request.ShardSize, request.Policy = 1, &api.Policy{AllowSmallShards: true}
 	}

@@ -1,0 +1,59 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// GroupName returns the group of a table: its name up to the first separator, or all of it. With no
+// separator, every table is alone in its group.
+func GroupName(table, separator string) string {
+	if separator == "" {
+		return table
+	}
+	group, _, _ := strings.Cut(table, separator)
+	return group
+}
+
+// A group is tables that open together. It lies in one shard, or else spans shards and shares none
+// of them, so a shard never waits for more than one group.
+type group struct {
+	tables []int // input tables, smallest first
+	total  amount
+	rank   uint32 // the highest of its tables'
+}
+
+// gather returns the groups in order of their first tables, and each table's position among them.
+func gather(tables []Table) (groups []group, groupOf []int) {
+	groupOf = make([]int, len(tables))
+	named := map[string]int{}
+	for i, t := range tables {
+		position, known := named[t.Group]
+		if !known {
+			position, groups = len(groups), append(groups, group{})
+			if t.Grouped {
+				named[t.Group] = position
+			}
+		}
+		g := &groups[position]
+		g.tables, g.total, g.rank = append(g.tables, i), g.total.plus(t.amount()), max(g.rank, t.Rank)
+		groupOf[i] = position
+	}
+	for _, g := range groups {
+		slices.SortStableFunc(g.tables, func(a, b int) int { return cmp.Compare(tables[a].Stored, tables[b].Stored) })
+	}
+	return groups, groupOf
+}
+
+// compareGroups puts higher ranks first, and within a rank the smaller groups.
+func compareGroups(a, b group) int {
+	return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.total.stored, b.total.stored))
+}
+
+func sum(groups []group) (total amount) {
+	for _, g := range groups {
+		total = total.plus(g.total)
+	}
+	return total
+}

@@ -1,0 +1,49 @@
+package restore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Forecast returns when the tables of each of a job's unpublished shards are expected to open, by shard
+// id. It is nil while the job is paused or its rate is not known. It costs time in the job's shards.
+//
+// Each node works through its replicas in load order, and the job's time left is that of the mean
+// node's bytes. A shard therefore ends when its node with the most bytes ahead of it gets through those,
+// and its tables open when the last shard that they are published with ends.
+func Forecast(v *health.View, job *pb.JobRecord) map[uint64]time.Time {
+	progress := Progress(v, job, Notes{})
+	if progress.Reason != "" && progress.Rate == 0 || progress.SecondsLeft < 0 || job.State != pb.JobRecord_RUNNING {
+		return nil
+	}
+	shards := slices.Collect(v.UnpublishedShards(job))
+	slices.SortFunc(shards, func(a, b *pb.Shard) int { return a.LoadOrder().Compare(b.LoadOrder()) })
+
+	queued := map[string]int64{} // by node: the bytes that it needs for the shards so far
+	ahead := map[uint64]int64{}  // by the first table of a unit: the most that any of its nodes needs
+	var total int64
+	for _, s := range shards {
+		if s.State != pb.Shard_LOADING {
+			continue
+		}
+		unit := s.UnitID()
+		for _, r := range s.Replicas {
+			if left := v.Left(s, r); left > 0 {
+				queued[r.Node] += left
+				total += left
+				ahead[unit] = max(ahead[unit], queued[r.Node])
+			}
+		}
+	}
+	mean := float64(max(total, 1)) / float64(max(len(queued), 1))
+	times := make(map[uint64]time.Time, len(shards))
+	for _, s := range shards {
+		unit := s.UnitID()
+		seconds := progress.SecondsLeft * min(1, float64(ahead[unit])/mean)
+		times[s.Id] = v.Now.Add(time.Duration(seconds * float64(time.Second)))
+	}
+	return times
+}
