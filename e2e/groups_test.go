@@ -59,7 +59,12 @@ func TestRanksAreShownAndTakenBack(t *testing.T) {
 	o.up(3)
 	o.run("restore", s.url, "--id", "j", "--first", "tenant2/*", "--first", "tenant1/*", "--rate-limit", "10kB/s", "--detach")
 	ranks := func() string {
-		return fmt.Sprint(decodeOne[struct{ Ranks []struct{ Patterns []string } }](o.run("job", "show", "j", "--json")).Ranks)
+		type rank struct {
+			Patterns []string `json:"patterns"`
+		}
+		return fmt.Sprint(decodeOne[struct {
+			Ranks []rank `json:"ranks"`
+		}](o.run("job", "show", "j", "--json")).Ranks)
 	}
 	o.run("job", "first", "j", "tenant3/*", "tenant0/orders")
 	o.fail("job", "first", "j", "tenant3/*", "nothing").says("nothing")

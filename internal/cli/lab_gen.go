@@ -89,6 +89,7 @@ func (f *datasetFlags) register(flags *pflag.FlagSet) {
 	flags.Uint64Var(&f.Seed, "seed", 1, "chooses the data")
 	flags.BoolVar(&f.UniformTables, "uniform-tables", false, "give every table the same size")
 	flags.BoolVar(&f.UniformFiles, "uniform-files", false, "give every file the same size")
+	flags.IntVar(&f.TenantTables, "tenant-tables", 0, "give so many tables to each tenant, named as in table-07/2, with Zipf-sized tenants")
 	flags.Var((*units.SizeFlag)(&f.Distinct), "distinct", "let the tables share about this much data, which is also the most in one table")
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"iter"
 	"strings"
 	"time"
 	"unicode"
@@ -62,6 +61,10 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 		notes = run.notes
 	}
 	status := restore.Progress(l.view, job, notes)
+	status.Groups, status.GroupsDone, status.GroupsFailed, status.Ranks = job.Groups, job.GroupsDone, job.GroupsFailed, restore.Ranks(job)
+	if job.State == pb.JobRecord_FAILED && job.GroupsFailed > 0 {
+		status.Reason = fmt.Sprintf("%d of %d groups stay hidden, so %s", job.GroupsFailed, job.Groups, status.Reason)
+	}
 	if job.State == pb.JobRecord_CANCELLED && job.TablesFailed > 0 {
 		status.Reason = fmt.Sprintf("%d of %d tables had failed: %s; `longshore job tables %s --failed` lists them",
 			job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id)
@@ -135,6 +138,9 @@ func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if _, err := backup.CompileGlobs(r.First); err != nil {
+		return nil, invalid(err)
+	}
 	r.Token = tokenOrNew(r.Token)
 	return once(ctx, l, r.Token, func() (*api.Job, error) {
 		job, err := l.jobNamed(r.Id)
@@ -153,7 +159,7 @@ func (l *leader) controlRestore(ctx context.Context, job *pb.JobRecord, r *api.C
 	switch r.Action {
 	case api.ControlJobRequest_ACTION_RESUME:
 		err = l.informed(ctx)
-	case api.ControlJobRequest_ACTION_FIRST:
+	case api.ControlJobRequest_ACTION_FIRST, api.ControlJobRequest_ACTION_UNDO_FIRST:
 		err = l.awaitPlan(ctx, job)
 	}
 	if err == nil {
@@ -186,31 +192,13 @@ func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Com
 	case api.ControlJobRequest_ACTION_RESUME:
 		return restore.Resume(l.view, job)
 	case api.ControlJobRequest_ACTION_FIRST:
-		globs, err := backup.CompileGlobs(r.First)
-		if err != nil {
-			return nil, invalid(err)
-		}
-		if err := globs.CheckMatched(namesOf(l.view.Catalog, job)); err != nil {
-			return nil, fmt.Errorf("%w in job %s", err, job.Id)
-		}
-		command, matched := restore.First(l.view, job, globs.Match)
-		if !matched {
-			return nil, fmt.Errorf("no table that job %s has yet to restore matches %q", job.Id, r.First)
-		}
-		return []*pb.Command{command}, nil
+		command, err := restore.First(l.view, job, r.First)
+		return []*pb.Command{command}, err
+	case api.ControlJobRequest_ACTION_UNDO_FIRST:
+		command, err := restore.UndoFirst(l.view, job, r.First)
+		return []*pb.Command{command}, err
 	}
 	return plainControl(job, r)
-}
-
-// namesOf yields the names of a job's tables, both with its prefix and without.
-func namesOf(c *catalog.Catalog, job *pb.JobRecord) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for t := range c.TablesOf(job) {
-			if !yield(t.Name) || !yield(strings.TrimPrefix(t.Name, job.Request.Prefix)) {
-				return
-			}
-		}
-	}
 }
 
 func plainControl(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, error) {

@@ -81,6 +81,7 @@ func Scenarios() (all []Scenario) {
 
 	addUnequalLinks(add, even)
 	addStorePaths(add, even)
+	addTenants(add, even)
 	addSlowDisks(add)
 
 	steered := func(name, about string, steer steering, goal Goal) {

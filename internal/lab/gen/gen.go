@@ -37,6 +37,9 @@ type Config struct {
 	// same bytes, under a name of its own. No table is then much larger than Distinct, so a store
 	// holds only that much, however large the backup. Data in the wrong table may pass for right.
 	Distinct int64
+	// TenantTables, if not zero, gives so many tables in a row to each tenant, with names such as
+	// table-07/2. The tenants' sizes follow Zipf's law, and each of a tenant's tables is a third of the one before.
+	TenantTables int
 }
 
 // TinyTables describes tables of one file of about 2 kB each.
@@ -56,6 +59,8 @@ const (
 	maxTables = 20_000_000
 	maxFiles  = 200_000_000
 	maxBytes  = 1 << 51
+
+	maxTenantTables = 10 // so that one digit numbers them
 )
 
 func (c Config) check() error {
@@ -66,6 +71,10 @@ func (c Config) check() error {
 		return fmt.Errorf("the number of files must be from 0 to %d", maxFiles)
 	case c.Bytes < 0 || c.Bytes > maxBytes:
 		return errors.New("the size must be from 0 to 2 PiB")
+	case c.TenantTables < 0 || c.TenantTables > maxTenantTables:
+		return fmt.Errorf("a tenant has up to %d tables", maxTenantTables)
+	case c.TenantTables > 0 && (c.UniformTables || c.Distinct > 0 || c.Files < int64(c.Tables)):
+		return errors.New("tenants' tables are not uniform, share no data, and need a file each")
 	case c.Distinct < 0 || c.Distinct > 0 && c.Distinct < c.Bytes/int64(c.Tables):
 		return errors.New("the distinct data must be at least as large as the mean table")
 	}
@@ -105,12 +114,19 @@ func (d *Dataset) MinBytes() int64 { return int64(d.sizes.smallest()) * d.Files 
 
 // TableName returns the name of table t.
 func (d *Dataset) TableName(t int) string {
+	if n := d.TenantTables; n > 0 {
+		return fmt.Sprintf("table-%0*d%s%d", len(strconv.Itoa((d.Tables-1)/n)), t/n, TenantSeparator, t%n)
+	}
 	return fmt.Sprintf("table-%0*d", len(strconv.Itoa(d.Tables-1)), t)
 }
 
 // TableIndex returns the number of the table with that name.
 func (d *Dataset) TableIndex(name string) (t int, ok bool) {
-	t, err := strconv.Atoi(strings.TrimPrefix(name, "table-"))
+	number, part, ofTenant := strings.Cut(strings.TrimPrefix(name, "table-"), TenantSeparator)
+	t, err := strconv.Atoi(number)
+	if ofTenant && part != "" {
+		t = t*d.TenantTables + int(part[0]-'0')
+	}
 	return t, err == nil && t >= 0 && t < d.Tables && d.TableName(t) == name
 }
 

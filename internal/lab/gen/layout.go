@@ -13,6 +13,10 @@ const (
 // layOut decides how many files each table has, and how many pairs each file.
 func (d *Dataset) layOut() {
 	bytes := d.tableBytes(int(min(int64(d.Tables), d.Files)))
+	var ranks []int // by table
+	if d.TenantTables > 0 {
+		bytes, ranks = d.tenantBytes()
+	}
 	if d.Distinct > 0 {
 		level(bytes, float64(d.Distinct))
 	}
@@ -29,7 +33,10 @@ func (d *Dataset) layOut() {
 	if d.Distinct > 0 {
 		shared = d.sharedFiles(random, files)
 	}
-	for _, rank := range random.Perm(d.Tables) {
+	if ranks == nil {
+		ranks = random.Perm(d.Tables)
+	}
+	for _, rank := range ranks {
 		switch {
 		case rank >= len(bytes):
 		case d.Distinct > 0:

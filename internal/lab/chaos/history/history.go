@@ -22,7 +22,7 @@ const (
 
 // Requests of an operator.
 const (
-	Submit Op = "submit" // Job, Tables, and the id that came back as Value
+	Submit Op = "submit" // Job, Tables, the id that came back as Value, and any groups of tables as Diff
 	Status Op = "status" // Job, its state as Value, Count of tables done, its reason as Detail
 	Cancel Op = "cancel" // Job
 	Jobs   Op = "jobs"   // the ids of the run's jobs as Tables
@@ -106,7 +106,7 @@ func (e Event) mayApply() bool { return e.writes() && (e.Outcome == OK || e.Outc
 
 // A Violation is a broken promise, or a reason why the run does not count.
 type Violation struct {
-	Promise string `json:"promise"` // P1 to P7, "backup", "names", "progress" or "run"
+	Promise string `json:"promise"` // P1 to P7, "backup", "names", "groups", "commands", "progress" or "run"
 	Text    string `json:"text"`
 }
 

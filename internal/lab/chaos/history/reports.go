@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -13,8 +15,10 @@ const never = time.Duration(math.MaxInt64)
 // or reported, with the outcome NoTable, Restoring or OK.
 func (c *checker) sightings() map[string][]Event {
 	tablesOf, damaged := map[string][]string{}, map[string]bool{}
+	groupOf := map[string]string{}
 	for _, e := range c.find(Submit, "") {
 		tablesOf[e.Job] = e.Tables
+		maps.Copy(groupOf, e.Diff)
 	}
 	seen := map[string][]Event{}
 	see := func(e Event, table string, outcome Outcome) {
@@ -25,7 +29,7 @@ func (c *checker) sightings() map[string][]Event {
 	for _, e := range c.events {
 		switch {
 		case e.Op == Damage:
-			damaged[e.Table] = true
+			damaged[cmp.Or(groupOf[e.Table], e.Table)] = true
 		case e.Op == List && e.Outcome == OK:
 			for _, tables := range tablesOf {
 				for _, table := range tables {
@@ -38,7 +42,7 @@ func (c *checker) sightings() map[string][]Event {
 			}
 		case e.Op == Status && (e.Value == "succeeded" || e.Value == "failed"):
 			for _, table := range tablesOf[e.Job] {
-				if e.Value == "succeeded" || !damaged[table] {
+				if e.Value == "succeeded" || !damaged[cmp.Or(groupOf[table], table)] {
 					see(e, table, OK)
 				}
 			}
@@ -61,6 +65,7 @@ func (c *checker) checkReports() {
 		for _, table := range submit.Tables {
 			c.checkReport(submit, cancel, seen[table])
 		}
+		c.checkGroups(submit, seen)
 	}
 	for _, damage := range c.find(Damage, "") {
 		repaired := never
