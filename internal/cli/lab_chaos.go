@@ -19,12 +19,14 @@ func newLabChaosCommand(env *environment) *cobra.Command {
 	var options chaos.Options
 	var runs, parallel int
 	var external bool
+	trials := append(chaos.Trials(), "none", chaos.AnyTrial)
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Restore and serve under faults, and check what clients saw",
 		Long: `Start a cluster of real processes and restore into it beside readers, writers and scanners, while
 processes are killed, paused and cut off, disks lose power or are wiped or rolled back, and the store
-fails. Then check all that the clients saw against the promises. It needs Linux.
+fails. Most seeds also choose a trial: one kind of lasting trouble, such as a broken path or small
+disks, which then strikes alone under stricter checks. Then check all that the clients saw against the promises. It needs Linux.
 
 A failed run keeps its history and logs. The exit status is 0 if every run passed.
 
@@ -47,6 +49,8 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.DurationVar(&options.Duration, "duration", chaos.DefaultDuration, "how long the faults last")
 	flags.Int64Var(&options.Scale, "scale", 1, "multiply the main restore's 20 MiB by this `factor`")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "use only these `kinds`: "+strings.Join(chaos.FaultKinds(), ", "))
+	flags.StringVar(&options.Trial, "trial", chaos.AnyTrial, "add this `kind` of lasting trouble: "+strings.Join(trials, ", "))
+	flags.StringVar(&options.Binary, "program", "", "the longshore `program` that the cluster runs (default: this one)")
 	flags.BoolVar(&options.Plain, "plain", false, "leave out the extras that a seed may choose, such as tiny files and a slow link")
 	flags.BoolVar(&options.Large, "large", false, "also restore 500 to 800 MiB in files of up to 100 MiB")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
@@ -54,9 +58,10 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")
 	flags.StringVar(&options.Store, "store", "", "with --external, a `URL` for backups that the cluster can reach too")
 	flags.BoolVar(&options.Commands, "commands", false, "race operators' commands, and check their exit statuses")
-	for _, other := range []string{"external", "faults", "large", "scale"} {
+	for _, other := range []string{"external", "faults", "large", "scale", "trial"} {
 		command.MarkFlagsMutuallyExclusive("commands", other)
 	}
+	command.MarkFlagsMutuallyExclusive("external", "trial")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if runs < 1 || parallel < 1 || options.Scale < 1 || options.Duration <= 0 {
 			return usagef("--runs, --parallel, --scale and --duration must be positive")
@@ -65,6 +70,9 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 			if !slices.Contains(chaos.FaultKinds(), name) {
 				return usagef("unknown fault %q: use %s", name, strings.Join(chaos.FaultKinds(), ", "))
 			}
+		}
+		if !slices.Contains(trials, options.Trial) {
+			return usagef("unknown trial %q: use %s", options.Trial, strings.Join(trials, ", "))
 		}
 		if external != (options.Store != "") || external && (parallel > 1 || len(options.Faults) > 0) {
 			return usagef("--external needs --store, which needs it too, and takes neither --parallel nor --faults")
@@ -123,6 +131,9 @@ func describeChaos(r chaos.Result) string {
 	if c := r.Commands; c != nil {
 		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d commands: %d changes, %d refusals, %d of unknown outcome",
 			r.Seed, verdict, r.Seconds, c.Faults, c.Commands, c.Changed, c.Refused, c.Uncertain)
+	}
+	if r.Trial != "" {
+		text += "; trial: " + r.Trial
 	}
 	for _, v := range r.Violations {
 		text += "\n  " + printable(v.String())

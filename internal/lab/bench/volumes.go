@@ -40,12 +40,12 @@ func (r *run) volumeTraffic() (sum volume.Traffic) {
 	return sum
 }
 
-// tableFiles lists the sorted files that the nodes hold now.
+// tableFiles lists the files of table data that the nodes hold now.
 func (r *run) tableFiles() (paths []string) {
 	for _, node := range r.Cluster.Nodes() {
 		// Files come and go during the walk, so errors are expected.
 		_ = filepath.WalkDir(r.Cluster.DataDir(node.Name), func(path string, _ fs.DirEntry, _ error) error {
-			if filepath.Ext(path) == ".sst" {
+			if ext := filepath.Ext(path); ext == ".sst" || ext == ".pack" {
 				paths = append(paths, path)
 			}
 			return nil

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
@@ -41,6 +42,8 @@ type Options struct {
 	Faults []string
 	// Plain leaves out the extras that a seed may choose, such as tiny files and a slow link.
 	Plain bool
+	// Trial is one of Trials, or AnyTrial. Anything else is none.
+	Trial string
 	// Large adds restores of files and shards so large that the loader treats them differently.
 	Large bool
 	// Commands races operators' commands against each other, instead of the usual workload and faults.
@@ -55,7 +58,7 @@ type Options struct {
 
 // FaultKinds returns the names of the kinds of fault.
 func FaultKinds() (names []string) {
-	for _, k := range slices.Compact(slices.Clone(kinds)) {
+	for _, k := range slices.Compact(slices.Concat(kinds, trialKinds)) {
 		names = append(names, string(k))
 	}
 	return names
@@ -66,7 +69,9 @@ type Result struct {
 	Seed    uint64  `json:"seed"`
 	Passed  bool    `json:"passed"`
 	Seconds float64 `json:"seconds"`
+	Trial   string  `json:"trial,omitempty"`
 	history.Tally
+	Peaks
 	workload.Paths
 	LargePaths
 	Commands   *races.Tally        `json:"commands,omitempty"`
@@ -92,11 +97,11 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))
 	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Large: o.Large, Record: record}
 	var paths workload.Paths
-	var large LargePaths
+	var r Result
 	if config.Paths = &paths; o.Cluster != "" {
 		err = runExternal(ctx, o, config)
 	} else {
-		err = runLocal(ctx, o, config, dir, &large)
+		err = runLocal(ctx, o, config, dir, &r)
 	}
 	if ctx.Err() != nil {
 		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(dir))
@@ -105,7 +110,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		record.Addf(history.Failed, "%v", err)
 	}
 	events := record.Events()
-	r := Result{Seed: o.Seed, Tally: history.Count(events), Paths: paths, LargePaths: large, Violations: history.Check(events)}
+	r.Seed, r.Tally, r.Paths, r.Violations = o.Seed, history.Count(events), paths, history.Check(events)
 	if len(r.Violations) == 0 {
 		r.Violations = append([]history.Violation{}, r.Shortfalls()...)
 	}
@@ -138,17 +143,20 @@ func runExternal(ctx context.Context, o Options, config workload.Config) error {
 		o.Started()
 	}
 	parallel.Sleep(ctx, o.Duration)
-	w.Finish(ctx)
+	w.Finish(ctx, nil)
 	return nil
 }
 
-func runLocal(ctx context.Context, o Options, config workload.Config, dir string, large *LargePaths) (err error) {
+// runLocal fills in the parts of r that the history does not give.
+func runLocal(ctx context.Context, o Options, config workload.Config, dir string, r *Result) (err error) {
 	var only []kind
 	for _, name := range o.Faults {
 		only = append(only, kind(name))
 	}
-	s := newSchedule(o.Seed, o.Duration, only)
-	c, err := startCluster(ctx, dir, o.Binary, s.nodes, o.Seed)
+	t := o.trial()
+	s := t.adapt(newSchedule(o.Seed, o.Duration, only), o.Seed)
+	r.Trial, config.Grow, config.LateBytes = t.name, t.grow, t.lateBytes
+	c, err := startCluster(ctx, dir, o.Binary, s.nodes, t.storeLinked, o.Seed)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
@@ -164,16 +172,17 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	defer w.Close()
 
 	n := &nemesis{
-		cluster: c, schedule: s, extras: e, admin: w.Admin, record: config.Record,
-		members: c.started, held: map[string]bool{}, cuts: map[*fault][]link{}, excused: map[excuse]int64{},
+		cluster: c, schedule: s, extras: e, trial: t, admin: w.Admin, record: config.Record,
+		members: c.started, gone: map[string]bool{}, held: map[string]bool{}, cuts: map[*fault][]link{}, excused: map[excuse]int64{},
 	}
 	running, stop := context.WithCancel(ctx)
-	watched := make(chan struct{})
-	go func() {
-		defer close(watched)
+	var watchers sync.WaitGroup
+	watchers.Go(func() {
 		n.watch(running)
 		stop()
-	}()
+	})
+	n.mostFill.Store(clientFill)
+	watchers.Go(func() { r.Peaks = n.watchResources(running, memoryLimit(o.Binary)) })
 	c.store.SetCaps(w.StoreRate(), 0)
 	endExtras := n.hinder(w.NodesRate())
 	w.Start(running)
@@ -186,13 +195,14 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	if s.lose {
 		w.Go(running, "giving up a node", n.loseNode)
 	}
+	alone := n.startTrial(running, o.Seed, w)
 	n.run(running)
 	endExtras()
 	c.store.SetCaps(0, 0)
-	w.Finish(running)
+	w.Finish(running, alone)
 	stop()
-	<-watched
-	*large = c.largePaths()
+	watchers.Wait()
+	r.LargePaths = c.largePaths()
 	n.noticeDamage()
 	return nil
 }

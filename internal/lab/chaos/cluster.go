@@ -33,9 +33,9 @@ type cluster struct {
 	storeDir       string
 }
 
-func startCluster(ctx context.Context, dir, binary string, nodes int, seed uint64) (_ *cluster, err error) {
+func startCluster(ctx context.Context, dir, binary string, nodes int, storeLinked bool, seed uint64) (_ *cluster, err error) {
 	c := &cluster{hosts: map[string]links.Host{}, storeDir: filepath.Join(dir, "store", bucket)}
-	if c.network, err = links.New(filepath.Join(dir, "network"), coordinators+nodes+1); err != nil {
+	if c.network, err = links.New(filepath.Join(dir, "network"), 1+coordinators+nodes+1); err != nil {
 		return nil, err
 	}
 	c.store = emulator.New(emulator.Dir(filepath.Dir(c.storeDir)), emulator.Config{Latency: 5 * time.Millisecond, Seed: seed})
@@ -44,13 +44,19 @@ func startCluster(ctx context.Context, dir, binary string, nodes int, seed uint6
 			err = errors.Join(err, c.close())
 		}
 	}()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.hosts[storeName] = c.network.Host(0)
+	var listener net.Listener
+	if storeLinked {
+		listener, err = c.network.Listen(c.hosts[storeName])
+	} else {
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
 	if err != nil {
 		return nil, err
 	}
 	go func() { _ = c.store.Serve(listener) }() // The restores would show a failure.
 	c.storeURL = "s3://" + bucket + "?endpoint=http://" + listener.Addr().String()
-	if err := errors.Join(os.MkdirAll(c.storeDir, 0o700), c.network.Serve(c.network.Hosts()...)); err != nil {
+	if err := errors.Join(os.MkdirAll(c.storeDir, 0o700), c.network.Serve(c.network.Hosts()[1:]...)); err != nil {
 		return nil, err
 	}
 

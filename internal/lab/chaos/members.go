@@ -17,6 +17,11 @@ import (
 
 func (n *nemesis) addNode(ctx context.Context, random *rand.Rand, w *workload.Workload) error {
 	parallel.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
+	return n.add(ctx, w)
+}
+
+// add starts the spare node.
+func (n *nemesis) add(ctx context.Context, w *workload.Workload) error {
 	spare := n.Nodes()[n.nodes]
 	n.record.Addf(history.Note, "add %s", spare.Name)
 	if err := n.Start(spare.Name); err != nil {
@@ -31,7 +36,10 @@ func (n *nemesis) addNode(ctx context.Context, random *rand.Rand, w *workload.Wo
 // removeNode drains the last of the first nodes, and retires it.
 func (n *nemesis) removeNode(ctx context.Context, random *rand.Rand) error {
 	parallel.Sleep(ctx, time.Duration(random.Int64N(int64(n.length))))
-	name := n.Nodes()[n.nodes-1].Name
+	return n.retire(ctx, n.Nodes()[n.nodes-1].Name)
+}
+
+func (n *nemesis) retire(ctx context.Context, name string) error {
 	n.record.Addf(history.Note, "drain %s", name)
 	change := func(action api.ChangeNodeRequest_Action) error {
 		return workload.Retry(ctx, func() error {
@@ -72,4 +80,7 @@ func (n *nemesis) holdForGood(ctx context.Context, name string) {
 	for len(n.hold([]string{name})) == 0 && ctx.Err() == nil {
 		parallel.Sleep(ctx, 50*time.Millisecond)
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.gone[name] = true
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -25,10 +26,15 @@ type nemesis struct {
 	*cluster
 	schedule
 	extras
+	trial  trial
 	admin  api.AdminClient
 	record *workload.Recorder
 
+	broken   [2]links.Host // the ends of the path that the trial has broken
+	mostFill atomic.Int64  // the percentage that no small disk may reach now
+
 	mu      sync.Mutex
+	gone    map[string]bool   // lost or removed for good
 	members []local.Process   // that should be running
 	held    map[string]bool   // by a fault, which alone may stop or start them
 	cuts    map[*fault][]link // in force
@@ -65,6 +71,14 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		n.store.SetFaults(n.usualFaults())
 		return nil
 	}
+	if f.kind == forget {
+		n.record.Addf(history.Fault, "forget every connection")
+		n.network.Forget()
+		return nil
+	}
+	if f.kind == swap {
+		return n.swapAddresses(ctx, f)
+	}
 	targets := n.choose(ctx, f)
 	began := func() { n.record.Addf(history.Fault, "%s %v (%s) for %v", f.kind, targets, f.aim, f.lasts) }
 	wait := func() error {
@@ -80,6 +94,9 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 	targets = n.hold(targets)
 	defer n.release(targets)
 	n.excuse(f.kind, targets)
+	inData := func(do func(string) error) error {
+		return each(targets, func(name string) error { return do(n.DataDir(name)) })
+	}
 	switch {
 	case len(targets) == 0:
 		return nil
@@ -93,10 +110,9 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		return n.crash(targets, wipeDisk, wait)
 	case f.kind == corrupt:
 		return n.crash(targets, func(dir string) error { return n.spoil(dir, f.choice) }, wait)
+	case f.kind == freeze:
+		return errors.Join(inData(powercut.Freeze), wait(), inData(powercut.Thaw))
 	case f.kind == fill:
-		inData := func(do func(string) error) error {
-			return each(targets, func(name string) error { return do(n.DataDir(name)) })
-		}
 		return errors.Join(inData(powercut.Fill), wait(), inData(powercut.Free))
 	case f.kind == rollBack:
 		return errors.Join(n.crash(targets, saveImage, nil), wait(), n.crash(targets, restoreImage, nil))

@@ -26,6 +26,11 @@ const (
 	// without the other zone; then the first zone dies as the victim returns with an old disk.
 	ambush     kind = "ambush"
 	storeFault kind = "store"
+
+	// A seed has these only from its trial, or if Options.Faults names them.
+	freeze kind = "freeze" // the disk's writes and syncs do not return
+	forget kind = "forget" // every open connection falls silent
+	swap   kind = "swap"   // two nodes restart at each other's addresses
 )
 
 // An aim chooses processes when its fault begins.
@@ -69,8 +74,9 @@ type schedule struct {
 }
 
 var (
-	kinds = []kind{kill, kill, powerCut, powerCut, powerCut, pause, pause, partition, partition, deaf, mute, bridge, wipe, rollBack, ambush, storeFault, corrupt, fill}
-	aims  = []aim{oneNode, oneNode, oneNode, oneCoordinator, leader, leader, leader, oneZone, oneZone, several, several, allNodes, allCoordinators, everything}
+	kinds      = []kind{kill, kill, powerCut, powerCut, powerCut, pause, pause, partition, partition, deaf, mute, bridge, wipe, rollBack, ambush, storeFault, corrupt, fill}
+	trialKinds = []kind{freeze, forget, swap}
+	aims       = []aim{oneNode, oneNode, oneNode, oneCoordinator, leader, leader, leader, oneZone, oneZone, several, several, allNodes, allCoordinators, everything}
 
 	storeFaults = []emulator.Faults{
 		{Down: true}, {Denied: true}, {Errors: 0.5}, {Cuts: 0.5}, {Flips: 0.1}, {Stalls: 0.3, StallFor: 3 * time.Second},

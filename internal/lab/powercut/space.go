@@ -37,13 +37,23 @@ func SetSize(dir string, size, others int64) error {
 	return renameio.WriteFile(dir+".size", fmt.Appendln(nil, size, others), 0o600, renameio.WithTempDir(filepath.Dir(dir)))
 }
 
+// FillTo is SetSize with as much other data as brings the disk's use to so many bytes now.
+func FillTo(dir string, size, used int64) error {
+	return SetSize(dir, size, max(0, used-folderBytes(dir)))
+}
+
 // Usage returns the size that SetSize gave a data folder's disk, or zero, and how much of it is in use.
 func Usage(dir string) (size, used int64) {
-	const blockSize = 512
 	text, _ := os.ReadFile(dir + ".size") // Most disks have none.
 	if _, err := fmt.Sscan(string(text), &size, &used); err != nil || size == 0 {
 		return 0, 0
 	}
+	return size, used + folderBytes(dir)
+}
+
+// folderBytes counts the blocks of a folder's files, once each however many names they have.
+func folderBytes(dir string) (used int64) {
+	const blockSize = 512
 	seen := map[uint64]bool{}
 	// Files come and go during the walk, so errors are expected.
 	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
@@ -54,7 +64,7 @@ func Usage(dir string) (size, used int64) {
 		}
 		return nil
 	})
-	return size, used
+	return used
 }
 
 // gauge is a process's view of Usage: the last measurement, and what it has written since.

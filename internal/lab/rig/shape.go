@@ -23,7 +23,8 @@ const (
 // Shape is where a cluster's shards are.
 type Shape struct {
 	Shards []*api.Shard
-	Live   []string // nodes
+	Live   []string          // nodes
+	Zones  map[string]string // of the nodes; only CheckZones needs them
 }
 
 // Shape asks the cluster for its shards, with their real leaders, and its live nodes.

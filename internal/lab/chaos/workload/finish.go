@@ -23,11 +23,13 @@ const (
 	serveTime = 60 * time.Second
 	// jobTime is how long after that jobs may take, and then the cluster to become compact and balanced.
 	jobTime = 60 * time.Second
+	// trialTime is more than the limits of any trial's own steps add up to.
+	trialTime = 10 * time.Minute
 )
 
-// Finish is called once every fault has ended. It sees the jobs through, stops the clients, and
-// records all that the cluster then holds. What does not happen in time is recorded as a failure.
-func (w *Workload) Finish(ctx context.Context) {
+// Finish is called once every fault has ended. It sees the jobs through, runs the trial if it is not nil,
+// stops the clients, and records all that the cluster then holds. What does not happen in time is recorded as a failure.
+func (w *Workload) Finish(ctx context.Context, trial func(context.Context) error) {
 	w.record.Add(history.Event{Op: history.Heal})
 	w.healed.Store(true)
 	w.stopChurn()
@@ -42,8 +44,10 @@ func (w *Workload) Finish(ctx context.Context) {
 		return
 	}
 	w.actorsDone.Wait()
-	w.stopClients()
-	w.clientsDone.Wait()
+	if trial != nil && !w.step(ctx, trialTime, "the trial", trial) {
+		return
+	}
+	w.StopClients()
 	_ = w.step(ctx, jobTime, "listing the tables and jobs", w.listAll) &&
 		w.step(ctx, jobTime, "becoming compact and balanced", w.layOut) &&
 		w.step(ctx, jobTime, "verifying the replicas", w.verify) &&
@@ -124,7 +128,7 @@ func (w *Workload) countPaths(job *api.Job) {
 	}
 }
 
-// layOut waits for P4 and P5 to hold, and records the last layout that it saw.
+// layOut waits for P4 and P5 to hold, zones included, and records the last layout that it saw.
 func (w *Workload) layOut(ctx context.Context) error {
 	var last history.Event
 	err := Retry(ctx, func() error {
@@ -133,7 +137,7 @@ func (w *Workload) layOut(ctx context.Context) error {
 			return err
 		}
 		last = e
-		return cmp.Or(e.Shape.CheckCompact(e.Count), e.Shape.CheckBalanced())
+		return cmp.Or(e.Shape.CheckCompact(e.Count), e.Shape.CheckBalanced(), e.Shape.CheckZones())
 	})
 	if last.Shape != nil {
 		w.record.Add(last)
@@ -143,7 +147,7 @@ func (w *Workload) layOut(ctx context.Context) error {
 
 // Layout asks where the shards are. Every node that has not been retired counts as live.
 func (w *Workload) Layout(ctx context.Context) (history.Event, error) {
-	e := history.Event{Op: history.Layout, Shape: &rig.Shape{}}
+	e := history.Event{Op: history.Layout, Shape: &rig.Shape{Zones: map[string]string{}}}
 	for _, err := range w.clients[1].Tables(ctx) {
 		if err != nil {
 			return e, err
@@ -156,7 +160,7 @@ func (w *Workload) Layout(ctx context.Context) (history.Event, error) {
 	}
 	for _, n := range nodes.Nodes {
 		if n.Role == api.RoleNode && n.State != api.NodeGone {
-			e.Shape.Live = append(e.Shape.Live, n.Name)
+			e.Shape.Live, e.Shape.Zones[n.Name] = append(e.Shape.Live, n.Name), n.Zone
 		}
 	}
 	stream, err := w.Admin.ListShards(ctx, &api.ListShardsRequest{})

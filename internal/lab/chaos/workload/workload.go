@@ -39,6 +39,10 @@ type Config struct {
 	Tiny bool
 	// Large adds two restores of large files, some 500 to 800 MiB in all.
 	Large bool
+	// Grow makes sure that a client makes shards split and merge, which is otherwise up to the seed.
+	Grow bool
+	// LateBytes, if not zero, is the size of the backup that RestoreLate restores.
+	LateBytes int64
 	// First has the main restore ask for its largest table first.
 	First bool
 	// Unlimited leaves the main restore without a rate limit. The caller paces it, with StoreRate.
@@ -78,6 +82,7 @@ type Workload struct {
 
 	live, main, doomed *job       // restored before the faults; under them; and cancelled
 	tiny               *job       // beside main, if Config.Tiny
+	late               *job       // after the faults, if Config.LateBytes
 	large              []largeJob // beside main, if Config.Large
 	tables             []*table   // of all of them, largest first, but for the churned
 	churned            []*table
@@ -104,7 +109,7 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 		prefix: fmt.Sprintf("c%04x-", rand.N(1<<16)), // so that a seed can run again on one cluster
 		plan: plan{
 			Source: pick(random, []api.Source{api.Source_SOURCE_AUTO, api.Source_SOURCE_STORE, api.Source_SOURCE_PEERS}),
-			Grow:   chance(50), Churn: chance(60), Pause: chance(30), Cancel: chance(40), Damage: chance(20), Backup: chance(50),
+			Grow:   chance(50) || c.Grow, Churn: chance(60), Pause: chance(30), Cancel: chance(40), Damage: chance(20), Backup: chance(50),
 		},
 	}
 	defer func() {
@@ -129,6 +134,11 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 	defer cancel()
 	if err := w.FindNodes(finding); err != nil {
 		return nil, err
+	}
+	if c.LateBytes > 0 {
+		if err := w.generateLate(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if c.Large {
 		if err := w.generateLarge(ctx); err != nil {
