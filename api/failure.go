@@ -13,6 +13,7 @@ var reasonCodes = map[Reason]codes.Code{
 	Reason_REASON_NO_SUCH_TABLE:   codes.NotFound,
 	Reason_REASON_NO_SUCH_JOB:     codes.NotFound,
 	Reason_REASON_BEING_RESTORED:  codes.FailedPrecondition,
+	Reason_REASON_RESTORE_FAILED:  codes.FailedPrecondition,
 	Reason_REASON_REFUSED:         codes.FailedPrecondition,
 	Reason_REASON_UNAVAILABLE:     codes.Unavailable,
 	Reason_REASON_NOT_LEADER:      codes.Unavailable,
@@ -24,15 +25,17 @@ var reasonCodes = map[Reason]codes.Code{
 
 // Errorf returns a gRPC status error that carries reason.
 func Errorf(reason Reason, format string, args ...any) error {
-	return failure(&Failure{Reason: reason}, fmt.Sprintf(format, args...))
+	return (&Failure{Reason: reason}).Errorf(format, args...)
 }
 
 // NotLeader returns the error that sends a caller on to leader, which may be empty.
 func NotLeader(leader string) error {
-	return failure(&Failure{Reason: Reason_REASON_NOT_LEADER, Leader: leader}, "unavailable: not the leader")
+	return (&Failure{Reason: Reason_REASON_NOT_LEADER, Leader: leader}).Errorf("unavailable: not the leader")
 }
 
-func failure(f *Failure, message string) error {
+// Errorf returns a gRPC status error that carries f.
+func (f *Failure) Errorf(format string, args ...any) error {
+	message := fmt.Sprintf(format, args...)
 	// gRPC drops the details of a status whose message is not UTF-8.
 	s, err := status.New(reasonCodes[f.Reason], strings.ToValidUTF8(message, "?")).WithDetails(f)
 	if err != nil {

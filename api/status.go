@@ -25,3 +25,11 @@ const (
 	// NodeRefused is a process that asks to join and has never been admitted.
 	NodeRefused = "refused"
 )
+
+// The states of a [Table].
+const (
+	TableRestoring   = "restoring"
+	TableReady       = "ready"
+	TableFailed      = "failed"
+	TableUnavailable = "unavailable"
+)

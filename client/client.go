@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/directory"
 	"github.com/longshore-db/longshore/internal/route"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
@@ -24,12 +25,13 @@ const DefaultTimeout = route.Patience
 // Client is a connection to a cluster. It is safe for concurrent use, and a
 // process needs only one.
 type Client struct {
-	pool      *rpc.Pool
-	router    *route.Router
-	directory api.DirectoryClient
-	timeout   time.Duration
-	closed    context.Context // done after Close
-	close     context.CancelFunc
+	pool    *rpc.Pool
+	router  *route.Router
+	leader  api.DirectoryClient
+	nodes   *directory.Remote
+	timeout time.Duration
+	closed  context.Context // done after Close
+	close   context.CancelFunc
 }
 
 // An Option adjusts [Open].
@@ -64,12 +66,14 @@ func Open(dir string, opts ...Option) (*Client, error) {
 		return nil, err
 	}
 	pool := rpc.NewPool(folder, o.dial)
-	catalog := rpc.NewLeader(pool, folder.Coordinators)
+	leader := api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators))
+	nodes := directory.NewRemote(pool, leader)
 	c := &Client{
-		pool:      pool,
-		router:    route.New(pool, catalog),
-		directory: api.NewDirectoryClient(catalog),
-		timeout:   cmp.Or(o.timeout, DefaultTimeout),
+		pool:    pool,
+		router:  route.New(pool, directory.NewLocator(leader, nodes.Hidden)),
+		leader:  leader,
+		nodes:   nodes,
+		timeout: cmp.Or(o.timeout, DefaultTimeout),
 	}
 	c.closed, c.close = context.WithCancel(context.Background())
 	return c, nil

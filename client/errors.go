@@ -21,6 +21,9 @@ var (
 	ErrNoSuchTable = errors.New("no such table")
 	// ErrBeingRestored means that the table is not whole yet.
 	ErrBeingRestored = errors.New("table is being restored")
+	// ErrRestoreFailed means that a table that was waited for has failed, or that its
+	// restore was cancelled. It stays so until an operator acts.
+	ErrRestoreFailed = errors.New("restore failed")
 	// ErrUnavailable means that time ran out and nothing was changed. The request
 	// is safe to repeat.
 	ErrUnavailable = errors.New("unavailable")
@@ -41,6 +44,7 @@ var sentinels = map[api.Reason]error{
 	api.Reason_REASON_NO_SUCH_KEY:     ErrNoSuchKey,
 	api.Reason_REASON_NO_SUCH_TABLE:   ErrNoSuchTable,
 	api.Reason_REASON_BEING_RESTORED:  ErrBeingRestored,
+	api.Reason_REASON_RESTORE_FAILED:  ErrRestoreFailed,
 	api.Reason_REASON_UNAVAILABLE:     ErrUnavailable,
 	api.Reason_REASON_OUTCOME_UNKNOWN: ErrOutcomeUnknown,
 	api.Reason_REASON_INVALID:         ErrInvalid,

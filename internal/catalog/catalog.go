@@ -70,8 +70,9 @@ type Catalog struct {
 
 	unlisted []unwritten // only in a layout
 
-	watcher Watcher
-	now     int64 // the time of the batch being applied
+	watcher      Watcher
+	tableWatcher func(name string)
+	now          int64 // the time of the batch being applied
 }
 
 type name struct {

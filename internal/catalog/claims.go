@@ -47,6 +47,16 @@ func (c *Catalog) claimant(text string) *pb.JobRecord {
 // MayClaim reports whether a job exists that has yet to write its tables, and may have one of this name.
 func (c *Catalog) MayClaim(text string) bool { return c.claimant(text) != nil }
 
+// ClaimedPrefixes returns the prefix of each job that has yet to write its tables.
+func (c *Catalog) ClaimedPrefixes() (prefixes []string) {
+	for _, job := range c.unfinished {
+		if job.TablesWritten < job.Tables {
+			prefixes = append(prefixes, job.Request.GetPrefix())
+		}
+	}
+	return prefixes
+}
+
 // CheckUnclaimed refuses a name that a job has reserved and not yet written.
 func (c *Catalog) CheckUnclaimed(text string) error {
 	if err := c.checkNoJobClaimsAll(); err != nil {

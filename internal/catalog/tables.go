@@ -59,7 +59,17 @@ func (c *Catalog) Changed(token uint64) (table uint64, ok bool) {
 	return answer.GetTable(), answer.GetTable() != 0
 }
 
+// WatchTables has changed called with a table's name whenever its record is added, changed or removed. It may be nil.
+func (c *Catalog) WatchTables(changed func(name string)) { c.tableWatcher = changed }
+
+func (c *Catalog) tableChanged(t *pb.TableRecord) {
+	if c.tableWatcher != nil {
+		c.tableWatcher(t.Name)
+	}
+}
+
 func (c *Catalog) addTable(t *pb.TableRecord) {
+	defer c.tableChanged(t)
 	c.tables.ReplaceOrInsert(t)
 	c.names.ReplaceOrInsert(name{t.Name, t.Id})
 	if t.NewName != "" {
@@ -72,10 +82,12 @@ func (c *Catalog) editTable(t *pb.TableRecord, change func(*pb.TableRecord)) {
 	t = proto.CloneOf(t)
 	change(t)
 	c.tables.ReplaceOrInsert(t)
+	c.tableChanged(t)
 }
 
 func (c *Catalog) deleteTable(t *pb.TableRecord) {
 	c.tables.Delete(t)
+	c.tableChanged(t)
 	c.names.Delete(name{text: t.Name})
 	c.names.Delete(name{text: t.NewName})
 }

@@ -12,7 +12,7 @@ import (
 func newTableCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "table",
-		Short:   "Create, drop or rename a table",
+		Short:   "Create, drop, rename or wait for a table",
 		Example: "  longshore table create users\n  longshore table rename check/orders orders",
 	}
 	command.AddCommand(&cobra.Command{
@@ -21,7 +21,7 @@ func newTableCommand(env *environment) *cobra.Command {
 		Example: "  longshore table create users",
 		Args:    cobra.ExactArgs(1),
 		RunE:    env.changesTable(api.ChangeTableRequest_ACTION_CREATE, "Created"),
-	}, newTableDropCommand(env), &cobra.Command{
+	}, newTableDropCommand(env), newTableWaitCommand(env), &cobra.Command{
 		Use:     "rename OLD NEW",
 		Short:   "Give a table a name that is free, atomically",
 		Example: "  longshore table rename orders old/orders\n  longshore table rename check/orders orders",

@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/directory"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
@@ -32,6 +33,10 @@ type coordinator struct {
 	leader  atomic.Pointer[leader] // nil unless this process leads
 	stalled atomic.Pointer[string] // why none does, if that is known
 
+	tables  *directory.Server
+	lister  lister
+	readers chan struct{} // holds a token for each client's call that has or awaits the lock
+
 	mu      sync.RWMutex
 	catalog *catalog.Catalog
 	applied chan struct{} // closed and replaced whenever the catalog changes
@@ -46,6 +51,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		Config: config, pool: rpc.NewPool(config.Folder, config.Dial),
 		catalog: catalog.New(), applied: make(chan struct{}),
 	}
+	c.tables, c.readers = directory.NewServer(c.fetchListing, listingSpacing), make(chan struct{}, mostReaders)
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true}, c.pool)
@@ -56,6 +62,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	api.RegisterAdminServer(server, c)
 	api.RegisterDirectoryServer(server, c)
 	pb.RegisterControlServer(server, c)
+	pb.RegisterTableFeedServer(server, c.tables.Feed())
 	server.Metrics().MustRegister(collector{c})
 
 	ctx, stop := context.WithCancel(ctx)
@@ -65,6 +72,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		err = server.Serve(config.Listener)
 	})
 	tasks.Go(func() { c.quorum.Lead(ctx, c.lead) })
+	tasks.Go(func() { c.tables.Run(ctx) })
 	tasks.Go(func() { c.explainStalls(ctx) })
 	var broken error
 	select {

@@ -1,16 +1,18 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"iter"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/directory"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -19,6 +21,10 @@ const (
 	// listChunk bounds the records that a listing visits under one hold of the lock.
 	listChunk = 2048
 	maxRoutes = 1000
+	// mostReaders bounds the clients' calls that have or await the lock.
+	mostReaders = 16
+	// mostServers bounds the nodes that clients are sent to for waits and listings.
+	mostServers = 16
 )
 
 // Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable (P2).
@@ -27,15 +33,19 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 	if err != nil {
 		return nil, err
 	}
-	defer l.rlock()()
+	unlock, err := l.rlockForClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	t := l.view.Named(r.Table)
 	switch state := t.GetState(); {
 	case t == nil && l.view.MayClaim(r.Table):
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a restore is claiming its table names, and %q may be one", r.Table)
 	case t == nil || state == pb.TableRecord_CREATING:
-		return nil, api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table %q", r.Table)
+		return nil, directory.NoSuchTable(r.Table)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
-		return nil, api.Errorf(api.Reason_REASON_BEING_RESTORED, "table %q is being restored by job %s", r.Table, l.view.Job(t.Job).Id)
+		return nil, directory.BeingRestored(r.Table, l.view.Job(t.Job).Id, 0)
 	case state != pb.TableRecord_READY:
 		// Some shards have the fence and some do not, so no answer is final yet.
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being dropped or renamed", r.Table)
@@ -70,36 +80,55 @@ func (l *leader) addresses(s *pb.Shard) (addresses []string) {
 
 // ListTables implements api.DirectoryServer.
 func (c *coordinator) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamingServer[api.ListTablesResponse]) error {
-	l, err := c.confirmed(stream.Context())
-	if err != nil {
+	if _, err := c.leading(); err != nil {
 		return err
 	}
-	if err := l.informed(stream.Context()); err != nil {
-		return err
-	}
-	return l.listTables(r, stream.Send)
+	return c.tables.ListTables(r, stream)
 }
 
-func (l *leader) listTables(r *api.ListTablesRequest, send func(*api.ListTablesResponse) error) error {
-	layout := l.layout()
-	globs, err := layout.Globs(r.Patterns)
+// WaitTables implements api.DirectoryServer.
+func (c *coordinator) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api.WaitTablesResponse, error) {
+	return c.tables.WaitTables(ctx, r)
+}
+
+// ListServers implements api.DirectoryServer. It names the same few nodes to everyone, as each that
+// is asked keeps a copy of the table list, which the leader must feed.
+func (c *coordinator) ListServers(ctx context.Context, _ *api.ListServersRequest) (*api.ListServersResponse, error) {
+	l, err := c.leading()
 	if err != nil {
-		return invalid(err)
+		return nil, err
 	}
-	if r.Naming != 0 && r.Naming != layout.Naming() {
-		return api.Errorf(api.Reason_REASON_REFUSED, "the listing broke off, and a table has been renamed since; list the tables again")
+	unlock, err := l.rlockForClient(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for tables := range selectTables(layout, r.After, func(name string) bool { return len(r.Patterns) == 0 || globs.Match(name) }) {
-		response, err := l.describeTables(tables)
-		if err != nil {
-			return err
-		}
-		response.Naming = layout.Naming()
-		if err := send(response); err != nil {
-			return err
+	defer unlock()
+	response := &api.ListServersResponse{}
+	for _, n := range l.view.Nodes() {
+		if l.view.Status(n.Name).Live && len(response.Addresses) < mostServers {
+			response.Addresses = append(response.Addresses, n.Address)
 		}
 	}
-	return nil
+	rand.Shuffle(len(response.Addresses), reflect.Swapper(response.Addresses))
+	return response, nil
+}
+
+// rlockForClient takes the lock for reading, for a call that its caller's budget admits. All the readers
+// that wait for the lock go before the next writer, so only a few are let near it.
+func (l *leader) rlockForClient(ctx context.Context) (unlock func(), _ error) {
+	if err := l.tables.Admit(ctx); err != nil {
+		return nil, err
+	}
+	select {
+	case l.readers <- struct{}{}:
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	l.mu.RLock()
+	return func() {
+		l.mu.RUnlock()
+		<-l.readers
+	}, nil
 }
 
 // selectTables yields the tables that match, in name order and in chunks. It
@@ -125,37 +154,4 @@ func selectTables(layout *catalog.Catalog, after string, match func(name string)
 			yield(tables)
 		}
 	}
-}
-
-func (l *leader) describeTables(tables []*pb.TableRecord) (*api.ListTablesResponse, error) {
-	defer l.rlock()()
-	if l.ctx.Err() != nil {
-		return nil, errDeposed
-	}
-	response := &api.ListTablesResponse{}
-	for _, t := range tables {
-		table := &api.Table{Id: t.Id, Name: t.Name, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Job == 0}
-		table.State, table.Reason = l.tableState(t)
-		response.Tables = append(response.Tables, table)
-	}
-	return response, nil
-}
-
-func (l *leader) tableState(t *pb.TableRecord) (state, reason string) {
-	switch t.State {
-	case pb.TableRecord_RESTORING:
-		return "restoring", ""
-	case pb.TableRecord_FAILED:
-		return "failed", t.Reason
-	case pb.TableRecord_DROPPING:
-		return "unavailable", "being dropped"
-	case pb.TableRecord_RENAMING:
-		return "unavailable", "being renamed"
-	}
-	for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
-		if l.view.Unavailable(s) || l.view.AllUnreadable(s) {
-			return "unavailable", fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(l.view.Note(s), "it has no leader"))
-		}
-	}
-	return "ready", ""
 }

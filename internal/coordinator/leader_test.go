@@ -67,9 +67,8 @@ func (l testLeader) create(name string) *pb.Shard {
 // A deposed leader has lost touch with every node, and would list all that is left as unavailable.
 func TestListingsEndWithTheirLeader(t *testing.T) {
 	l := newTestLeader(t)
-	tables := []*pb.TableRecord{l.view.Named("first")}
 	for _, want := range []error{nil, errDeposed} {
-		_, tablesErr := l.describeTables(tables)
+		_, tablesErr := l.lister.changes(l.leader, 0)
 		_, _, shardsErr := l.describeShards(nil)
 		if !errors.Is(tablesErr, want) || !errors.Is(shardsErr, want) {
 			t.Errorf("listing tables gave %v and shards %v; want %v", tablesErr, shardsErr, want)

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
@@ -62,25 +64,40 @@ func TestALateRepeatNeverDropsAnotherTable(t *testing.T) {
 	}
 }
 
-func TestARenameHidesNoTableFromAListing(t *testing.T) {
+// A copy of the list that follows the changes must equal one that is built afresh.
+func TestTheTableListFollowsTheCatalog(t *testing.T) {
 	l := newTestLeader(t)
-	for i := range listChunk + 1 {
-		l.mustChange(create, fmt.Sprint("b", i), "")
-	}
-	var pages []*api.ListTablesResponse
-	listed := 0
-	err := l.listTables(&api.ListTablesRequest{}, func(page *api.ListTablesResponse) error {
-		if pages, listed = append(pages, page), listed+len(page.Tables); len(pages) == 1 {
-			l.mustChange(rename, "first", "a")
-			l.settle()
+	rows, feed := map[string]string{}, uint64(0)
+	follow := func(want map[string]string, wantChanges int) *pb.TableChanges {
+		t.Helper()
+		l.lister.markAfter = time.Time{}
+		changes, err := l.lister.changes(l.leader, feed)
+		if err != nil {
+			t.Fatal(err)
 		}
-		return nil
-	})
-	if err != nil || listed != l.view.TableCount() {
-		t.Errorf("%d of %d tables were listed, with the error %v", listed, l.view.TableCount(), err)
+		feed = changes.Feed
+		for _, listed := range changes.Tables {
+			if rows[listed.Table.Name] = listed.Table.State; listed.Table.State == "" {
+				delete(rows, listed.Table.Name)
+			}
+		}
+		if !maps.Equal(rows, want) || len(changes.Tables) != wantChanges {
+			t.Fatalf("after %d changes the list is %v, want %v after %d", len(changes.Tables), rows, want, wantChanges)
+		}
+		return changes
 	}
-	resumed := &api.ListTablesRequest{After: "b5", Naming: pages[0].Naming}
-	if err := l.listTables(resumed, func(*api.ListTablesResponse) error { return nil }); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
-		t.Errorf("going on with the listing after the rename gave %v", err)
+	before := follow(map[string]string{"first": "ready"}, 1)
+	follow(map[string]string{"first": "ready"}, 0)
+	l.mustChange(create, "second", "")
+	follow(map[string]string{"first": "ready", "second": "ready"}, 1)
+	l.mustChange(rename, "first", "a")
+	follow(map[string]string{"first": "unavailable", "second": "ready"}, 1)
+	l.settle()
+	if after := follow(map[string]string{"a": "ready", "second": "ready"}, 2); after.Naming == before.Naming || after.Whole {
+		t.Errorf("a rename gave %v", after)
 	}
+	l.join("node-0", 2)
+	l.join("node-1", 2)
+	follow(map[string]string{"a": "unavailable", "second": "unavailable"}, 2)
+	follow(map[string]string{"a": "unavailable", "second": "unavailable"}, 0)
 }

@@ -71,7 +71,7 @@ func newCluster(t *testing.T, names ...string) *cluster {
 	t.Cleanup(server.Close)
 	c.pool = rpc.NewPool(c.folders.Node, c.dial)
 	t.Cleanup(c.pool.Close)
-	c.router = route.New(c.pool, rpc.NewLeader(c.pool, c.folders.Node.Coordinators))
+	c.router = route.New(c.pool, api.NewDirectoryClient(rpc.NewLeader(c.pool, c.folders.Node.Coordinators)))
 	for i, name := range names {
 		c.machines[name] = &machine{address: fmt.Sprint("127.0.0.1:", i+1), disk: vfs.NewCrashableMem()}
 		c.start(name)

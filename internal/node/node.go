@@ -74,7 +74,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.uploads = upload.New(upload.Config{Link: &n.link, Replica: n.replicaToCut, Dial: cfg.Dial})
 	coordinator := rpc.NewLeader(n.pool, cfg.Folder.Coordinators)
 	control := pb.NewControlClient(coordinator)
-	n.names = names.New(api.NewDirectoryClient(coordinator))
+	tables := newTables(coordinator)
+	n.names = names.New(tables.locator)
 
 	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, OnDamage: n.damaged}); err != nil {
 		return nil, err
@@ -119,7 +120,9 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 
 	n.server.Handle(load.PeerPattern, trust.Node, n.loader)
 	n.server.Handle("POST /debug/compact", trust.Operator, http.HandlerFunc(n.compact))
-	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, coordinator)})
+	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, tables.locator)})
+	api.RegisterDirectoryServer(n.server, tables)
+	n.tasks.Go(func() { tables.Run(n.ctx) })
 	pb.RegisterReplicasServer(n.server, &checksums{n: n})
 	pb.RegisterMarksServer(n.server, newMarks(n))
 	pb.RegisterBackupsServer(n.server, n.uploads)

@@ -30,17 +30,21 @@ const Patience = 15 * time.Second
 // return as they are. It is safe for concurrent use.
 type Router struct {
 	pool      *rpc.Pool
-	directory api.DirectoryClient
+	directory Catalog
 	routes    *cache
 	suspects  suspects
 }
 
-// New returns a router that reaches nodes through pool and the catalog through
-// directory, which is usually an rpc.Leader.
-func New(pool *rpc.Pool, directory grpc.ClientConnInterface) *Router {
+// Catalog is the part of api.DirectoryClient that looks tables up.
+type Catalog interface {
+	Locate(context.Context, *api.LocateRequest, ...grpc.CallOption) (*api.LocateResponse, error)
+}
+
+// New returns a router that reaches nodes through pool, and looks tables up in directory.
+func New(pool *rpc.Pool, directory Catalog) *Router {
 	return &Router{
 		pool:      pool,
-		directory: api.NewDirectoryClient(directory),
+		directory: directory,
 		routes:    newCache(cacheBytes),
 		suspects:  suspects{pool: pool},
 	}

@@ -26,7 +26,7 @@ func newRig(t *testing.T) rig {
 	c := routetest.Start(t, map[string]*routetest.Table{"t": {ID: 1, Pairs: map[string]string{"k": "old"}}})
 	pool := rpc.NewPool(c.Folders.Client, nil)
 	t.Cleanup(pool.Close)
-	r := rig{c, t, New(pool, rpc.NewLeader(pool, c.Folders.Client.Coordinators))}
+	r := rig{c, t, New(pool, api.NewDirectoryClient(rpc.NewLeader(pool, c.Folders.Client.Coordinators)))}
 	r.wantValue("old")
 	return r
 }

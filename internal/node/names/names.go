@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/route"
 )
 
 const (
@@ -27,14 +28,14 @@ type Table struct{ ID, Version, MinRevision uint64 }
 
 // A Cache is safe for concurrent use.
 type Cache struct {
-	directory api.DirectoryClient
+	directory route.Catalog
 	ready     *lru.Cache[string, Table]
 	doubted   sync.Map // the names that Doubt is checking
 	checks    sync.WaitGroup
 }
 
 // New returns an empty cache that asks directory.
-func New(directory api.DirectoryClient) *Cache {
+func New(directory route.Catalog) *Cache {
 	ready, err := lru.New[string, Table](capacity)
 	if err != nil {
 		panic(err) // only for a capacity below one

@@ -1,0 +1,332 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust/trusttest"
+)
+
+// rig is a leader whose catalog the test changes, a node that copies its list, and a client of that node.
+type rig struct {
+	*testing.T
+	node       *Server
+	atNode     api.DirectoryClient
+	fetches    atomic.Int64 // by the node
+	mu         sync.Mutex
+	pending    []*pb.ListedTable
+	naming     uint64
+	claiming   []string
+	leaderDown bool
+}
+
+type service struct {
+	api.UnsafeDirectoryServer
+	*Server
+	unimplemented api.UnimplementedDirectoryServer
+}
+
+func (s service) Locate(ctx context.Context, r *api.LocateRequest) (*api.LocateResponse, error) {
+	return &api.LocateResponse{}, s.Hidden(ctx, r.Table)
+}
+
+func (s service) ListServers(ctx context.Context, r *api.ListServersRequest) (*api.ListServersResponse, error) {
+	return s.unimplemented.ListServers(ctx, r)
+}
+
+func newRig(t *testing.T) *rig {
+	t.Parallel()
+	r, folders := &rig{T: t, naming: 1}, trusttest.Folders(t)
+	serve := func(s *Server) string {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := rpc.NewServer(folders.Node, slog.New(slog.DiscardHandler))
+		api.RegisterDirectoryServer(server, service{Server: s})
+		pb.RegisterTableFeedServer(server, s.Feed())
+		go func() { _ = server.Serve(listener) }()
+		go s.Run(t.Context())
+		t.Cleanup(server.Close)
+		return listener.Addr().String()
+	}
+	nodePool, clientPool := rpc.NewPool(folders.Node, nil), rpc.NewPool(folders.Client, nil)
+	t.Cleanup(nodePool.Close)
+	t.Cleanup(clientPool.Close)
+	update := Copy(pb.NewTableFeedClient(nodePool.Conn(serve(NewServer(r.fetch, 0)))))
+	r.node = NewServer(func(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
+		r.fetches.Add(1)
+		return update(ctx, previous)
+	}, 5*time.Millisecond)
+	r.atNode = api.NewDirectoryClient(clientPool.Conn(serve(r.node)))
+	return r
+}
+
+func (r *rig) fetch(_ context.Context, previous *Snapshot) (*Snapshot, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.leaderDown {
+		return nil, api.NotLeader("")
+	}
+	changes := &pb.TableChanges{Feed: 1, Whole: previous == nil, Tables: r.pending, Naming: r.naming, ClaimedPrefixes: r.claiming}
+	r.pending = nil
+	return previous.Next(changes), nil
+}
+
+func (r *rig) change(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+// set gives tables a state at one moment. An empty one removes them.
+func (r *rig) set(state string, names ...string) {
+	r.change(func() {
+		for _, name := range names {
+			t := &pb.ListedTable{Table: &api.Table{Name: name, State: state}}
+			if state == api.TableRestoring || state == api.TableFailed {
+				t.Job = "j"
+			}
+			r.pending = append(r.pending, t)
+		}
+	})
+}
+
+func numbered(count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf("t%06d", i))
+	}
+	return names
+}
+
+func (r *rig) list(request *api.ListTablesRequest, eachPage func()) (names []string, _ error) {
+	stream, err := r.atNode.ListTables(r.Context(), request)
+	if err != nil {
+		return nil, err
+	}
+	err = rpc.Receive(stream, func(page *api.ListTablesResponse) {
+		for _, t := range page.Tables {
+			names = append(names, t.Name)
+		}
+		eachPage()
+	})
+	return names, err
+}
+
+// wait starts a wait, and returns its outcome once the node has begun it.
+func (r *rig) wait(patterns ...string) <-chan error {
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := r.atNode.WaitTables(r.Context(), &api.WaitTablesRequest{Patterns: patterns})
+		outcome <- err
+	}()
+	return outcome
+}
+
+// stillWaiting checks that a wait outlasts several updates of the node's copy.
+func (r *rig) stillWaiting(outcome <-chan error) {
+	r.Helper()
+	for until := r.fetches.Load() + 3; r.fetches.Load() < until; {
+		select {
+		case err := <-outcome:
+			r.Fatalf("the wait ended early, with %v", err)
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
+
+func TestListingsMatchANaiveModel(t *testing.T) {
+	r, random, model := newRig(t), rand.New(rand.NewPCG(1, 2)), map[string]bool{}
+	word := func(letters ...string) (text string) {
+		for range 1 + random.IntN(3) {
+			text += letters[random.IntN(len(letters))]
+		}
+		return text
+	}
+	for round := range 150 {
+		changes := 10
+		if round%50 == 49 {
+			changes = 3 * leastLog // the node falls off the leader's log
+		}
+		for range changes {
+			name := word("a", "b", "é", "/")
+			model[name] = random.IntN(3) > 0
+			r.set(map[bool]string{true: api.TableReady}[model[name]], name)
+		}
+		request := &api.ListTablesRequest{Patterns: []string{word("a", "b", "é", "*"), word("a", "/", "?", "[ab]")}, After: word("", "", "a")}
+		globs, _ := backup.CompileGlobs(request.Patterns)
+		var want []string
+		for name, exists := range model {
+			if exists && name > request.After && globs.Match(name) {
+				want = append(want, name)
+			}
+		}
+		slices.Sort(want)
+		if got, err := r.list(request, func() {}); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("round %d: %v gave %q, %v; want %q", round, request, got, err, want)
+		}
+	}
+}
+
+func TestARenameHidesNoTableFromAListing(t *testing.T) {
+	r := newRig(t)
+	want := append(numbered(30*pageTables), "z")
+	r.set(api.TableReady, want...)
+	got, err := r.list(&api.ListTablesRequest{}, sync.OnceFunc(func() {
+		r.set("", "z")
+		r.set(api.TableReady, "a")
+		r.change(func() { r.naming++ })
+		if err := r.node.Hidden(t.Context(), "a"); err != nil {
+			t.Error(err)
+		}
+	}))
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("%d of %d tables were listed, with the error %v", len(got), len(want), err)
+	}
+	if _, err := r.list(&api.ListTablesRequest{After: "t5", Naming: 1}, func() {}); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
+		t.Errorf("going on with the listing after the rename gave %v", err)
+	}
+}
+
+func TestAWaitEndsOnlyWhenEveryTableIsReady(t *testing.T) {
+	r := newRig(t)
+	outcome := r.wait("acme/*", "shared")
+	r.stillWaiting(outcome)
+	r.set(api.TableReady, "acme/a")
+	r.set(api.TableFailed, "other/a")
+	r.stillWaiting(outcome) // one pattern matches nothing
+	r.change(func() { r.claiming = []string{"ac"} })
+	r.set(api.TableReady, "shared")
+	r.stillWaiting(outcome) // a job may be about to add to them
+	r.set(api.TableRestoring, "acme/b")
+	r.change(func() { r.claiming = nil })
+	r.stillWaiting(outcome)
+	r.set(api.TableUnavailable, "acme/b")
+	r.stillWaiting(outcome)
+	r.set(api.TableReady, "acme/b")
+	if err := <-outcome; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAWaitThatCannotSucceedFails(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen func(*rig)
+		want   api.Reason
+	}{
+		"a table fails":        {func(r *rig) { r.set(api.TableFailed, "t/c") }, api.Reason_REASON_RESTORE_FAILED},
+		"the job is cancelled": {func(r *rig) { r.set("", "t/b", "t/c") }, api.Reason_REASON_RESTORE_FAILED},
+		"the leader is lost":   {func(r *rig) { r.change(func() { r.leaderDown = true }) }, api.Reason_REASON_UNAVAILABLE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.set(api.TableReady, "t/a")
+			r.set(api.TableRestoring, "t/b", "t/c")
+			outcome := r.wait("t/*")
+			r.stillWaiting(outcome)
+			c.happen(r)
+			if err := <-outcome; api.ReasonOf(err) != c.want {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+func TestWaitersShareTheNodesCalls(t *testing.T) {
+	r, names := newRig(t), numbered(2000)
+	r.set(api.TableRestoring, names...)
+	var outcomes []<-chan error
+	for _, name := range names {
+		outcomes = append(outcomes, r.wait(name), r.wait("t*"))
+	}
+	r.stillWaiting(outcomes[0])
+	r.set(api.TableReady, names...)
+	for _, outcome := range outcomes {
+		if err := <-outcome; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if calls := r.fetches.Load(); calls > int64(len(outcomes))/4 {
+		t.Errorf("%d waiters made the node call the leader %d times", len(outcomes), calls)
+	}
+}
+
+// lookups is a leader that counts look-ups, of a table that is hidden until open is set.
+type lookups struct {
+	api.DirectoryClient
+	calls atomic.Int64
+	open  atomic.Bool
+}
+
+func (l *lookups) Locate(_ context.Context, r *api.LocateRequest, _ ...grpc.CallOption) (*api.LocateResponse, error) {
+	if l.calls.Add(1); !l.open.Load() {
+		return nil, BeingRestored(r.Table, "j", 0)
+	}
+	return &api.LocateResponse{}, nil
+}
+
+func TestRetriesOfAHiddenTableSpareTheLeaderAndAreNeverStale(t *testing.T) {
+	r, leader := newRig(t), new(lookups)
+	r.set(api.TableRestoring, "t")
+	locator := NewLocator(leader, r.node.Hidden)
+	for range 50 {
+		if _, err := locator.Locate(t.Context(), &api.LocateRequest{Table: "t"}); api.ReasonOf(err) != api.Reason_REASON_BEING_RESTORED {
+			t.Fatal(err)
+		}
+	}
+	if calls := leader.calls.Load(); calls != freeMisses {
+		t.Errorf("the leader had %d look-ups", calls)
+	}
+	leader.open.Store(true)
+	r.set(api.TableReady, "t")
+	if _, err := locator.Locate(t.Context(), &api.LocateRequest{Table: "t"}); err != nil {
+		t.Errorf("the first look-up after the table opened gave %v", err)
+	}
+}
+
+func TestLargeListingsAreRefusedPastTheBudgetAndSmallOnesAreNot(t *testing.T) {
+	r := newRig(t)
+	r.set(api.TableReady, numbered(2*fewTables)...)
+	for _, b := range r.node.listed {
+		b.paidUntil = time.Now().Add(time.Hour)
+	}
+	if _, err := r.list(&api.ListTablesRequest{}, func() {}); RetryAfter(err) < longestRetry || api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("a large listing gave %v", err)
+	}
+	if got, err := r.list(&api.ListTablesRequest{Patterns: []string{"t00001*"}}, func() {}); len(got) != 10 {
+		t.Errorf("a small listing gave %q, %v", got, err)
+	}
+}
+
+func TestABudgetKeepsItsRateAndSpreadsRetries(t *testing.T) {
+	b, now, spent := &budget{rate: 1000}, time.Unix(0, 0), 0
+	for range 10_000 {
+		now = now.Add(10 * time.Millisecond)
+		_ = b.spend(now, func() int { spent += 5000; return 5000 })
+	}
+	if spent < 100_000 || spent > 110_000 {
+		t.Errorf("%d units were admitted in 100 s", spent)
+	}
+	b = &budget{rate: 1000}
+	var last time.Duration
+	for range 3000 {
+		last = RetryAfter(b.spend(now, func() int { return 1 }))
+	}
+	if last < 1900*retrySpacing {
+		t.Errorf("the last of 2,000 refused callers is to come back after %v", last)
+	}
+}

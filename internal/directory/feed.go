@@ -1,0 +1,86 @@
+package directory
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+const (
+	// CopySpacing is the least time between two updates of a node's copy. It bounds the node's calls
+	// to the leader, and is also about how long a repeated look-up of a hidden table takes.
+	CopySpacing = 100 * time.Millisecond
+	// copyPatience bounds the search for a leader. It outlasts an election.
+	copyPatience = 10 * time.Second
+)
+
+// Feed returns the service from which nodes copy a leader's snapshots.
+func (s *Server) Feed() pb.TableFeedServer { return feed{server: s} }
+
+type feed struct {
+	pb.UnimplementedTableFeedServer
+	server *Server
+}
+
+func (f feed) Changes(at *pb.TableChangesRequest, stream grpc.ServerStreamingServer[pb.TableChanges]) error {
+	snapshot, err := f.server.source.fresh(stream.Context())
+	if err != nil {
+		return err
+	}
+	tables, follows := snapshot.since(at)
+	if !follows {
+		if err := f.server.listed[trust.Node].spend(time.Now(), snapshot.tables.Len); err != nil {
+			return err
+		}
+		tables = make([]*pb.ListedTable, 0, snapshot.tables.Len())
+		snapshot.tables.Ascend(func(e entry) bool { tables = append(tables, e.ListedTable); return true })
+	}
+	pages := slices.Collect(slices.Chunk(tables, pageTables))
+	if len(pages) == 0 {
+		pages = append(pages, nil)
+	}
+	for _, page := range pages {
+		message := proto.CloneOf(snapshot.head)
+		message.Whole, message.Tables = !follows, page
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Copy returns a node's Fetch, which asks the leader for what has changed.
+func Copy(leader pb.TableFeedClient) Fetch {
+	return func(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		// Only the first message has a deadline: a whole list may take long on a slow link.
+		timeout := time.AfterFunc(copyPatience, func() { cancel(context.DeadlineExceeded) })
+		defer timeout.Stop()
+		var changes *pb.TableChanges
+		stream, err := leader.Changes(ctx, previous.position())
+		if err == nil {
+			err = rpc.Receive(stream, func(page *pb.TableChanges) {
+				timeout.Stop()
+				page.Tables = append(changes.GetTables(), page.Tables...)
+				changes = page
+			})
+		}
+		switch {
+		case RetryAfter(err) > 0:
+			return nil, err
+		case err != nil:
+			return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the catalog does not answer (%s); try again", status.Convert(err).Message())
+		}
+		return previous.apply(changes), nil
+	}
+}

@@ -1,0 +1,128 @@
+package directory
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
+)
+
+const (
+	// pageTables bounds one message of a listing.
+	pageTables = 1024
+	// A question that looks at fewer tables than this costs no more than any other call.
+	fewTables = 256
+
+	// callsPerCore is the calls a second that each role may make, which take about a fifth of that core.
+	callsPerCore = 4000
+	// listedRate is the tables a second that each role may list: about 6 MB/s, and a twentieth of a core.
+	listedRate = 100_000
+	// copiedRate is the same for nodes that copy the whole list. Each does that once, to spare the leader many clients.
+	copiedRate = 10 * listedRate
+)
+
+// A Server answers listings and waits from snapshots. It is safe for concurrent use.
+type Server struct {
+	source *source
+	// Each role has budgets of its own, so that clients cannot crowd out operators or nodes.
+	calls, listed map[trust.Role]*budget
+	// wide holds a token while a waiter looks at many tables.
+	wide chan struct{}
+}
+
+// NewServer returns a server that calls fetch at most once in every spacing. It answers while Run runs.
+func NewServer(fetch Fetch, spacing time.Duration) *Server {
+	s := &Server{
+		source: &source{fetch: fetch, spacing: spacing, wake: parallel.NewSignal(), change: newRound()},
+		calls:  map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1),
+	}
+	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
+		s.calls[role] = &budget{rate: float64(callsPerCore * runtime.GOMAXPROCS(0))}
+		s.listed[role] = &budget{rate: listed}
+	}
+	return s
+}
+
+// Run fetches snapshots as they are needed, until ctx ends.
+func (s *Server) Run(ctx context.Context) { s.source.run(ctx) }
+
+// Admit counts one call against its caller's budget, or returns the error that refuses it.
+func (s *Server) Admit(ctx context.Context) error {
+	return s.calls[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return 1 })
+}
+
+// Hidden returns the error for a table that is being restored or does not exist. It returns nil
+// if the table may be ready, and another error if it cannot tell.
+func (s *Server) Hidden(ctx context.Context, name string) error {
+	snapshot, err := s.source.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	return snapshot.hidden(name)
+}
+
+// begin admits a call, and compiles its patterns.
+func (s *Server) begin(ctx context.Context, patterns []string) (selection, error) {
+	// Compiling a pattern costs about as much as a call.
+	if err := s.calls[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return 1 + len(patterns)/16 }); err != nil {
+		return selection{}, err
+	}
+	return newSelection(patterns)
+}
+
+// ListTables implements api.DirectoryServer.
+func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamingServer[api.ListTablesResponse]) error {
+	ctx, all := stream.Context(), len(r.Patterns) == 0
+	if all {
+		r.Patterns = []string{"*"}
+	}
+	selected, err := s.begin(ctx, r.Patterns)
+	if err != nil {
+		return err
+	}
+	snapshot, err := s.source.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	if r.Naming != 0 && r.Naming != snapshot.head.Naming {
+		return api.Errorf(api.Reason_REASON_REFUSED, "the listing broke off, and a table has been renamed since; list the tables again")
+	}
+	if snapshot.count(selected, r.After, fewTables) == fewTables {
+		if err := s.listed[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return snapshot.count(selected, r.After, math.MaxInt) }); err != nil {
+			return err
+		}
+	}
+	if !all {
+		exists := func(name string) bool { return snapshot.tables.Has(entry{name: name}) }
+		if err := selected.globs.CheckUnambiguous(exists, snapshot.names(selected)); err != nil {
+			return invalid(err)
+		}
+	}
+	var page []*api.Table
+	flush := func() error {
+		full := &api.ListTablesResponse{Tables: page, Naming: snapshot.head.Naming}
+		page = nil
+		return stream.Send(full)
+	}
+	for e := range snapshot.within(selected.ranges, r.After) {
+		if all || selected.globs.Match(e.name) {
+			page = append(page, snapshot.row(e.ListedTable))
+		}
+		if len(page) == pageTables {
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+	}
+	if len(page) == 0 {
+		return nil
+	}
+	return flush()
+}

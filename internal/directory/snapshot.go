@@ -1,0 +1,195 @@
+package directory
+
+import (
+	"iter"
+
+	"github.com/google/btree"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// leastLog is the fewest changes that a leader remembers for copies that have fallen behind.
+const leastLog = 4096
+
+// A Snapshot is the list of tables at one moment. It never changes, and is safe for concurrent
+// reading. Only one goroutine at a time may make newer ones from it.
+type Snapshot struct {
+	head   *pb.TableChanges // all but its tables
+	tables *btree.BTreeG[entry]
+	// log holds the latest changes, which end at head.Position. Only a leader keeps it.
+	log []*pb.ListedTable
+	// verdicts is shared with the previous snapshot unless waiters may now find something else.
+	verdicts *verdicts
+}
+
+type entry struct {
+	name string
+	*pb.ListedTable
+}
+
+// Feed names the series of snapshots that s belongs to. It is 0 if s is nil.
+func (s *Snapshot) Feed() uint64 { return s.position().Feed }
+
+func (s *Snapshot) position() *pb.TableChangesRequest {
+	if s == nil {
+		return &pb.TableChangesRequest{}
+	}
+	return &pb.TableChangesRequest{Feed: s.head.Feed, Position: s.head.Position}
+}
+
+// apply returns s with changes, which it keeps. s may be nil if they are whole.
+func (s *Snapshot) apply(changes *pb.TableChanges) *Snapshot {
+	const degree = 32
+	next := &Snapshot{head: changes, verdicts: new(verdicts)}
+	switch {
+	case changes.Whole:
+		next.tables = btree.NewG(degree, func(a, b entry) bool { return a.name < b.name })
+	case len(changes.Tables) == 0:
+		next.tables = s.tables
+		if len(changes.ClaimedPrefixes) == 0 && len(s.head.ClaimedPrefixes) == 0 {
+			next.verdicts = s.verdicts
+		}
+	default:
+		next.tables = s.tables.Clone()
+	}
+	for _, t := range changes.Tables {
+		if e := (entry{t.Table.Name, t}); t.Table.State == "" {
+			next.tables.Delete(e)
+		} else {
+			next.tables.ReplaceOrInsert(e)
+		}
+	}
+	changes.Tables = nil
+	return next
+}
+
+// Next returns a leader's next snapshot, and fills in the position of changes, which it keeps.
+// s may be nil if they are whole.
+func (s *Snapshot) Next(changes *pb.TableChanges) *Snapshot {
+	if changes.Whole {
+		return s.apply(changes)
+	}
+	log := append(s.log, changes.Tables...) //nolint:gocritic // s reads only its own length
+	changes.Position = s.head.Position + uint64(len(changes.Tables))
+	next := s.apply(changes)
+	// A copy that is further behind than the list is long does better with the whole list.
+	if keep := max(next.tables.Len(), leastLog); len(log) > 2*keep {
+		log = append([]*pb.ListedTable(nil), log[len(log)-keep:]...)
+	}
+	next.log = log
+	return next
+}
+
+// since returns the changes that a copy lacks, or false if it needs the whole list.
+func (s *Snapshot) since(at *pb.TableChangesRequest) ([]*pb.ListedTable, bool) {
+	behind := s.head.Position - at.Position
+	if at.Feed != s.head.Feed || behind > uint64(len(s.log)) {
+		return nil, false
+	}
+	return s.log[uint64(len(s.log))-behind:], true
+}
+
+// within yields, in order, the tables whose names come after `after` and lie in ranges.
+func (s *Snapshot) within(ranges []backup.NameRange, after string) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		more := true
+		for i := 0; more && i < len(ranges); i++ {
+			s.tables.AscendRange(entry{name: max(ranges[i].From, after+"\x00")}, entry{name: ranges[i].To}, func(e entry) bool {
+				more = yield(e)
+				return more
+			})
+		}
+	}
+}
+
+// A selection is a request's patterns, checked against one snapshot.
+type selection struct {
+	globs  backup.Globs
+	ranges []backup.NameRange
+}
+
+func newSelection(patterns []string) (selection, error) {
+	globs, err := backup.CompileGlobs(patterns)
+	if err != nil {
+		return selection{}, invalid(err)
+	}
+	return selection{globs, globs.Ranges()}, nil
+}
+
+func invalid(err error) error { return api.Errorf(api.Reason_REASON_INVALID, "%v", err) }
+
+// names yields the names that the selection could match.
+func (s *Snapshot) names(of selection) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for e := range s.within(of.ranges, "") {
+			if !yield(e.name) {
+				return
+			}
+		}
+	}
+}
+
+// count returns how many tables must be looked at for a selection, or limit if that is less.
+func (s *Snapshot) count(of selection, after string, limit int) (count int) {
+	for range s.within(of.ranges, after) {
+		if count++; count == limit {
+			break
+		}
+	}
+	return count
+}
+
+// secondsLeft returns how long until a table is expected to open, or 0 if that is not known.
+func (s *Snapshot) secondsLeft(t *pb.ListedTable) float64 {
+	const overdue = 0.1 // what is said of a table that should have opened by now
+	if t.OpensUnixMs == 0 {
+		return 0
+	}
+	return max(overdue, float64(t.OpensUnixMs-s.head.NowUnixMs)/1000)
+}
+
+// row returns a table as a listing shows it. The caller must not change it.
+func (s *Snapshot) row(t *pb.ListedTable) *api.Table {
+	if t.OpensUnixMs == 0 {
+		return t.Table
+	}
+	row := proto.CloneOf(t.Table)
+	row.SecondsLeft = s.secondsLeft(t)
+	return row
+}
+
+// hidden returns the error for a look-up of a table that cannot be used, or nil if only the catalog can tell.
+func (s *Snapshot) hidden(name string) error {
+	e, found := s.tables.Get(entry{name: name})
+	switch {
+	case found && e.Job != "":
+		return BeingRestored(name, e.Job, s.secondsLeft(e.ListedTable))
+	case !found && !s.mayBeClaimed(backup.NameRange{From: name, To: name + "\x00"}):
+		return NoSuchTable(name)
+	}
+	return nil
+}
+
+// mayBeClaimed reports whether a job has yet to write tables whose names may lie in a range.
+func (s *Snapshot) mayBeClaimed(names backup.NameRange) bool {
+	for _, prefix := range s.head.ClaimedPrefixes {
+		if claimed := backup.NamesWithPrefix(prefix); claimed.From < names.To && names.From < claimed.To {
+			return true
+		}
+	}
+	return false
+}
+
+// NoSuchTable returns the error for a name that no table has.
+func NoSuchTable(name string) error {
+	return api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table %q", name)
+}
+
+// BeingRestored returns the error for a table that a job has yet to open. secondsLeft is 0 if it is not known.
+func BeingRestored(name, job string, secondsLeft float64) error {
+	failure := &api.Failure{Reason: api.Reason_REASON_BEING_RESTORED, SecondsLeft: secondsLeft}
+	return failure.Errorf("table %q is being restored by job %s", name, job)
+}
