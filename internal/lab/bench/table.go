@@ -141,6 +141,8 @@ func Scenarios() (all []Scenario) {
 	add("tallowmere", "64,000 tables and 1.1 million files on 150 nodes; then a node restarts", s,
 		append(nearFloor(1.05), atMost(nodePeakMB, 256), atMost(coordinatorPeakMB, 1000), atMost(slowestStatus, 0.1), atMost(restartSeconds, 10))...)
 
+	addHerd(add, s)
+
 	s.Events, s.after = []Event{{SmallJob, 0.1}, {KillLeader, 0.6}}, nil
 	add("takeover", "the same, with a small job beside it and the leading coordinator killed", s,
 		atMost(floorRatio, 1.25), atMost(takeoverSeconds, 5), atMost(oneTableSeconds, 10))
