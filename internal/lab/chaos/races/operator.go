@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func (r *run) run(ctx context.Context, in round, args ...string) *command {
 	ctx, cancel := context.WithTimeout(ctx, commandTime)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
-	process := exec.CommandContext(ctx, r.Binary, append([]string{"--cluster", r.cluster.Dir()}, args...)...)
+	process := exec.CommandContext(ctx, r.Binary, slices.Concat(args, []string{"--cluster", r.cluster.Dir()})...)
 	process.Stdout, process.Stderr = &stdout, &stderr
 	c := &command{round: int(in), args: args, began: time.Since(r.began)}
 	err := process.Run()
