@@ -36,8 +36,10 @@ type machine struct {
 	state          State
 	group, replica uint64
 
-	logSize int64       // since the last checkpoint began; only Apply and Install use it
-	used    atomic.Bool // the State may no longer be empty
+	applying sync.Mutex  // held to change the State or begin a checkpoint; guards the next two
+	applied  uint64      // the index of the last command applied in this run
+	logSize  int64       // since the last checkpoint began
+	used     atomic.Bool // the State may no longer be empty
 
 	mu      sync.Mutex // held to replace saved
 	saved   atomic.Pointer[quorumpb.Checkpoint]
@@ -80,13 +82,18 @@ func (m *machine) load(file string) error {
 
 // close abandons a checkpoint in progress. The replica must have stopped.
 func (m *machine) close() {
+	m.applying.Lock()
 	m.cancel()
+	m.applying.Unlock()
 	m.writer.Wait()
 }
 
 func (m *machine) Durable() uint64 { return m.saved.Load().GetIndex() }
 
 func (m *machine) Apply(index uint64, command []byte) (result any, _ *replication.Effect, err error) {
+	m.applying.Lock()
+	defer m.applying.Unlock()
+	m.applied = index
 	switch kind, body := command[0], command[1:]; kind {
 	case stateCommand:
 		m.used.Store(true)
@@ -177,6 +184,8 @@ type staged struct {
 }
 
 func (s *staged) Install(index uint64) error {
+	s.machine.applying.Lock()
+	defer s.machine.applying.Unlock()
 	s.machine.logSize = 0
 	if err := s.machine.load(s.file); err != nil {
 		s.Discard()

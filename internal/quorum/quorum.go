@@ -99,6 +99,7 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	quorumpb.RegisterQuorumServer(server, service{q: q})
 	q.workers.Go(q.greetForever)
 	q.workers.Go(q.tendForever)
+	q.workers.Go(q.scrubForever)
 	q.workers.Go(q.deleteSetAside)
 	return q, nil
 }
