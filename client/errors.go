@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,7 +20,7 @@ var (
 	// ErrNoSuchTable means that the table does not exist, or was dropped or
 	// renamed in the middle of a scan.
 	ErrNoSuchTable = errors.New("no such table")
-	// ErrBeingRestored means that the table is not whole yet.
+	// ErrBeingRestored means that the table is not whole yet. [OpensIn] says how long that may last.
 	ErrBeingRestored = errors.New("table is being restored")
 	// ErrRestoreFailed means that a table that was waited for has failed, or that its
 	// restore was cancelled. It stays so until an operator acts.
@@ -55,7 +56,19 @@ var sentinels = map[api.Reason]error{
 type failure struct {
 	message string
 	causes  []error
+	opensIn time.Duration
 }
+
+// OpensIn returns about how long the table of an [ErrBeingRestored] error will take to become ready.
+// It returns false for any other error, and if the cluster does not know yet or the job is paused.
+func OpensIn(err error) (wait time.Duration, known bool) {
+	if f, ok := errors.AsType[*failure](err); ok {
+		wait = f.opensIn
+	}
+	return wait, wait > 0
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
 func (f *failure) Error() string   { return f.message }
 func (f *failure) Unwrap() []error { return f.causes }
@@ -69,7 +82,7 @@ func translate(ctx context.Context, err error) error {
 	if sentinel == nil {
 		return err
 	}
-	f := &failure{message: status.Convert(err).Message(), causes: []error{sentinel}}
+	f := &failure{message: status.Convert(err).Message(), causes: []error{sentinel}, opensIn: duration(api.FailureOf(err).GetSecondsLeft())}
 	if !strings.Contains(f.message, strings.TrimPrefix(sentinel.Error(), "table is ")) {
 		f.message = sentinel.Error() + ": " + f.message
 	}

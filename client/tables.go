@@ -37,6 +37,9 @@ type Table struct {
 	Created bool
 	// Reason says why the table failed or is unavailable.
 	Reason string
+	// OpensIn is about how long a table that is restoring will take to become ready. It is zero if
+	// that is not known, as while the job is paused or has only just begun.
+	OpensIn time.Duration
 }
 
 // Tables yields, in order of name, the tables that match any of the globs, or
@@ -59,6 +62,7 @@ func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, e
 			for _, t := range tables {
 				l.request.After = t.Name
 				table := Table{Name: t.Name, ID: t.Id, State: t.State, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created, Reason: t.Reason}
+				table.OpensIn = duration(t.SecondsLeft)
 				if !yield(table, nil) {
 					return
 				}

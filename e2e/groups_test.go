@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/client"
 )
 
 // tenants returns groups of a tiny table and a larger one. The last group spans shards.
@@ -74,4 +77,33 @@ func TestRanksAreShownAndTakenBack(t *testing.T) {
 	if got := ranks(); got != "[{[tenant3/* tenant0/orders]} {[tenant1/*]}]" {
 		t.Errorf("the ranks are %s", got)
 	}
+}
+
+func TestAHiddenTableSaysWhenItShouldOpen(t *testing.T) {
+	o := newOperator(t)
+	s := o.importData("b", tenants(), "--file-size", "256KiB")
+	o.up(3)
+	o.run("restore", s.url, "--id", "j", "--group-by", "/", "--rate-limit", "100kB/s", "--detach") // would take minutes
+	c := o.client()
+	waits := func() map[string]time.Duration {
+		listed := map[string]time.Duration{}
+		for t, err := range c.Tables(o.ctx, "tenant3/*") {
+			o.must(err)
+			listed[t.Name] = t.OpensIn
+		}
+		return listed
+	}
+	o.eventually(func() error {
+		_, err := c.Get(o.ctx, "tenant3/settings", []byte("plan"))
+		_, known := client.OpensIn(err)
+		listed := waits()
+		tiny, large := listed["tenant3/settings"], listed["tenant3/orders"]
+		return unless(known && tiny > 0 && tiny == large, "a read gave %v, and the group's waits are %v", err, listed)
+	})
+	o.fail("get", "tenant3/settings", "plan").says("being restored", "should open in about")
+	o.run("job", "pause", "j")
+	o.eventually(func() error {
+		listed := waits()
+		return unless(listed["tenant3/orders"] == 0, "while the job is paused, the waits are %v", listed)
+	})
 }

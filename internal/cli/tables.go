@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,8 @@ type tableRow struct {
 	Bytes    *uint64 `json:"bytes"`
 	Checksum *string `json:"checksum"`
 	Reason   string  `json:"reason,omitempty"`
+	// SecondsLeft is about how long a restoring table will take to open, if that is known.
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
 }
 
 func newTablesCommand(env *environment) *cobra.Command {
@@ -38,7 +41,7 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 					if err != nil {
 						return err
 					}
-					row := tableRow{Name: t.Name, State: t.State, Reason: t.Reason}
+					row := tableRow{Name: t.Name, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
 					if !t.Created {
 						row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
 					}
@@ -48,6 +51,8 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 					}
 					if t.Reason != "" {
 						cells = append(cells, t.Reason)
+					} else if t.OpensIn > 0 {
+						cells = append(cells, "opens in about "+span(t.OpensIn.Seconds()))
 					}
 					if err := list.row(row, cells...); err != nil {
 						return err

@@ -45,7 +45,7 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 	case t == nil || state == pb.TableRecord_CREATING:
 		return nil, directory.NoSuchTable(r.Table)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
-		return nil, directory.BeingRestored(r.Table, l.view.Job(t.Job).Id, 0)
+		return nil, l.beingRestored(t)
 	case state != pb.TableRecord_READY:
 		// Some shards have the fence and some do not, so no answer is final yet.
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being dropped or renamed", r.Table)

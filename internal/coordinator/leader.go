@@ -34,6 +34,8 @@ type leader struct {
 
 	network network
 
+	forecasts forecastCache
+
 	// Guarded by mu.
 	view     *health.View
 	balancer *balance.Balancer

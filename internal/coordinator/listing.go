@@ -53,11 +53,18 @@ func (m mark) outdates(old mark, now time.Time) bool {
 
 // markShards returns the marks of the shards that have one.
 func (l *leader) markShards() map[uint64]mark {
-	defer l.rlock()()
+	unlock := l.rlock()
 	v, marks := l.view, map[uint64]mark{}
 	for _, s := range v.Unhealthy() {
 		if s.Published && (v.Unavailable(s) || v.AllUnreadable(s)) {
 			marks[s.Id] = mark{span: s.Span(), outage: fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
+		}
+	}
+	openings := l.forecast()
+	unlock()
+	for id, opening := range openings {
+		if _, down := marks[id]; !down {
+			marks[id] = mark{span: opening.Span, opens: opening.At}
 		}
 	}
 	return marks

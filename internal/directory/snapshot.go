@@ -2,6 +2,8 @@ package directory
 
 import (
 	"iter"
+	"math"
+	"time"
 
 	"github.com/google/btree"
 	"google.golang.org/protobuf/proto"
@@ -144,12 +146,15 @@ func (s *Snapshot) count(of selection, after string, limit int) (count int) {
 
 // secondsLeft returns how long until a table is expected to open, or 0 if that is not known.
 func (s *Snapshot) secondsLeft(t *pb.ListedTable) float64 {
-	const overdue = 0.1 // what is said of a table that should have opened by now
 	if t.OpensUnixMs == 0 {
 		return 0
 	}
-	return max(overdue, float64(t.OpensUnixMs-s.head.NowUnixMs)/1000)
+	return SecondsLeft(time.Duration(t.OpensUnixMs-s.head.NowUnixMs) * time.Millisecond)
 }
+
+// SecondsLeft returns what clients are told of a table that is expected to open after a wait. It is
+// positive even if the table is overdue, since zero means that the time is not known.
+func SecondsLeft(wait time.Duration) float64 { return max(0.1, wait.Seconds()) }
 
 // row returns a table as a listing shows it. The caller must not change it.
 func (s *Snapshot) row(t *pb.ListedTable) *api.Table {
@@ -191,5 +196,9 @@ func NoSuchTable(name string) error {
 // BeingRestored returns the error for a table that a job has yet to open. secondsLeft is 0 if it is not known.
 func BeingRestored(name, job string, secondsLeft float64) error {
 	failure := &api.Failure{Reason: api.Reason_REASON_BEING_RESTORED, SecondsLeft: secondsLeft}
-	return failure.Errorf("table %q is being restored by job %s", name, job)
+	if secondsLeft == 0 {
+		return failure.Errorf("table %q is being restored by job %s", name, job)
+	}
+	wait := time.Duration(math.Ceil(secondsLeft)) * time.Second
+	return failure.Errorf("table %q is being restored by job %s, and should open in about %v", name, job, wait)
 }

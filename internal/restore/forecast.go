@@ -4,9 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
+
+// An Opening says when the tables in a shard's span are expected to become readable.
+type Opening struct {
+	Span keys.Span
+	At   time.Time
+}
 
 // Forecast returns when the tables of each of a job's unpublished shards are expected to open, by shard
 // id. It is nil while the job is paused or its rate is not known. It costs time in the job's shards.
@@ -14,9 +22,9 @@ import (
 // Each node works through its replicas in load order, and the job's time left is that of the mean
 // node's bytes. A shard therefore ends when its node with the most bytes ahead of it gets through those,
 // and its tables open when the last shard that they are published with ends.
-func Forecast(v *health.View, job *pb.JobRecord) map[uint64]time.Time {
+func Forecast(v *health.View, job *pb.JobRecord) map[uint64]Opening {
 	progress := Progress(v, job, Notes{})
-	if progress.Reason != "" && progress.Rate == 0 || progress.SecondsLeft < 0 || job.State != pb.JobRecord_RUNNING {
+	if progress.State != api.JobRunning || progress.SecondsLeft < 0 {
 		return nil
 	}
 	shards := slices.Collect(v.UnpublishedShards(job))
@@ -39,11 +47,11 @@ func Forecast(v *health.View, job *pb.JobRecord) map[uint64]time.Time {
 		}
 	}
 	mean := float64(max(total, 1)) / float64(max(len(queued), 1))
-	times := make(map[uint64]time.Time, len(shards))
+	times := make(map[uint64]Opening, len(shards))
 	for _, s := range shards {
 		unit := s.UnitID()
 		seconds := progress.SecondsLeft * min(1, float64(ahead[unit])/mean)
-		times[s.Id] = v.Now.Add(time.Duration(seconds * float64(time.Second)))
+		times[s.Id] = Opening{s.Span(), v.Now.Add(time.Duration(seconds * float64(time.Second)))}
 	}
 	return times
 }

@@ -19,7 +19,8 @@ const tenantsOverAllowed = "tenants_over_allowed"
 func addTenants(add adder, even Scenario) {
 	s := even
 	s.Data.Tables, s.Data.TenantTables, s.steer = 8000, 4, restoreTenants
-	add("tenants", "2,000 Zipf-sized tenants of four tables, with --group-by", s, atMost(floorRatio, 1.08), atMost(tenantsOverAllowed, 1))
+	add("tenants", "2,000 Zipf-sized tenants of four tables, with --group-by", s,
+		atMost(floorRatio, 1.08), atMost(tenantsOverAllowed, 1), atMost(forecastOverAllowed, 1))
 }
 
 // restoreTenants groups the job's tables by tenant, and compares the mean time until a tenant is whole
@@ -28,7 +29,7 @@ func restoreTenants(r *run, request *api.RestoreRequest) func(context.Context) (
 	request.GroupBy = gen.TenantSeparator
 	return func(ctx context.Context) (map[string]float64, error) {
 		start := time.Now()
-		<-ctx.Done()
+		forecasts := r.collectForecasts(ctx)
 		tables, err := r.jobTables()
 		if err != nil {
 			return nil, err
@@ -45,7 +46,9 @@ func restoreTenants(r *run, request *api.RestoreRequest) func(context.Context) (
 			mean, sizes = mean+seconds/float64(len(opened)), append(sizes, bytes[tenant])
 		}
 		best := meanShareDone(sizes) * r.scenario.Floor(r.Bytes).Seconds()
-		return map[string]float64{"tenant_mean_seconds": mean, "tenant_best_seconds": best, tenantsOverAllowed: mean / (1.15*best + 1)}, nil
+		figures := judgeForecasts(forecasts, tables)
+		figures["tenant_mean_seconds"], figures["tenant_best_seconds"], figures[tenantsOverAllowed] = mean, best, mean/(1.15*best+1)
+		return figures, nil
 	}
 }
 

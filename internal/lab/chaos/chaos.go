@@ -131,7 +131,7 @@ func (o Options) extras(nodes int) extras {
 func runExternal(ctx context.Context, o Options, config workload.Config) error {
 	config.Cluster, config.Store, config.LocalStore = o.Cluster, o.Store, o.Store
 	e := o.extras(0)
-	config.Tiny, config.First = e.Tiny, e.First
+	config.Tiny, config.First, config.Grouped = e.Tiny, e.First, e.Grouped
 	w, err := workload.Prepare(ctx, config)
 	if err != nil {
 		return err
@@ -163,7 +163,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	defer func() { err = errors.Join(err, c.close()) }()
 	config.Cluster, config.Store, config.LocalStore, config.Duration = c.Dir(), c.storeURL, "file://"+c.storeDir, s.length
 	e := o.extras(s.nodes)
-	config.Tiny, config.First = e.Tiny, e.First
+	config.Tiny, config.First, config.Grouped = e.Tiny, e.First, e.Grouped
 	config.Unlimited = e.SlowLink // under a rate limit, no node counts as slow
 	w, err := workload.Prepare(ctx, config)
 	if err != nil {

@@ -20,6 +20,7 @@ type extras struct {
 	SlowLink bool // one node is slow, and its work is scattered again
 	slow     uint64
 	First    bool // the main restore wants its largest table first
+	Grouped  bool // the main and the cancelled restore open their tables in groups
 }
 
 func newExtras(seed uint64, nodes int) extras {
@@ -28,6 +29,7 @@ func newExtras(seed uint64, nodes int) extras {
 		Tiny: random.IntN(2) == 0, Stalls: random.IntN(4) == 0,
 		SlowLink: random.IntN(3) == 0 && nodes > zones, // with fewer, work has nowhere to go
 		slow:     random.Uint64(), First: random.IntN(2) == 0,
+		Grouped: seed%5 == 4, // groups change the data, so not by a draw that would change the seeds that once failed
 	}
 }
 

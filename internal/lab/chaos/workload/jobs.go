@@ -54,7 +54,7 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	tables := 10 + w.random.IntN(60)
 	main := gen.Config{Tables: tables, Files: int64(tables) + 40*scale, Bytes: 20 << 20 * scale, UniformTables: w.random.IntN(3) == 0}
 	main.Seed = w.random.Uint64()
-	if w.main, err = w.newJob(ctx, "main", main, w.config.Duration*3/4); err != nil {
+	if w.main, err = w.newJob(ctx, "main", w.grouped(main), w.config.Duration*3/4); err != nil {
 		return err
 	}
 	if w.config.Unlimited {
@@ -73,7 +73,7 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	w.tables = slices.Concat(w.live.tables, w.main.tables)
 	if w.plan.Cancel {
 		doomed := gen.Config{Tables: 12, Files: 24, Bytes: 6 << 20, UniformTables: true, Seed: w.random.Uint64()}
-		if w.doomed, err = w.newJob(ctx, "doomed", doomed, w.config.Duration/2); err != nil {
+		if w.doomed, err = w.newJob(ctx, "doomed", w.grouped(doomed), w.config.Duration/2); err != nil {
 			return err
 		}
 		w.tables = append(w.tables, w.doomed.tables...)
@@ -93,6 +93,26 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	return nil
 }
 
+// grouped gives a backup's tables to tenants, if the run has groups.
+func (w *Workload) grouped(c gen.Config) gen.Config {
+	if w.config.Grouped {
+		c.TenantTables, c.UniformTables = 4, false
+	}
+	return c
+}
+
+// groups returns the group of each of the job's tables, or nil if it has none.
+func (j *job) groups() map[string]string {
+	if j.request.GroupBy == "" {
+		return nil
+	}
+	groups := map[string]string{}
+	for _, t := range j.tables {
+		groups[t.name] = fmt.Sprint(j.request.Id, " group ", t.index/t.data.TenantTables)
+	}
+	return groups
+}
+
 // newJob writes a backup. Its restore is paced to last about as long as given, if that is not zero.
 func (w *Workload) newJob(ctx context.Context, name string, config gen.Config, lasts time.Duration) (*job, error) {
 	data, err := gen.New(config)
@@ -103,6 +123,9 @@ func (w *Workload) newJob(ctx context.Context, name string, config gen.Config, l
 		Url: w.under(w.config.Store, name), Id: w.prefix + name, Prefix: w.prefix + name + "/",
 		ShardSize: shardSize, Source: w.plan.Source, Token: rand.Uint64(),
 	}}
+	if config.TenantTables > 0 {
+		j.request.GroupBy = gen.TenantSeparator
+	}
 	if copies := 3.0; lasts > 0 {
 		if w.plan.Source != api.Source_SOURCE_STORE {
 			copies = 1
@@ -146,7 +169,7 @@ func retryCommand(ctx context.Context, token *uint64, try func() error) error {
 
 // submit repeats a restore until it is accepted. A fault may get it refused, which changes nothing.
 func (w *Workload) submit(ctx context.Context, j *job) error {
-	e := history.Event{Op: history.Submit, Call: w.record.Now(), Job: j.request.Id, Tables: names(j.tables), Outcome: history.OK}
+	e := history.Event{Op: history.Submit, Call: w.record.Now(), Job: j.request.Id, Tables: names(j.tables), Diff: j.groups(), Outcome: history.OK}
 	err := retryCommand(ctx, &j.request.Token, func() error {
 		reply, err := w.Admin.Restore(ctx, j.request)
 		if e.Value = reply.GetJob().GetId(); err != nil {

@@ -45,6 +45,8 @@ type Config struct {
 	LateBytes int64
 	// First has the main restore ask for its largest table first.
 	First bool
+	// Grouped has the main and the cancelled restore open their tables in groups of four.
+	Grouped bool
 	// Unlimited leaves the main restore without a rate limit. The caller paces it, with StoreRate.
 	Unlimited bool
 	Record    *Recorder
