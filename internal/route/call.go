@@ -49,9 +49,10 @@ type call struct {
 	invoke func(context.Context, api.KVClient, grpc.CallOption) error
 
 	route    *route
-	stale    bool   // the route should be looked up again
-	overruns int    // tries that ran out of time
-	cause    string // why the last try failed
+	stale    bool          // the route should be looked up again
+	overruns int           // tries that ran out of time
+	rest     time.Duration // that a busy node has asked for
+	cause    string        // why the last try failed
 }
 
 // retry runs round, with a route, until it returns anything but errAgain.
@@ -70,11 +71,11 @@ func (c *call) retry(ctx context.Context, round func(context.Context) error) err
 			return err
 		}
 		c.stale = c.stale || rounds%refreshEvery == 0
-		if !parallel.Sleep(ctx, pause/2+rand.N(pause)) {
+		if !parallel.Sleep(ctx, c.rest+pause/2+rand.N(pause)) {
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE,
 				"unavailable: table %q cannot be reached, and nothing was changed (%s); try again, or see `longshore nodes`", c.table, c.cause)
 		}
-		pause = min(2*pause, lastPause)
+		pause, c.rest = min(2*pause, lastPause), 0
 	}
 }
 
@@ -140,6 +141,10 @@ func (c *call) tryReplicas(ctx context.Context) error {
 		}
 		if ctx.Err() == nil || c.cause == "" {
 			c.blame(address, err)
+		}
+		// The other replicas would receive the whole request only to name the busy node again.
+		if c.rest = time.Duration(api.FailureOf(err).GetRetryAfterMs()) * time.Millisecond; c.rest > 0 {
+			break
 		}
 		c.stale = c.stale || reason == api.Reason_REASON_WRONG_NODE
 		if hint := api.FailureOf(err).GetLeader(); hint != "" {

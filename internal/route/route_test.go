@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -184,5 +185,22 @@ func TestCacheStaysOrderedAndBounded(t *testing.T) {
 		if size != c.size || size > limit {
 			t.Fatalf("the cache holds %d bytes and counts %d, with a limit of %d", size, c.size, limit)
 		}
+	}
+}
+
+func TestAWriteThatABusyLeaderRefusesIsSentToItAgain(t *testing.T) {
+	r := newRig(t)
+	var asked []int
+	r.With(func(s *routetest.State) {
+		s.Before = func(server int, _ any) error {
+			if asked = append(asked, server); len(asked) < 3 {
+				return (&api.Failure{Reason: api.Reason_REASON_UNAVAILABLE, RetryAfterMs: 1}).Errorf("busy")
+			}
+			return nil
+		}
+	})
+	r.wantPut(success, 1)
+	if !slices.Equal(asked, []int{0, 0, 0}) {
+		t.Errorf("the write went to the servers %v", asked)
 	}
 }

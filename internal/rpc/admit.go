@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -27,7 +26,8 @@ const sizeHeader = "longshore-request-bytes"
 
 var (
 	kvPrefix = "/" + api.KV_ServiceDesc.ServiceName + "/"
-	errBusy  = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the node has too many bytes of requests in flight; try again")
+	errBusy  = (&api.Failure{Reason: api.Reason_REASON_UNAVAILABLE, RetryAfterMs: 250}).Errorf(
+		"unavailable: the node has too many bytes of requests in flight; try again")
 )
 
 func declareSize(ctx context.Context, method string, request any) context.Context {
@@ -52,13 +52,15 @@ func sizeOf(message any) int64 {
 }
 
 // admitting returns a copy of a service whose calls are admitted by their bytes before their requests
-// are received. A call whose reply is larger than the allowance must be safe to repeat.
+// are received, and whose reads are admitted again by the bytes that they are expected to return.
 func (s *Server) admitting(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	admitting := *desc
 	admitting.Methods = slices.Clone(desc.Methods)
 	for i, method := range desc.Methods {
 		m := &admittedMethod{server: s, name: kvPrefix + method.MethodName, handler: method.Handler}
-		m.expected.Store(MaxMessage)
+		if m.name == api.KV_Get_FullMethodName || m.name == api.KV_Scan_FullMethodName {
+			m.replies = newReplySizes()
+		}
 		admitting.Methods[i].Handler = m.serve
 	}
 	return &admitting
@@ -68,9 +70,7 @@ type admittedMethod struct {
 	server  *Server
 	name    string
 	handler grpc.MethodHandler
-	// expected is the room that a call sets aside for its reply. It jumps to the size of a larger
-	// reply, and falls by an eighth with each smaller one.
-	expected atomic.Int64
+	replies *replySizes // nil for a write, whose reply is empty
 }
 
 func (m *admittedMethod) serve(impl any, ctx context.Context, receive func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
@@ -78,30 +78,35 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, receive func(any) 
 	if from.role == trust.Node {
 		b = m.server.fromNodes
 	}
-	declared, expected := declaredSize(ctx), m.expected.Load()
-	t := b.admit(ctx, max(declared, expected), declared)
+	declared := declaredSize(ctx)
+	t := b.admit(ctx, declared, declared)
 	if t == nil {
 		m.server.calls.WithLabelValues(m.name, codes.Unavailable.String()).Inc()
 		return nil, errBusy
 	}
-	var size int64
+	var size int64 // of the reply
 	run := func(ctx context.Context, request any, handler grpc.UnaryHandler) (any, error) {
-		if !t.resize(max(sizeOf(request), expected)) {
+		if !t.resize(sizeOf(request)) {
 			return nil, errBusy
 		}
-		for {
-			reply, err := handler(ctx, request)
-			size = sizeOf(reply)
-			if old := m.expected.Load(); max(size, old) > allowance {
-				m.expected.Store(max(size, old-old/8))
+		if m.replies == nil {
+			return handler(ctx, request)
+		}
+		table := request.(interface{ GetTable() string }).GetTable()
+		for need := max(sizeOf(request), m.replies.expect(table)); ; need = size {
+			if !t.resize(need) {
+				t.release()
+				if t = b.admit(ctx, need, sizeOf(request)); t == nil {
+					return nil, errBusy
+				}
 			}
+			reply, err := handler(ctx, request)
+			if size = sizeOf(reply); err == nil || api.ReasonOf(err) == api.Reason_REASON_NO_SUCH_KEY {
+				m.replies.note(table, size)
+			}
+			// A reply that does not fit is dropped and read again, as keeping it while waiting would hold uncounted memory.
 			if t.resize(size) {
 				return reply, err
-			}
-			// The reply is dropped and made again, as a call that kept it while waiting would hold uncounted memory.
-			t.release()
-			if t = b.admit(ctx, size, 0); t == nil {
-				return nil, errBusy
 			}
 		}
 	}

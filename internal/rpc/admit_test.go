@@ -57,7 +57,7 @@ type limitedServer struct {
 	kv      *holdingKV
 }
 
-// newLimitedServer starts a server with the least budget and 64 descriptors, which has served small calls.
+// newLimitedServer starts a server with the least budget and 64 descriptors, which has served a small read.
 func newLimitedServer(t *testing.T) *limitedServer {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -71,12 +71,8 @@ func newLimitedServer(t *testing.T) *limitedServer {
 	api.RegisterKVServer(s, s.kv)
 	go func() { _ = s.Serve(listener) }()
 	t.Cleanup(s.Close)
-	kv := s.client(s.folders.Node, nil)
-	for range 64 {
-		_, err := kv.Put(t.Context(), &api.PutRequest{})
-		if _, other := kv.Get(t.Context(), &api.GetRequest{}); err != nil || other != nil {
-			t.Fatal(err, other)
-		}
+	if _, err := s.client(s.folders.Node, nil).Get(t.Context(), &api.GetRequest{Table: "small"}); err != nil {
+		t.Fatal(err)
 	}
 	return s
 }
@@ -184,6 +180,9 @@ func TestRepliesCountUntilTheyHaveLeft(t *testing.T) {
 	other := s.client(s.folders.Client, nil)
 	if _, err := other.Get(t.Context(), &api.GetRequest{Key: []byte("large")}); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 		t.Errorf("a third large read, with two replies unsent: %v", err)
+	}
+	if _, err := other.Get(t.Context(), &api.GetRequest{Table: "small"}); err != nil {
+		t.Errorf("a read of a table with small values: %v", err)
 	}
 	paused.Unlock()
 	readers.Wait()

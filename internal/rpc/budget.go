@@ -63,7 +63,12 @@ func (b *budget) admit(ctx context.Context, size, unread int64) *ticket {
 		return nil
 	}
 	defer leave()
-	ctx, cancel := context.WithTimeout(ctx, admitWait)
+	// A write whose deadline passes while it waits would have an unknown outcome, so it is refused before that.
+	wait := admitWait
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	if extra := b.beyondAllowance(size); extra > 0 {
 		if b.bytes.Acquire(ctx, extra) != nil {

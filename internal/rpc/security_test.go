@@ -60,7 +60,7 @@ func registerEmpty(s *rpc.Server, service protoreflect.ServiceDescriptor) (metho
 		}
 		desc.Methods = append(desc.Methods, grpc.MethodDesc{MethodName: name,
 			Handler: func(_ any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-				return intercept(ctx, nil, &grpc.UnaryServerInfo{FullMethod: full},
+				return intercept(ctx, &api.GetRequest{}, &grpc.UnaryServerInfo{FullMethod: full},
 					func(context.Context, any) (any, error) { return &emptypb.Empty{}, nil })
 			}})
 	}
