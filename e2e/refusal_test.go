@@ -105,8 +105,13 @@ func TestBadURLsAndCredentialsAreRefused(t *testing.T) {
 
 	o.kill("node-2")
 	o.with("AWS_ACCESS_KEY_ID=another").up(3)
-	o.fail("restore", s.url).says("node-2 cannot read the backup", "denied")
+	o.fail("restore", s.url, "--source", "store").says("node-2 cannot read the backup", "denied")
+	o.fail("restore", s.url, "--dry-run").says("node-2 cannot read the backup", "denied")
 	o.checkUntouched()
+
+	// The other two can read it, and node-2 copies from them.
+	o.restore(s.url)
+	o.checkData(s.contents)
 }
 
 func TestRefusalsChangeNothing(t *testing.T) {

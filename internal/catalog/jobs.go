@@ -185,6 +185,11 @@ func (c *Catalog) controlJob(cmd *pb.ControlJob) error {
 		}
 		job.State, job.Held, job.EndedMs = pb.JobRecord_RUNNING, false, 0
 		c.putJob(job)
+	case api.ControlJobRequest_ACTION_PREFER:
+		if job.Backup != nil {
+			return fmt.Errorf("job %s is a backup, and backups always yield to clients", job.Id)
+		}
+		job.Prefer = cmd.Prefer
 	case api.ControlJobRequest_ACTION_LIMIT:
 		job.RateLimit = cmd.RateLimit
 	case api.ControlJobRequest_ACTION_CANCEL:

@@ -39,6 +39,7 @@ func newJobCommand(env *environment) *cobra.Command {
 			Args:    cobra.ExactArgs(1),
 		}),
 		newJobLimitCommand(env),
+		newJobPreferCommand(env),
 		newJobFirstCommand(env),
 	)
 	return command
@@ -122,6 +123,9 @@ func (env *environment) controlsJob(request *api.ControlJobRequest, command *cob
 		limit := ""
 		if job.RateLimit > 0 && !job.Ended() {
 			limit = ", with a limit of " + units.Rate(job.RateLimit)
+		}
+		if request.Action == api.ControlJobRequest_ACTION_PREFER {
+			limit += ", preferring " + preferenceNames[job.Prefer]
 		}
 		if job.Ended() && job.Reason != "" {
 			env.logf("Note: %s.", printable(job.Reason))

@@ -87,6 +87,9 @@ func summarizePace(f *facts, job *api.Job) {
 	case job.Seconds > 0:
 		f.add("Rate", "%s of backup, on average", units.Rate(float64(job.BytesDone)/job.Seconds))
 	}
+	if job.Prefer == api.Preference_PREFERENCE_RESTORE {
+		f.add("Prefer", "the restore, so clients may wait longer")
+	}
 	if job.RateLimit > 0 {
 		f.add("Limit", "%s", units.Rate(job.RateLimit))
 	}

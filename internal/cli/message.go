@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/longshore-db/longshore/api"
 )
 
 // object is a JSON object that keeps its members in order.
@@ -64,6 +66,10 @@ func jsonValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any
 			return nil
 		}
 		return objectOf(value.Message().Interface())
+	case protoreflect.EnumKind:
+		if field.Enum() == api.Preference(0).Descriptor() {
+			return preferenceNames[api.Preference(value.Enum())]
+		}
 	case protoreflect.Fixed64Kind:
 		return fmt.Sprintf("%016x", value.Uint())
 	case protoreflect.DoubleKind:

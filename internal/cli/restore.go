@@ -27,7 +27,7 @@ func newRestoreCommand(env *environment) *cobra.Command {
 		Long: `Restore a backup into the cluster, and follow the job to its end.
 
 URL is s3://bucket/prefix (with ?endpoint=URL&region=R if needed), file:///path or a plain path.
-Every node and coordinator must be able to read it. Each table becomes readable, whole, as soon as
+Coordinators and nodes read it themselves. Each table becomes readable, whole, as soon as
 it is loaded and verified.
 
 The job runs in the cluster and outlives this command. Ctrl-C only detaches; repeating the command
@@ -47,6 +47,7 @@ attaches to its unfinished job.`,
 	flags.Var((*units.SizeFlag)(&request.ShardSize), "shard-size", "shard size to aim for (default: up to 256MiB, less for small backups)")
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster reads from the store, such as 500MB/s")
 	flags.StringVar(&source, "source", "auto", "where replicas get files: store, peers (one download for each shard) or auto")
+	flags.Var((*preferenceFlag)(&request.Prefer), "prefer", "who gets the disks and links when both want them: clients or restore")
 	flags.StringVar(&request.Id, "id", "", "the job's `name`; the same name attaches to that job")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "check everything, time the store and print the plan, changing nothing")
 	flags.BoolVar(&request.Emergency, "emergency", false, "let this restore fill disks to 93% instead of 85%, leaving little room for writes and repair")

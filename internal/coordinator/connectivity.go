@@ -195,6 +195,9 @@ func (l *leader) networkFacts() problems.Network {
 			facts.Relayed[name] = p.cause + "; through " + p.via
 		}
 	}
+	for node, cause := range l.storeErrors() {
+		facts.Relayed[node+" to the store"] = cause + "; through its peers"
+	}
 	for _, r := range expiring(reporters, now) {
 		facts.Expiring[r.name] = r.expires().Format(time.RFC3339)
 	}

@@ -45,9 +45,10 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	}
 	status := describe(job)
 	status.Digest, status.EndedUnixMs, status.Selection = hex.EncodeToString(job.Digest), job.EndedMs, job.Selection
+	status.Prefer = job.Prefer
 	status.Reason, status.Bottleneck = sendable(status.Reason), sendable(status.Bottleneck)
 	if job.State == pb.JobRecord_RUNNING {
-		status.Warnings = l.networkWarnings()
+		status.Warnings = append(l.networkWarnings(), l.storeWarnings()...)
 	}
 	return status
 }
@@ -205,6 +206,6 @@ func plainControl(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Command, e
 	if r.RateLimit < 0 {
 		return nil, invalid(errors.New("a rate cannot be negative"))
 	}
-	control := &pb.ControlJob{Job: job.Number, Action: r.Action, RateLimit: r.RateLimit}
+	control := &pb.ControlJob{Job: job.Number, Action: r.Action, RateLimit: r.RateLimit, Prefer: r.Prefer}
 	return []*pb.Command{{Kind: &pb.Command_ControlJob{ControlJob: control}}}, nil
 }

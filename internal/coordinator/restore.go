@@ -144,10 +144,7 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifes
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	probe := func(digest []byte) {
-		group.Go(func() error {
-			_, err := l.probeNodes(ctx, &pb.Probe{Url: r.Url, Digest: digest}, func(string) bool { return true })
-			return err
-		})
+		group.Go(func() error { return l.checkAccess(ctx, r, digest) })
 	}
 	group.Go(func() (err error) {
 		m, err = l.loadManifest(ctx, r, nil, nodes, probe)

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/units"
@@ -21,8 +22,10 @@ const probeTimeout = 45 * time.Second
 
 // survey is a probe put to live nodes: can you read this backup, or how fast?
 type survey struct {
-	order    *pb.Probe
-	chosen   func(node string) bool
+	order  *pb.Probe
+	chosen func(node string) bool
+	// majority ends the survey as soon as most of the nodes have succeeded.
+	majority bool
 	waiting  map[string]*session // that the order was sent on
 	answered map[string]bool
 	errors   map[string]string
@@ -59,18 +62,35 @@ func (p *survey) answer(node string, result *pb.ProbeResult) {
 	if p.rate += result.Rate; result.Error != "" {
 		p.errors[node] = result.Error
 	}
-	if delete(p.waiting, node); len(p.waiting) == 0 {
+	if delete(p.waiting, node); len(p.waiting) == 0 || p.passed() {
 		p.done.Send()
 	}
+}
+
+// passed reports whether the remaining answers no longer matter.
+func (p *survey) passed() bool {
+	return p.majority && 2*(len(p.answered)-len(p.errors)) > len(p.answered)+len(p.waiting)
+}
+
+// checkAccess fails unless enough nodes can read a backup. Nodes that cannot will copy from their peers,
+// so a majority is enough, unless the request forbids that. A dry run reports every such node, while there is time to mend it.
+func (l *leader) checkAccess(ctx context.Context, r *api.RestoreRequest, digest []byte) error {
+	p := newSurvey(&pb.Probe{Url: r.Url, Digest: digest}, func(string) bool { return true })
+	p.majority = r.Source != api.Source_SOURCE_STORE && !r.DryRun
+	_, err := l.runSurvey(ctx, p)
+	return err
 }
 
 // probeNodes fails, naming the nodes, unless every chosen one that is live at the end has carried
 // out the probe. It returns the sum of their rates.
 func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(node string) bool) (rate float64, err error) {
-	order = proto.CloneOf(order)
+	return l.runSurvey(ctx, newSurvey(proto.CloneOf(order), chosen))
+}
+
+func (l *leader) runSurvey(ctx context.Context, p *survey) (rate float64, err error) {
+	order := p.order
 	order.Id = rand.Uint64()
 	unlock := l.lock()
-	p := newSurvey(order, chosen)
 	l.probes[order.Id] = p
 	p.ask(l.sessions)
 	unlock()
@@ -87,6 +107,7 @@ func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(no
 			return 0, ctx.Err()
 		}
 		if over, err := l.checkProbe(p, time.Now().After(deadline)); over {
+			defer l.rlock()() // answers may still arrive
 			return p.rate, err
 		}
 	}
@@ -103,10 +124,34 @@ func (l *leader) checkProbe(p *survey, late bool) (over bool, err error) {
 	if len(p.waiting)+len(p.answered) == 0 {
 		return true, errors.New("the nodes went away before any had tried the store; `longshore nodes` shows which are down")
 	}
+	if p.passed() {
+		return true, nil
+	}
 	if len(p.waiting) > 0 || len(p.errors) == 0 {
 		return len(p.waiting) == 0, nil
 	}
 	nodes := slices.Sorted(maps.Keys(p.errors))
-	return true, fmt.Errorf("%s cannot read the backup: %s; every node needs its own access to the store",
+	return true, fmt.Errorf("%s cannot read the backup: %s; give every node its own access to the store",
 		units.Some(nodes), p.errors[nodes[0]])
+}
+
+// storeErrors returns why each node that copies a job from its peers cannot read the store. The caller holds the lock.
+func (l *leader) storeErrors() map[string]string {
+	causes := map[string]string{}
+	for _, n := range l.view.Usable() {
+		for _, report := range l.view.Status(n.Name).Jobs {
+			if report.GetStoreError() != "" {
+				causes[n.Name] = report.StoreError
+			}
+		}
+	}
+	return causes
+}
+
+// storeWarnings names the nodes that cannot read the store. The caller holds the lock.
+func (l *leader) storeWarnings() []string {
+	if causes := l.storeErrors(); len(causes) > 0 {
+		return []string{units.Some(slices.Sorted(maps.Keys(causes))) + " cannot read the store, and will copy from other nodes; `longshore status` gives the cause"}
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,10 +107,11 @@ func (l *Loader) JobReports() []*pb.JobReport {
 	var reports []*pb.JobReport
 	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
-			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waits(), Yielded: l.yielded(j), Limit: j.limit(), CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
-				StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
-				Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
-			}})
+			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waits(), Yielded: l.yielded(j), StoreError: j.storeError(time.Now()),
+				Limit: j.limit(), CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
+					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
+					Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
+				}})
 		}
 	}
 	return reports
@@ -177,6 +179,14 @@ func (j *job) outageUntil() time.Time {
 		return time.Time{}
 	}
 	return j.lastSent.Add(outageGap)
+}
+
+// storeError says why the node cannot read the store, if peers make up for that.
+func (j *job) storeError(now time.Time) string {
+	if len(j.fetching) > 0 && j.failures.lasts(now) && j.fetching[0].supplied() {
+		return strings.ToValidUTF8(j.failures.last.Error(), "?")
+	}
+	return ""
 }
 
 // failing reports whether the store has stopped serving this node.

@@ -124,7 +124,11 @@ func (c *Chooser) Tick(s Sample) {
 			c.measure(store, starved, worth)
 		}
 	case Trying:
-		c.try(store, peers, fair)
+		if busy {
+			c.decide(false, false)
+		} else {
+			c.try(store, peers, fair)
+		}
 	case Direct:
 		if c.spent >= c.gap && worth && !starved && !busy && (c.most == 0 || store < nearFull*c.most) {
 			c.enter(Measuring)

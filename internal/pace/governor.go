@@ -1,6 +1,9 @@
 package pace
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// GovernorStep is the shortest time that one Load should cover.
@@ -8,23 +11,26 @@ const (
 
 	// A step is congested if some operation was overdue for more than congestedShare of it.
 	congestedShare = 0.1
-	// The capacity is what the resource delivers in measuredSteps congested steps that follow another.
-	// The first is left out because it includes any burst that the resource allows.
-	measuredSteps = 2
+	// The capacity is the median of what the resource delivers in measuredSteps congested steps that follow
+	// another. The first is left out because it includes any burst that the resource allows.
+	measuredSteps = 3
 
-	// The rate starts at startShare of the capacity, and each congested step multiplies it by backoff. A
-	// queue needs more work than the resource can do, so delay below minShare has some other cause.
-	startShare = 0.92
-	backoff    = 0.95
-	minShare   = 0.85
+	// The rate starts at startShare of the capacity, after one step at drainShare in which the queue empties.
+	startShare = 0.95
+	drainShare = 0.5
+	// Congestion that yields no measurement multiplies the rate by backoff. A queue needs more work than the
+	// resource can do, so delay below minShare of the capacity has some other cause.
+	backoff  = 0.95
+	minShare = 0.93
 
-	// Each second without congestion adds slowGrowth to the rate, or testGrowth until congestion has confirmed
-	// the capacity, which may have been measured during a passing stall. Past provenShare of the capacity, it has
-	// evidently risen, and each second adds fastGrowth.
-	slowGrowth  = 0.005
-	testGrowth  = 0.05
-	fastGrowth  = 0.5
-	provenShare = 1.05
+	// Each second without congestion adds slowGrowth to the rate. Past provenShare of the capacity, that has
+	// evidently risen, and each second adds fastGrowth. So it does from the start if the capacity came out
+	// under doubtfulShare of the recent rate, since it may have been measured during a passing stall.
+	slowGrowth    = 0.002
+	fastGrowth    = 0.4
+	provenShare   = 1.05
+	doubtfulShare = 0.7
+	recentMemory  = 2 * time.Second
 )
 
 // Load is what happened at a disk or a link in one step.
@@ -45,17 +51,23 @@ type Load struct {
 // raises the rate slowly to notice when the capacity grows.
 type Governor struct {
 	capacity, rate float64 // bytes a second; zero until the resource has been congested
+	recent         float64 // what the resource delivered before the present congestion
+	doubtful       bool
+	draining       bool
 
-	confirmed bool
-
-	congested int // steps in a row
-	measured  tally
+	congested int       // steps in a row
+	measured  []float64 // their rates
 }
 
 // Rate returns the bytes a second that background work may use, or zero for no limit.
-func (g *Governor) Rate() float64 { return g.rate }
+func (g *Governor) Rate() float64 {
+	if g.draining {
+		return drainShare * g.rate
+	}
+	return g.rate
+}
 
-// Spare returns the share of the capacity that Rate leaves unused.
+// Spare returns the share of the capacity that the rate leaves unused.
 func (g *Governor) Spare() float64 {
 	if g.rate == 0 {
 		return 0
@@ -65,37 +77,49 @@ func (g *Governor) Spare() float64 {
 
 // Tick advances by one step.
 func (g *Governor) Tick(s Load) {
-	if s.Overdue.Seconds() <= congestedShare*s.Time.Seconds() {
-		g.congested, g.measured = 0, tally{}
-		if s.Held {
+	delivered := float64(s.Bytes) / s.Time.Seconds()
+	switch {
+	case g.draining:
+		g.draining = false
+	case s.Overdue.Seconds() > congestedShare*s.Time.Seconds():
+		if g.congested++; g.congested > 1 && s.Backlog && delivered > 0 {
+			g.measure(delivered)
+		}
+	case g.congested > 0:
+		g.backOff()
+	default:
+		if g.recent = Smooth(g.recent, delivered, s.Time, recentMemory); s.Held {
 			g.grow(s.Time)
 		}
+	}
+}
+
+func (g *Governor) measure(delivered float64) {
+	if g.measured = append(g.measured, delivered); len(g.measured) < measuredSteps {
 		return
 	}
-	if g.congested++; g.congested == 1 && s.Held {
-		g.capacity, g.confirmed = max(g.capacity, g.rate), true
-	} else if g.congested > 1 && s.Backlog {
-		g.measured.add(s.Bytes, s.Time)
-	}
-	if s.Held || s.Backlog {
-		g.rate = max(g.rate*backoff, minShare*g.capacity)
-	}
-	if g.measured.time < measuredSteps*GovernorStep {
-		return
-	}
+	slices.Sort(g.measured)
+	delivered = g.measured[measuredSteps/2]
 	// A resource that delivers all that the rate allows has not shown its capacity.
-	if delivered := g.measured.rate(); delivered > 0 && (g.rate == 0 || delivered < backoff*g.rate) {
-		g.capacity, g.rate, g.confirmed = delivered, startShare*delivered, false
+	if g.rate > 0 && delivered > startShare*g.rate {
+		g.backOff()
+		return
 	}
-	g.measured = tally{}
+	// A capacity that is doubted and then found again is believed.
+	doubtful := delivered < doubtfulShare*g.recent && !g.doubtful
+	*g = Governor{capacity: delivered, rate: startShare * delivered, recent: g.recent, doubtful: doubtful, draining: true}
+}
+
+// backOff ends a congestion that showed no capacity.
+func (g *Governor) backOff() {
+	g.rate = max(g.rate*backoff, minShare*g.capacity)
+	g.congested, g.measured = 0, nil
 }
 
 func (g *Governor) grow(dt time.Duration) {
 	growth := slowGrowth
-	if g.rate > provenShare*g.capacity {
+	if g.doubtful || g.rate > provenShare*g.capacity {
 		growth = fastGrowth
-	} else if !g.confirmed {
-		growth = testGrowth
 	}
 	g.rate *= 1 + growth*dt.Seconds()
 }

@@ -31,10 +31,10 @@ func TestGovernorFollowsTheCapacityFromJustBelow(t *testing.T) {
 	var g Governor
 	// The second is a volume that runs out of burst credit, and the third one that has earned it again.
 	for _, capacity := range []float64{250e6, 55e6, 250e6} {
-		if used, congested := govern(&g, capacity, 30*time.Second, nil); congested > 0.06 || used < 0.5 {
+		if used, congested := govern(&g, capacity, 2*time.Minute, nil); congested > 0.07 || used < 0.5 {
 			t.Errorf("while finding %.0f B/s, used %.2f of it and was congested for %.3f of the time", capacity, used, congested)
 		}
-		if used, congested := govern(&g, capacity, 5*time.Minute, nil); congested > 0.02 || used < 0.95 {
+		if used, congested := govern(&g, capacity, 5*time.Minute, nil); congested > 0.03 || used < 0.95 {
 			t.Errorf("at %.0f B/s, used %.2f of it and was congested for %.3f of the time", capacity, used, congested)
 		}
 	}

@@ -952,8 +952,10 @@ type JobReport struct {
 	// from peers. They need no part of the limit.
 	CopyLeft int64 `protobuf:"varint,21,opt,name=copy_left,json=copyLeft,proto3" json:"copy_left,omitempty"`
 	// The share of the node's speed that the job is giving up for clients.
-	Yielded       float64         `protobuf:"fixed64,50,opt,name=yielded,proto3" json:"yielded,omitempty"`
-	Limit         JobReport_Limit `protobuf:"varint,51,opt,name=limit,proto3,enum=longshore.internal.JobReport_Limit" json:"limit,omitempty"`
+	Yielded float64         `protobuf:"fixed64,50,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	Limit   JobReport_Limit `protobuf:"varint,51,opt,name=limit,proto3,enum=longshore.internal.JobReport_Limit" json:"limit,omitempty"`
+	// Why the node cannot read the store, while it copies from its peers instead.
+	StoreError    string `protobuf:"bytes,52,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1037,13 @@ func (x *JobReport) GetLimit() JobReport_Limit {
 		return x.Limit
 	}
 	return JobReport_NONE
+}
+
+func (x *JobReport) GetStoreError() string {
+	if x != nil {
+		return x.StoreError
+	}
+	return ""
 }
 
 type Orders struct {
@@ -2196,7 +2205,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06middle\x18\x03 \x01(\fR\x06middle\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcd\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xee\x02\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
@@ -2204,7 +2213,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\awaiting\x18\x14 \x01(\bR\awaiting\x12\x1b\n" +
 	"\tcopy_left\x18\x15 \x01(\x03R\bcopyLeft\x12\x18\n" +
 	"\ayielded\x182 \x01(\x01R\ayielded\x129\n" +
-	"\x05limit\x183 \x01(\x0e2#.longshore.internal.JobReport.LimitR\x05limit\"W\n" +
+	"\x05limit\x183 \x01(\x0e2#.longshore.internal.JobReport.LimitR\x05limit\x12\x1f\n" +
+	"\vstore_error\x184 \x01(\tR\n" +
+	"storeError\"W\n" +
 	"\x05Limit\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +

@@ -57,7 +57,7 @@ func SplitOptions(r *api.RestoreRequest, nodes int) plan.Options {
 // manifest, to make the same split again.
 func NewJob(r *api.RestoreRequest, digest []byte, nodes int, split plan.Split) *pb.JobRecord {
 	job := &pb.JobRecord{
-		Id: r.Id, Request: r, RateLimit: r.RateLimit, Digest: digest,
+		Id: r.Id, Request: r, RateLimit: r.RateLimit, Prefer: r.Prefer, Digest: digest,
 		Planner: plan.Version, ShardSize: split.ShardSize, PlannedNodes: int32(nodes), Shards: int64(len(split.Shards)),
 	}
 	if r.GroupBy != "" {
