@@ -42,6 +42,8 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Splitting and merging live shards](split-merge.md)
 - [One cut across many shards, without clocks](backup-cut.md)
 - [One port, and leaving a silent coordinator](transport.md)
+- [Broken paths](broken-paths.md)
+- [Admitting requests by bytes, and sharing out descriptors](admission.md)
 
 ## Scale
 

@@ -19,7 +19,8 @@ The server prefers `http/1.1`. Go picks by the server's order, and curl and Prom
 
 A server's identity is one fixed name that only node certificates carry, not its host name. So standard verification
 works unchanged in any language, one node folder serves every machine, and a proxy or address translation in between does
-no harm. The price is that one node can pass for another, which matters little, as all are trusted with all data.
+no harm. The price is that one node can pass for another, which matters little, as all are trusted with all data. Doing so by accident
+did matter, and [is now checked](broken-paths.md).
 
 Flow-control windows are fixed (1 MiB a stream, 4 MiB a connection) and the read buffer is 4 KiB, to bound memory with
 hundreds of connections. These were chosen by reasoning and have not been compared with the defaults.

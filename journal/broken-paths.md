@@ -1,0 +1,56 @@
+# Broken paths
+
+## Problem
+
+Longshore survived a machine that was cleanly cut off, but not one broken path. Each of these lasted for as long as its cause:
+
+- A node that lost only the leading coordinator kept leading shards whose tables it could not look up.
+- A coordinator that no node could reach kept leading, and the job blamed the nodes.
+- Two nodes that were cut from each other stalled the drain of a third.
+- A node that could dial out but not be reached was given work, and a clone and its original registered in turn without end.
+- Two nodes that swapped addresses left every shard without a leader, as all servers hold the same certificate.
+
+A firewall that forgot its connections also stopped everything for 20 s, because new streams were opened on the dead connections.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Give up roles: a node with no session resigns its shards, a coordinator with no sessions resigns, and placement avoids cut pairs | A rule for each role, and more for copies, forwarding, `verify` and backups. With two zones cut from each other only the third could lead, which breaks the balance promise. Not built |
+| Proxy each protocol: followers forward sessions, and Raft envelopes take two hops | One mechanism for each protocol. Not built |
+| Relay the byte stream in the connection pool | Built. Nothing above the pool knows of it |
+
+Only the last was built, so the comparison is by reasoning. Its cost is bandwidth on the relay's link. Leaders, sources and targets are
+not chosen with broken paths in mind: every path works, and a slow one is handled as any slow source is.
+
+What a relay cannot mend is a node that nobody reaches. It is refused a session, which makes it absent, and the rules for absent nodes do the rest.
+Peers' complaints alone could not decide that: once the node's replicas have moved nobody complains, and it would be given work again. So
+complaints only start a test, and the test is repeated whenever the node asks to return.
+
+## Details that mattered
+
+- **A silent connection is closed only after a new one has been made.** Closing first would answer an overloaded machine with a storm of handshakes.
+- **A relay is asked over the connection that is already open,** before a new one is made to it. Most searches are for a member that is simply down.
+- **A refused dial returns at once,** and the search goes on in the background. Writes rely on failing fast to move to another replica.
+- **Tests of the direct path overlap,** with limits of 3, 6, 3, 12, 3, 6, 3, 24 s and so on. Only short ones would never get past a resolver that
+  takes 5 s. Only growing ones would leave a healed path waiting for TCP's next SYN.
+- **The probe of a Raft link is small.** A stuck link holds up the probe in any case. Padding it would cost a node with 32 partners 0.6 MB/s just when it is slow.
+
+## What failed
+
+- net/http closes a TLS connection whose negotiated protocol it does not know, so connections reach it under another type.
+- `ClientConn.ResetConnectBackoff` races with gRPC's own start of a connection, and was removed. A new route waits for up to a second of back-off instead.
+- The check of the member first applied to every caller. `up` asks for a process's health at its listening address, behind the lab's proxies, and hung.
+
+## Results
+
+One machine, with packets dropped by nftables, one run each. Before, none of the first five ended within the 40 s or more that it was given.
+
+| Fault | Now |
+|---|---|
+| A shard's leader loses the leading coordinator | A table that it had not served answers after 3 s |
+| The same during a 5 s restore | The restore ends; 6 s with the set-up |
+| The leading coordinator loses every node during a 2 s restore | The restore ends; 4 s with the set-up |
+| Two nodes lose each other, and a third is drained | The drain ends; 6 s with the set-up and a wait of 4 s |
+| The first of two name servers is silent | The cluster starts and restores in 27 s |
+| Every connection is forgotten | Writes go on after 4 s, not 20 |
