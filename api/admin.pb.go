@@ -242,6 +242,8 @@ const (
 	ChangeNodeRequest_ACTION_UNSPECIFIED ChangeNodeRequest_Action = 0
 	ChangeNodeRequest_ACTION_DRAIN       ChangeNodeRequest_Action = 1
 	ChangeNodeRequest_ACTION_REMOVE      ChangeNodeRequest_Action = 2
+	// Announces that the node may be away for `maintenance_ms`. Zero ends its maintenance.
+	ChangeNodeRequest_ACTION_MAINTAIN ChangeNodeRequest_Action = 3
 )
 
 // Enum value maps for ChangeNodeRequest_Action.
@@ -250,11 +252,13 @@ var (
 		0: "ACTION_UNSPECIFIED",
 		1: "ACTION_DRAIN",
 		2: "ACTION_REMOVE",
+		3: "ACTION_MAINTAIN",
 	}
 	ChangeNodeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
 		"ACTION_DRAIN":       1,
 		"ACTION_REMOVE":      2,
+		"ACTION_MAINTAIN":    3,
 	}
 )
 
@@ -2408,9 +2412,11 @@ type Node struct {
 	Rate float64 `protobuf:"fixed64,12,opt,name=rate,proto3" json:"rate,omitempty"`
 	Note string  `protobuf:"bytes,13,opt,name=note,proto3" json:"note,omitempty"`
 	// `stored_bytes`, and what a restore has yet to load onto the node.
-	PlannedBytes  int64 `protobuf:"varint,20,opt,name=planned_bytes,json=plannedBytes,proto3" json:"planned_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PlannedBytes int64 `protobuf:"varint,20,opt,name=planned_bytes,json=plannedBytes,proto3" json:"planned_bytes,omitempty"`
+	// When its announced maintenance ends, or zero if it has none.
+	MaintenanceUntilUnixMs int64 `protobuf:"varint,40,opt,name=maintenance_until_unix_ms,json=maintenanceUntilUnixMs,proto3" json:"maintenance_until_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -2541,6 +2547,13 @@ func (x *Node) GetPlannedBytes() int64 {
 	return 0
 }
 
+func (x *Node) GetMaintenanceUntilUnixMs() int64 {
+	if x != nil {
+		return x.MaintenanceUntilUnixMs
+	}
+	return 0
+}
+
 type ChangeTableRequest struct {
 	state   protoimpl.MessageState    `protogen:"open.v1"`
 	Action  ChangeTableRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=longshore.v1.ChangeTableRequest_Action" json:"action,omitempty"`
@@ -2661,6 +2674,7 @@ type ChangeNodeRequest struct {
 	Action        ChangeNodeRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=longshore.v1.ChangeNodeRequest_Action" json:"action,omitempty"`
 	Name          string                   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Token         uint64                   `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
+	MaintenanceMs int64                    `protobuf:"varint,40,opt,name=maintenance_ms,json=maintenanceMs,proto3" json:"maintenance_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2716,10 +2730,21 @@ func (x *ChangeNodeRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *ChangeNodeRequest) GetMaintenanceMs() int64 {
+	if x != nil {
+		return x.MaintenanceMs
+	}
+	return 0
+}
+
 type ChangeNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replicas still on the node. A drain is complete at zero; repeat the call until then.
-	ReplicasLeft  int64 `protobuf:"varint,1,opt,name=replicas_left,json=replicasLeft,proto3" json:"replicas_left,omitempty"`
+	ReplicasLeft int64 `protobuf:"varint,1,opt,name=replicas_left,json=replicasLeft,proto3" json:"replicas_left,omitempty"`
+	// For maintenance: the shards that would stop serving without the node, and the other nodes that they
+	// wait for. The node can be stopped at zero; repeat the call until then.
+	ShardsAtRisk  int64    `protobuf:"varint,40,opt,name=shards_at_risk,json=shardsAtRisk,proto3" json:"shards_at_risk,omitempty"`
+	WaitingFor    []string `protobuf:"bytes,41,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2761,6 +2786,117 @@ func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
 	return 0
 }
 
+func (x *ChangeNodeResponse) GetShardsAtRisk() int64 {
+	if x != nil {
+		return x.ShardsAtRisk
+	}
+	return 0
+}
+
+func (x *ChangeNodeResponse) GetWaitingFor() []string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return nil
+}
+
+type LimitRepairRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bytes a second that each node may receive of other nodes' replicas. Zero is no limit, and unset changes nothing.
+	RateLimit     *int64 `protobuf:"varint,1,opt,name=rate_limit,json=rateLimit,proto3,oneof" json:"rate_limit,omitempty"`
+	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitRepairRequest) Reset() {
+	*x = LimitRepairRequest{}
+	mi := &file_api_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitRepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitRepairRequest) ProtoMessage() {}
+
+func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitRepairRequest.ProtoReflect.Descriptor instead.
+func (*LimitRepairRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *LimitRepairRequest) GetRateLimit() int64 {
+	if x != nil && x.RateLimit != nil {
+		return *x.RateLimit
+	}
+	return 0
+}
+
+func (x *LimitRepairRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type LimitRepairResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RateLimit     int64                  `protobuf:"varint,1,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitRepairResponse) Reset() {
+	*x = LimitRepairResponse{}
+	mi := &file_api_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitRepairResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitRepairResponse) ProtoMessage() {}
+
+func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitRepairResponse.ProtoReflect.Descriptor instead.
+func (*LimitRepairResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *LimitRepairResponse) GetRateLimit() int64 {
+	if x != nil {
+		return x.RateLimit
+	}
+	return 0
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node or coordinator that will never return.
@@ -2777,7 +2913,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2925,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2938,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -2845,7 +2981,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2993,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3006,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -2896,7 +3032,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3044,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3057,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -2942,7 +3078,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3090,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3103,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -3002,7 +3138,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3150,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3163,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -3087,7 +3223,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3235,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3248,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type StatusResponse struct {
@@ -3133,7 +3269,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3281,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3294,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -3222,7 +3358,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3370,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3383,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Problem) GetKind() string {
@@ -3500,7 +3636,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11ListNodesResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +
 	"\rcatalog_bytes\x18\x02 \x01(\x03R\fcatalogBytes\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\xe3\x02\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\x9e\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3517,7 +3653,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"free_bytes\x18\v \x01(\x03R\tfreeBytes\x12\x12\n" +
 	"\x04rate\x18\f \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04note\x18\r \x01(\tR\x04note\x12#\n" +
-	"\rplanned_bytes\x18\x14 \x01(\x03R\fplannedBytes\"\x89\x02\n" +
+	"\rplanned_bytes\x18\x14 \x01(\x03R\fplannedBytes\x129\n" +
+	"\x19maintenance_until_unix_ms\x18( \x01(\x03R\x16maintenanceUntilUnixMs\"\x89\x02\n" +
 	"\x12ChangeTableRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.longshore.v1.ChangeTableRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3529,18 +3666,31 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rACTION_CREATE\x10\x01\x12\x0f\n" +
 	"\vACTION_DROP\x10\x02\x12\x11\n" +
 	"\rACTION_RENAME\x10\x03\"\x15\n" +
-	"\x13ChangeTableResponse\"\xc4\x01\n" +
+	"\x13ChangeTableResponse\"\x80\x02\n" +
 	"\x11ChangeNodeRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.longshore.v1.ChangeNodeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\x06R\x05token\"E\n" +
+	" \x01(\x06R\x05token\x12%\n" +
+	"\x0emaintenance_ms\x18( \x01(\x03R\rmaintenanceMs\"Z\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x02\"9\n" +
+	"\rACTION_REMOVE\x10\x02\x12\x13\n" +
+	"\x0fACTION_MAINTAIN\x10\x03\"\x80\x01\n" +
 	"\x12ChangeNodeResponse\x12#\n" +
-	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\"t\n" +
+	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\x12$\n" +
+	"\x0eshards_at_risk\x18( \x01(\x03R\fshardsAtRisk\x12\x1f\n" +
+	"\vwaiting_for\x18) \x03(\tR\n" +
+	"waitingFor\"]\n" +
+	"\x12LimitRepairRequest\x12\"\n" +
+	"\n" +
+	"rate_limit\x18\x01 \x01(\x03H\x00R\trateLimit\x88\x01\x01\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05tokenB\r\n" +
+	"\v_rate_limit\"4\n" +
+	"\x13LimitRepairResponse\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\x01 \x01(\x03R\trateLimit\"t\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\tR\x04gone\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
@@ -3586,7 +3736,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\xc6\a\n" +
+	"\fSOURCE_PEERS\x10\x022\x9a\b\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -3600,7 +3750,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tListNodes\x12\x1e.longshore.v1.ListNodesRequest\x1a\x1f.longshore.v1.ListNodesResponse\x12R\n" +
 	"\vChangeTable\x12 .longshore.v1.ChangeTableRequest\x1a!.longshore.v1.ChangeTableResponse\x12O\n" +
 	"\n" +
-	"ChangeNode\x12\x1f.longshore.v1.ChangeNodeRequest\x1a .longshore.v1.ChangeNodeResponse\x12F\n" +
+	"ChangeNode\x12\x1f.longshore.v1.ChangeNodeRequest\x1a .longshore.v1.ChangeNodeResponse\x12R\n" +
+	"\vLimitRepair\x12 .longshore.v1.LimitRepairRequest\x1a!.longshore.v1.LimitRepairResponse\x12F\n" +
 	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12E\n" +
 	"\x06Verify\x12\x1b.longshore.v1.VerifyRequest\x1a\x1c.longshore.v1.VerifyResponse0\x01\x12C\n" +
 	"\x06Status\x12\x1b.longshore.v1.StatusRequest\x1a\x1c.longshore.v1.StatusResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
@@ -3618,7 +3769,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                // 0: longshore.v1.Preference
 	(Source)(0),                    // 1: longshore.v1.Source
@@ -3654,14 +3805,16 @@ var file_api_admin_proto_goTypes = []any{
 	(*ChangeTableResponse)(nil),    // 31: longshore.v1.ChangeTableResponse
 	(*ChangeNodeRequest)(nil),      // 32: longshore.v1.ChangeNodeRequest
 	(*ChangeNodeResponse)(nil),     // 33: longshore.v1.ChangeNodeResponse
-	(*RecoverRequest)(nil),         // 34: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 35: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),          // 36: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 37: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),          // 38: longshore.v1.VerifiedTable
-	(*StatusRequest)(nil),          // 39: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),         // 40: longshore.v1.StatusResponse
-	(*Problem)(nil),                // 41: longshore.v1.Problem
+	(*LimitRepairRequest)(nil),     // 34: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),    // 35: longshore.v1.LimitRepairResponse
+	(*RecoverRequest)(nil),         // 36: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 37: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),          // 38: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 39: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),          // 40: longshore.v1.VerifiedTable
+	(*StatusRequest)(nil),          // 41: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),         // 42: longshore.v1.StatusResponse
+	(*Problem)(nil),                // 43: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -3685,8 +3838,8 @@ var file_api_admin_proto_depIdxs = []int32{
 	29, // 18: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
 	3,  // 19: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
 	4,  // 20: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	38, // 21: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	41, // 22: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	40, // 21: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	43, // 22: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
 	29, // 23: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
 	12, // 24: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
 	12, // 25: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
@@ -3700,24 +3853,26 @@ var file_api_admin_proto_depIdxs = []int32{
 	27, // 33: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
 	30, // 34: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
 	32, // 35: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	34, // 36: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	36, // 37: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	39, // 38: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	7,  // 39: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 40: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 41: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	16, // 42: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	22, // 43: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 44: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	25, // 45: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	28, // 46: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	31, // 47: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	33, // 48: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	35, // 49: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	37, // 50: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	40, // 51: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	39, // [39:52] is the sub-list for method output_type
-	26, // [26:39] is the sub-list for method input_type
+	34, // 36: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	36, // 37: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	38, // 38: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	41, // 39: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	7,  // 40: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 41: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 42: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	16, // 43: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	22, // 44: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 45: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	25, // 46: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	28, // 47: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	31, // 48: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	33, // 49: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	35, // 50: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	37, // 51: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	39, // 52: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	42, // 53: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	40, // [40:54] is the sub-list for method output_type
+	26, // [26:40] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -3728,13 +3883,14 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
+	file_api_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

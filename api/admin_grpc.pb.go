@@ -29,6 +29,7 @@ const (
 	Admin_ListNodes_FullMethodName     = "/longshore.v1.Admin/ListNodes"
 	Admin_ChangeTable_FullMethodName   = "/longshore.v1.Admin/ChangeTable"
 	Admin_ChangeNode_FullMethodName    = "/longshore.v1.Admin/ChangeNode"
+	Admin_LimitRepair_FullMethodName   = "/longshore.v1.Admin/LimitRepair"
 	Admin_Recover_FullMethodName       = "/longshore.v1.Admin/Recover"
 	Admin_Verify_FullMethodName        = "/longshore.v1.Admin/Verify"
 	Admin_Status_FullMethodName        = "/longshore.v1.Admin/Status"
@@ -59,6 +60,8 @@ type AdminClient interface {
 	// ChangeTable returns once the change is complete.
 	ChangeTable(ctx context.Context, in *ChangeTableRequest, opts ...grpc.CallOption) (*ChangeTableResponse, error)
 	ChangeNode(ctx context.Context, in *ChangeNodeRequest, opts ...grpc.CallOption) (*ChangeNodeResponse, error)
+	// LimitRepair sets or reads the limit on copying replicas between nodes.
+	LimitRepair(ctx context.Context, in *LimitRepairRequest, opts ...grpc.CallOption) (*LimitRepairResponse, error)
 	// Recover is served by every coordinator, since it may be needed to get a leader.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyResponse], error)
@@ -192,6 +195,16 @@ func (c *adminClient) ChangeNode(ctx context.Context, in *ChangeNodeRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) LimitRepair(ctx context.Context, in *LimitRepairRequest, opts ...grpc.CallOption) (*LimitRepairResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LimitRepairResponse)
+	err := c.cc.Invoke(ctx, Admin_LimitRepair_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverResponse)
@@ -256,6 +269,8 @@ type AdminServer interface {
 	// ChangeTable returns once the change is complete.
 	ChangeTable(context.Context, *ChangeTableRequest) (*ChangeTableResponse, error)
 	ChangeNode(context.Context, *ChangeNodeRequest) (*ChangeNodeResponse, error)
+	// LimitRepair sets or reads the limit on copying replicas between nodes.
+	LimitRepair(context.Context, *LimitRepairRequest) (*LimitRepairResponse, error)
 	// Recover is served by every coordinator, since it may be needed to get a leader.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[VerifyResponse]) error
@@ -300,6 +315,9 @@ func (UnimplementedAdminServer) ChangeTable(context.Context, *ChangeTableRequest
 }
 func (UnimplementedAdminServer) ChangeNode(context.Context, *ChangeNodeRequest) (*ChangeNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeNode not implemented")
+}
+func (UnimplementedAdminServer) LimitRepair(context.Context, *LimitRepairRequest) (*LimitRepairResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LimitRepair not implemented")
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
@@ -497,6 +515,24 @@ func _Admin_ChangeNode_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_LimitRepair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LimitRepairRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).LimitRepair(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_LimitRepair_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).LimitRepair(ctx, req.(*LimitRepairRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverRequest)
 	if err := dec(in); err != nil {
@@ -582,6 +618,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeNode",
 			Handler:    _Admin_ChangeNode_Handler,
+		},
+		{
+			MethodName: "LimitRepair",
+			Handler:    _Admin_LimitRepair_Handler,
 		},
 		{
 			MethodName: "Recover",

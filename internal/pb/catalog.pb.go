@@ -372,7 +372,9 @@ type Header struct {
 	// How many renames have finished.
 	Renames uint64 `protobuf:"varint,21,opt,name=renames,proto3" json:"renames,omitempty"`
 	// The rebuild that the last leap followed.
-	LastRebuild   uint64 `protobuf:"varint,22,opt,name=last_rebuild,json=lastRebuild,proto3" json:"last_rebuild,omitempty"`
+	LastRebuild uint64 `protobuf:"varint,22,opt,name=last_rebuild,json=lastRebuild,proto3" json:"last_rebuild,omitempty"`
+	// The bytes a second that each node may receive in snapshots. Zero is no limit.
+	RepairLimit   int64 `protobuf:"varint,40,opt,name=repair_limit,json=repairLimit,proto3" json:"repair_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *Header) GetLastRebuild() uint64 {
 	return 0
 }
 
+func (x *Header) GetRepairLimit() int64 {
+	if x != nil {
+		return x.RepairLimit
+	}
+	return 0
+}
+
 // Answer records that an operator's command was applied or refused.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -629,15 +638,17 @@ func (x *Refusal) GetMessage() string {
 }
 
 type NodeRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	Disk          uint64                 `protobuf:"fixed64,4,opt,name=disk,proto3" json:"disk,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	State         NodeRecord_State       `protobuf:"varint,6,opt,name=state,proto3,enum=longshore.internal.NodeRecord_State" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address     string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone        string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Disk        uint64                 `protobuf:"fixed64,4,opt,name=disk,proto3" json:"disk,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	State       NodeRecord_State       `protobuf:"varint,6,opt,name=state,proto3,enum=longshore.internal.NodeRecord_State" json:"state,omitempty"`
+	// Until this Unix time, the node keeps the replicas that serve even if it is away.
+	MaintenanceUntilMs int64 `protobuf:"varint,40,opt,name=maintenance_until_ms,json=maintenanceUntilMs,proto3" json:"maintenance_until_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -710,6 +721,13 @@ func (x *NodeRecord) GetState() NodeRecord_State {
 		return x.State
 	}
 	return NodeRecord_ACTIVE
+}
+
+func (x *NodeRecord) GetMaintenanceUntilMs() int64 {
+	if x != nil {
+		return x.MaintenanceUntilMs
+	}
+	return 0
 }
 
 type TableRecord struct {
@@ -1440,6 +1458,8 @@ type Command struct {
 	//	*Command_Exempt
 	//	*Command_Prioritize
 	//	*Command_AllowEmergency
+	//	*Command_Maintain
+	//	*Command_LimitRepair
 	//	*Command_Move
 	//	*Command_Lead
 	//	*Command_Settle
@@ -1659,6 +1679,24 @@ func (x *Command) GetAllowEmergency() uint64 {
 	return 0
 }
 
+func (x *Command) GetMaintain() *Maintain {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Maintain); ok {
+			return x.Maintain
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLimitRepair() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LimitRepair); ok {
+			return x.LimitRepair
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetMove() *Move {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Move); ok {
@@ -1873,6 +1911,14 @@ type Command_AllowEmergency struct {
 	AllowEmergency uint64 `protobuf:"varint,80,opt,name=allow_emergency,json=allowEmergency,proto3,oneof"`
 }
 
+type Command_Maintain struct {
+	Maintain *Maintain `protobuf:"bytes,81,opt,name=maintain,proto3,oneof"`
+}
+
+type Command_LimitRepair struct {
+	LimitRepair int64 `protobuf:"varint,82,opt,name=limit_repair,json=limitRepair,proto3,oneof"`
+}
+
 type Command_Move struct {
 	Move *Move `protobuf:"bytes,30,opt,name=move,proto3,oneof"`
 }
@@ -1969,6 +2015,10 @@ func (*Command_Exempt) isCommand_Kind() {}
 func (*Command_Prioritize) isCommand_Kind() {}
 
 func (*Command_AllowEmergency) isCommand_Kind() {}
+
+func (*Command_Maintain) isCommand_Kind() {}
+
+func (*Command_LimitRepair) isCommand_Kind() {}
 
 func (*Command_Move) isCommand_Kind() {}
 
@@ -2158,6 +2208,58 @@ func (x *SetNodeState) GetState() NodeRecord_State {
 	return NodeRecord_ACTIVE
 }
 
+type Maintain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Maintain) Reset() {
+	*x = Maintain{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Maintain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Maintain) ProtoMessage() {}
+
+func (x *Maintain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Maintain.ProtoReflect.Descriptor instead.
+func (*Maintain) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Maintain) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Maintain) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 type OpenJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *JobRecord             `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -2169,7 +2271,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2283,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2296,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -2223,7 +2325,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2337,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2350,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -2283,7 +2385,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2397,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2410,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -2347,7 +2449,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2461,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2474,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -2432,7 +2534,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2546,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2559,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -2507,7 +2609,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2621,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2634,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -2566,7 +2668,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2680,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2693,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
@@ -2612,7 +2714,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2726,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2739,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -2666,7 +2768,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2780,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2793,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -2727,7 +2829,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2841,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2854,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -2793,7 +2895,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2907,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2920,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -2845,7 +2947,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2959,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2972,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -2903,7 +3005,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3017,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3030,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -2978,7 +3080,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3092,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3105,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -3039,7 +3141,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3153,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3166,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -3092,7 +3194,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3206,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3219,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -3144,7 +3246,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3258,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3271,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -3198,7 +3300,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3312,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3325,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -3259,7 +3361,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3373,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3386,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -3325,7 +3427,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3439,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3452,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -3378,7 +3480,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3492,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3505,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -3434,7 +3536,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03end\x12J\n" +
 	"\x0fabandoned_table\x18\n" +
 	" \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x0eabandonedTableB\x06\n" +
-	"\x04kind\"\xd7\x03\n" +
+	"\x04kind\"\xfa\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -3454,7 +3556,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04leap\x18\v \x01(\x04R\x04leap\x12-\n" +
 	"\x12forgotten_revision\x18\x14 \x01(\x04R\x11forgottenRevision\x12\x18\n" +
 	"\arenames\x18\x15 \x01(\x04R\arenames\x12!\n" +
-	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\"\x87\x01\n" +
+	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\x12!\n" +
+	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\"\x87\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1a\n" +
@@ -3462,7 +3565,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x1b.longshore.internal.RefusalR\arefusal\"Q\n" +
 	"\aRefusal\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xed\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x9f\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3470,7 +3573,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04disk\x18\x04 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12:\n" +
-	"\x05state\x18\x06 \x01(\x0e2$.longshore.internal.NodeRecord.StateR\x05state\"+\n" +
+	"\x05state\x18\x06 \x01(\x0e2$.longshore.internal.NodeRecord.StateR\x05state\x120\n" +
+	"\x14maintenance_until_ms\x18( \x01(\x03R\x12maintenanceUntilMs\"+\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -3574,7 +3678,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\x06R\x05token\"\xd2\x0e\n" +
+	" \x01(\x06R\x05token\"\xb3\x0f\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -3600,7 +3704,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"prioritize\x18\x15 \x01(\v2\x1e.longshore.internal.PrioritizeH\x00R\n" +
 	"prioritize\x12)\n" +
-	"\x0fallow_emergency\x18P \x01(\x04H\x00R\x0eallowEmergency\x12.\n" +
+	"\x0fallow_emergency\x18P \x01(\x04H\x00R\x0eallowEmergency\x12:\n" +
+	"\bmaintain\x18Q \x01(\v2\x1c.longshore.internal.MaintainH\x00R\bmaintain\x12#\n" +
+	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12.\n" +
 	"\x04move\x18\x1e \x01(\v2\x18.longshore.internal.MoveH\x00R\x04move\x12.\n" +
 	"\x04lead\x18\x1f \x01(\v2\x18.longshore.internal.LeadH\x00R\x04lead\x124\n" +
 	"\x06settle\x18  \x01(\v2\x1a.longshore.internal.SettleH\x00R\x06settle\x12A\n" +
@@ -3630,7 +3736,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"^\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
-	"\x05state\x18\x02 \x01(\x0e2$.longshore.internal.NodeRecord.StateR\x05state\"a\n" +
+	"\x05state\x18\x02 \x01(\x0e2$.longshore.internal.NodeRecord.StateR\x05state\"9\n" +
+	"\bMaintain\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"a\n" +
 	"\aOpenJob\x12/\n" +
 	"\x03job\x18\x01 \x01(\v2\x1d.longshore.internal.JobRecordR\x03job\x12%\n" +
 	"\x0enames_revision\x18\x02 \x01(\x04R\rnamesRevision\"r\n" +
@@ -3738,7 +3847,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -3756,128 +3865,130 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*ShardAt)(nil),                   // 13: longshore.internal.ShardAt
 	(*SetEnd)(nil),                    // 14: longshore.internal.SetEnd
 	(*SetNodeState)(nil),              // 15: longshore.internal.SetNodeState
-	(*OpenJob)(nil),                   // 16: longshore.internal.OpenJob
-	(*AddTables)(nil),                 // 17: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 18: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 19: longshore.internal.NewShard
-	(*Seal)(nil),                      // 20: longshore.internal.Seal
-	(*Exclude)(nil),                   // 21: longshore.internal.Exclude
-	(*Publish)(nil),                   // 22: longshore.internal.Publish
-	(*Rebuild)(nil),                   // 23: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 24: longshore.internal.Retry
-	(*ControlJob)(nil),                // 25: longshore.internal.ControlJob
-	(*FinishJob)(nil),                 // 26: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 27: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 28: longshore.internal.Prioritize
-	(*Move)(nil),                      // 29: longshore.internal.Move
-	(*Abandon)(nil),                   // 30: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 31: longshore.internal.Salvage
-	(*Lead)(nil),                      // 32: longshore.internal.Lead
-	(*Settle)(nil),                    // 33: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 34: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 35: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 36: longshore.internal.ChangeTable
-	nil,                               // 37: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 38: longshore.internal.Shard
-	(api.Reason)(0),                   // 39: longshore.v1.Reason
-	(api.Preference)(0),               // 40: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 41: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 42: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 43: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 44: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 45: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 46: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 47: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 48: longshore.v1.Balance
-	(*StepBackup)(nil),                // 49: longshore.internal.StepBackup
-	(*Content)(nil),                   // 50: longshore.internal.Content
-	(*Replica)(nil),                   // 51: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 52: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 53: longshore.v1.ChangeTableRequest
+	(*Maintain)(nil),                  // 16: longshore.internal.Maintain
+	(*OpenJob)(nil),                   // 17: longshore.internal.OpenJob
+	(*AddTables)(nil),                 // 18: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 19: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 20: longshore.internal.NewShard
+	(*Seal)(nil),                      // 21: longshore.internal.Seal
+	(*Exclude)(nil),                   // 22: longshore.internal.Exclude
+	(*Publish)(nil),                   // 23: longshore.internal.Publish
+	(*Rebuild)(nil),                   // 24: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 25: longshore.internal.Retry
+	(*ControlJob)(nil),                // 26: longshore.internal.ControlJob
+	(*FinishJob)(nil),                 // 27: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 28: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 29: longshore.internal.Prioritize
+	(*Move)(nil),                      // 30: longshore.internal.Move
+	(*Abandon)(nil),                   // 31: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 32: longshore.internal.Salvage
+	(*Lead)(nil),                      // 33: longshore.internal.Lead
+	(*Settle)(nil),                    // 34: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 35: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 36: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 37: longshore.internal.ChangeTable
+	nil,                               // 38: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 39: longshore.internal.Shard
+	(api.Reason)(0),                   // 40: longshore.v1.Reason
+	(api.Preference)(0),               // 41: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 42: longshore.v1.RestoreRequest
+	(*Totals)(nil),                    // 43: longshore.internal.Totals
+	(*api.Traffic)(nil),               // 44: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 45: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 46: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 47: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 48: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 49: longshore.v1.Balance
+	(*StepBackup)(nil),                // 50: longshore.internal.StepBackup
+	(*Content)(nil),                   // 51: longshore.internal.Content
+	(*Replica)(nil),                   // 52: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 53: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 54: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	7,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	9,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	8,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	38, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	39, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	8,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	5,  // 6: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
 	6,  // 7: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	39, // 8: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	40, // 8: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,  // 9: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
 	1,  // 10: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
 	2,  // 11: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	40, // 12: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	41, // 13: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	42, // 14: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	43, // 15: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	41, // 12: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	42, // 13: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	43, // 14: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	44, // 15: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
 	10, // 16: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	44, // 17: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	45, // 18: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	46, // 19: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	47, // 20: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	43, // 21: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	48, // 22: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	45, // 17: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	46, // 18: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	47, // 19: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	48, // 20: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	44, // 21: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	49, // 22: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
 	12, // 23: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
 	7,  // 24: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
 	15, // 25: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16, // 26: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	17, // 27: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	18, // 28: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	20, // 29: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	21, // 30: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	22, // 31: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	23, // 32: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	24, // 33: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	25, // 34: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	26, // 35: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	27, // 36: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	28, // 37: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	29, // 38: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	32, // 39: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	33, // 40: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	34, // 41: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	35, // 42: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	13, // 43: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	13, // 44: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	13, // 45: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	30, // 46: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	14, // 47: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	31, // 48: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	36, // 49: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	6,  // 50: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	9,  // 51: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	49, // 52: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	13, // 53: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 54: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	9,  // 55: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	8,  // 56: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	19, // 57: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	50, // 58: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	51, // 59: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	42, // 60: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	43, // 61: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	37, // 62: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	13, // 63: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	13, // 64: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	52, // 65: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	40, // 66: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	10, // 67: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	45, // 68: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	13, // 69: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	13, // 70: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	13, // 71: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	13, // 72: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	13, // 73: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	13, // 74: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	13, // 75: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	53, // 76: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	17, // 26: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	18, // 27: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	19, // 28: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	21, // 29: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	22, // 30: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	23, // 31: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	24, // 32: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	25, // 33: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	26, // 34: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	27, // 35: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	28, // 36: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	29, // 37: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	16, // 38: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	30, // 39: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	33, // 40: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	34, // 41: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	35, // 42: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	36, // 43: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	13, // 44: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	13, // 45: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	13, // 46: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	31, // 47: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	14, // 48: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	32, // 49: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	37, // 50: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	6,  // 51: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	9,  // 52: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	50, // 53: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	13, // 54: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 55: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	9,  // 56: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	8,  // 57: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	20, // 58: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	51, // 59: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	52, // 60: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	43, // 61: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	44, // 62: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	38, // 63: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	13, // 64: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	13, // 65: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	53, // 66: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	41, // 67: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	10, // 68: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	46, // 69: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	13, // 70: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	13, // 71: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	13, // 72: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	13, // 73: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	13, // 74: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	13, // 75: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	13, // 76: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	54, // 77: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -3915,6 +4026,8 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Exempt)(nil),
 		(*Command_Prioritize)(nil),
 		(*Command_AllowEmergency)(nil),
+		(*Command_Maintain)(nil),
+		(*Command_LimitRepair)(nil),
 		(*Command_Move)(nil),
 		(*Command_Lead)(nil),
 		(*Command_Settle)(nil),
@@ -3937,7 +4050,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1065,7 +1065,9 @@ type Orders struct {
 	// All the cuts that backups need at this revision.
 	Cuts []uint64 `protobuf:"fixed64,20,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
 	// Sent first, and again when they change.
-	Witnesses     *Witnesses `protobuf:"bytes,60,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses *Witnesses `protobuf:"bytes,60,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The bytes a second that the node may receive in snapshots, at this revision. Zero is no limit.
+	RepairLimit   int64 `protobuf:"varint,40,opt,name=repair_limit,json=repairLimit,proto3" json:"repair_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1170,13 @@ func (x *Orders) GetWitnesses() *Witnesses {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Orders) GetRepairLimit() int64 {
+	if x != nil {
+		return x.RepairLimit
+	}
+	return 0
 }
 
 // Witnesses tells a node which nodes may witness its disk.
@@ -2223,7 +2232,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06\"\x90\x03\n" +
+	"\aCLIENTS\x10\x06\"\xb3\x03\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -2235,7 +2244,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"ended_jobs\x18\a \x03(\x04R\tendedJobs\x121\n" +
 	"\x06probes\x18\b \x03(\v2\x19.longshore.internal.ProbeR\x06probes\x12\x12\n" +
 	"\x04cuts\x18\x14 \x03(\x06R\x04cuts\x12;\n" +
-	"\twitnesses\x18< \x01(\v2\x1d.longshore.internal.WitnessesR\twitnesses\"Y\n" +
+	"\twitnesses\x18< \x01(\v2\x1d.longshore.internal.WitnessesR\twitnesses\x12!\n" +
+	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\"Y\n" +
 	"\tWitnesses\x128\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.longshore.internal.PeerR\n" +

@@ -148,7 +148,9 @@ type Frame struct {
 	// The sender dropped some envelopes since its last frame.
 	Lost bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The next part of a stream of Envelopes, each after its length as a varint.
-	Data          []byte `protobuf:"bytes,8,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,8,opt,name=data,proto3" json:"data,omitempty"`
+	// The sender is about to stop. It takes no leadership, and is gone once this link ends.
+	Stopping      bool `protobuf:"varint,30,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *Frame) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Frame) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 // Envelope is a message between two replicas of a group.
@@ -1218,7 +1227,7 @@ var File_internal_replication_wire_wire_proto protoreflect.FileDescriptor
 const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"$internal/replication/wire/wire.proto\x12\x17longshore.internal.raft\"\t\n" +
-	"\aLinkEnd\"\xfb\x01\n" +
+	"\aLinkEnd\"\x97\x02\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
@@ -1230,7 +1239,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
-	"\x04data\x18\b \x01(\fR\x04data\"\xf7\x04\n" +
+	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
+	"\bstopping\x18\x1e \x01(\bR\bstopping\"\xf7\x04\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
