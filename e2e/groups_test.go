@@ -77,6 +77,9 @@ func TestRanksAreShownAndTakenBack(t *testing.T) {
 	if got := ranks(); got != "[{[tenant3/* tenant0/orders]} {[tenant1/*]}]" {
 		t.Errorf("the ranks are %s", got)
 	}
+	o.start("job", "first", "j", "\xff").exits(2).says("UTF-8")
+	o.run("job", "cancel", "j")
+	o.fail("job", "first", "j", "tenant1/*", "--undo").says("has ended")
 }
 
 func TestAHiddenTableSaysWhenItShouldOpen(t *testing.T) {

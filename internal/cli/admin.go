@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/parallel"
@@ -104,8 +105,11 @@ func await[Request, Reply any](ctx context.Context, a *admin, call method[Reques
 // change is await for a call that changes something. Only the cluster's own refusal shows that nothing
 // happened. After any other failure the error says that the outcome is unknown, and ends with check,
 // which tells the user how to find out.
-func change[Request, Reply any](ctx context.Context, a *admin, call method[Request, Reply], request Request, check string) (Reply, error) {
+func change[Request proto.Message, Reply any](ctx context.Context, a *admin, call method[Request, Reply], request Request, check string) (Reply, error) {
 	var none Reply
+	if _, err := proto.Marshal(request); err != nil {
+		return none, usagef("names, patterns and ids must be valid UTF-8")
+	}
 	if err := a.reach(ctx); err != nil {
 		return none, err
 	}

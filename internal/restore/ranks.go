@@ -50,6 +50,9 @@ func First(v *health.View, job *pb.JobRecord, patterns []string) (*pb.Command, e
 
 // UndoFirst returns the command that takes back the priority of each of the patterns.
 func UndoFirst(v *health.View, job *pb.JobRecord, patterns []string) (*pb.Command, error) {
+	if job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED {
+		return nil, fmt.Errorf("job %s has ended", job.Id)
+	}
 	ranks := Ranks(job)
 	for _, pattern := range patterns {
 		if !slices.ContainsFunc(ranks, func(r *api.Rank) bool { return slices.Contains(r.Patterns, pattern) }) {
