@@ -13,7 +13,9 @@ func TestADryRunFailsForAMissingFile(t *testing.T) {
 }
 
 func TestAJobKeepsItsPreference(t *testing.T) {
-	type preferring struct{ Prefer string }
+	type preferring struct {
+		Prefer string `json:"prefer"`
+	}
 	o := newOperator(t)
 	s := o.generate("b", small)
 	o.up(3)

@@ -24,7 +24,9 @@ func (j *job) class() budget.Class {
 
 // mayReceive reports whether the disk and the link have room for more of a job's bytes.
 func (l *Loader) mayReceive(j *job, now time.Time) bool {
-	if l.Engine.Budget().Backlogged() {
+	// Small files need a backlog to cover the store's latency. Large ones that already keep the disk busy do
+	// not, and each further one would only make them all finish later.
+	if disk := l.Engine.Budget(); disk.Backlogged() || l.window.Streams()+len(j.copies) > 1 && disk.Busy() {
 		l.pokeAt(now, now.Add(tickEvery/4))
 		return false
 	}

@@ -70,6 +70,9 @@ type Window struct {
 // Rate returns the bytes a second that arrive when there is enough to fetch.
 func (w *Window) Rate() float64 { return w.rate }
 
+// Streams returns the number of large requests between Take and Give.
+func (w *Window) Streams() int { return w.large }
+
 // InFlight returns the number of requests between Take and Give.
 func (w *Window) InFlight() int { return w.requests }
 
