@@ -101,7 +101,7 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 	pause := firstPause
 	for tries := 1; ; tries++ {
 		a := &attempt{leader: l, addr: l.Address()}
-		a.ctx, a.end = l.pool.Watch(ctx, a.addr)
+		a.ctx, a.end = l.pool.link(a.addr).watch(ctx, tries == 1)
 		err := try(a)
 		if err == nil {
 			return a, nil

@@ -28,12 +28,17 @@ const (
 // The silent connection is then replaced, as soon as a new one can be made.
 // Call cancel when the calls are over.
 func (p *Pool) Watch(ctx context.Context, addr string) (_ context.Context, cancel context.CancelFunc) {
-	l := p.link(addr)
+	return p.link(addr).watch(ctx, false)
+}
+
+// watch is Watch. If hasty, it also gives up after one tick unless a connection has been made by
+// then, which suits a caller that has other addresses to try. The dial goes on.
+func (l *link) watch(ctx context.Context, hasty bool) (context.Context, context.CancelFunc) {
 	ctx, cancelCause := context.WithCancelCause(ctx)
 	// Most calls end within a tick, and never cost a goroutine.
 	reads := l.reads.Load()
 	start := time.AfterFunc(watchTick, func() {
-		if l.fallsSilent(ctx, reads) {
+		if hasty && !l.connected() || l.fallsSilent(ctx, reads) {
 			cancelCause(ErrSilent)
 		}
 	})
@@ -41,6 +46,12 @@ func (p *Pool) Watch(ctx context.Context, addr string) (_ context.Context, cance
 		start.Stop()
 		cancelCause(nil)
 	}
+}
+
+func (l *link) connected() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.conns) > 0
 }
 
 // fallsSilent blocks until the peer is silent, or ctx ends. reads is the count of one tick ago.
