@@ -149,7 +149,7 @@ func (l *link) repair() {
 		}
 		// Tests overlap. Most are short, so that a path is found soon after it heals, and every
 		// second, fourth or eighth lasts that much longer, so that a slow one is found too.
-		go l.checkDirect(ctx, checkPatience.After(bits.TrailingZeros(uint(try))))
+		go func() { _ = l.checkDirect(ctx, checkPatience.After(bits.TrailingZeros(uint(try)))) }()
 		pause := checkPauses.After(try - 1)
 		if relayed {
 			pause = recheckRelayed
