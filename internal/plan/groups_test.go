@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -58,5 +59,23 @@ func TestGroupsAreOrderedByRankAndThenBySize(t *testing.T) {
 	}
 	if got := fmt.Sprint(m.split(Options{}).Order); got != "[6 5 4 2 3 0 1]" {
 		t.Errorf("the order is %s", got)
+	}
+}
+
+// Most tenants are small, and each opens only with its whole shard.
+func TestTheShardsOfTheSmallestGroupsAreSmall(t *testing.T) {
+	const nodes = 30
+	m := new(model)
+	for i := range 2000 {
+		m.add(false, 2, slices.Repeat([]int64{50e6 / int64(i+1)}, 50)...)
+		m.tables[i].Grouped, m.tables[i].Group = true, fmt.Sprint(i)
+	}
+	split := m.split(Options{Nodes: nodes})
+	var before int64
+	for _, shard := range split.Shards {
+		if most := 2 * max(leastFirstSize, before/nodes); shard.Stored > most && shard.Tables > 1 || shard.Small() {
+			t.Fatalf("a shard of %d bytes follows %d", shard.Stored, before)
+		}
+		before += shard.Stored
 	}
 }

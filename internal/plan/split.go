@@ -167,9 +167,9 @@ func (s *Splitter) Finish() Split {
 	s.appendCut(&split, class[firstCut])
 	if s.enough(sum(class[firstWhole])) && s.enough(sum(class[laterWhole])) {
 		split.appendWhole(class[firstWhole], s.first)
-		split.appendWhole(class[laterWhole], s.limits)
+		s.appendGrowing(&split, class[laterWhole])
 	} else {
-		split.appendWhole(slices.Concat(class[firstWhole], class[laterWhole]), s.limits)
+		s.appendGrowing(&split, slices.Concat(class[firstWhole], class[laterWhole]))
 	}
 	s.appendCut(&split, class[laterCut])
 	split.Shards = mergeToEvenCount(split.Shards, s.nodes, s.bound)
