@@ -68,7 +68,7 @@ Scenarios:` + catalogue.String(),
 		var failures error
 		for _, s := range scenarios {
 			env.logf("Running %s with --seed %d.", s.Name, options.Seed)
-			lines := &progressLines{out: env.stderr}
+			lines := &progressLines{out: env.stderr, warned: warned{}}
 			options.Progress = func(job *api.Job) { lines.show(job, false, time.Now()) }
 			result, err := bench.Run(command.Context(), s, options)
 			if err != nil {

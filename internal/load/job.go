@@ -183,7 +183,7 @@ func (j *job) outageUntil() time.Time {
 
 // storeError says why the node cannot read the store, if peers make up for that.
 func (j *job) storeError(now time.Time) string {
-	if len(j.fetching) > 0 && j.failures.lasts(now) && j.fetching[0].supplied() {
+	if len(j.fetching) > 0 && j.failures.lasts(now) && j.fetching[0].supplied() && !errors.Is(j.failures.last, objstore.ErrThrottled) {
 		return strings.ToValidUTF8(j.failures.last.Error(), "?")
 	}
 	return ""
