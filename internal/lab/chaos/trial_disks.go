@@ -29,6 +29,8 @@ const (
 	frozenTime = 12 * time.Second
 
 	rotBytes = 16 << 10
+	// quietTime is how long after the last write a node may still read a shard in order to measure it.
+	quietTime = 12 * time.Second
 	// rotTime covers the background check's rest of a minute, its next pass and the repair.
 	rotTime = 2 * time.Minute
 )
@@ -101,6 +103,7 @@ func (n *nemesis) rotUnreadFile(ctx context.Context, _ *rand.Rand, w *workload.W
 	if err := errors.Join(w.RestoreLate(ctx), w.Settle(ctx)); err != nil {
 		return err
 	}
+	parallel.Sleep(ctx, quietTime)
 	name := n.running(local.Node)[n.victim%zones]
 	path, size := newestPack(n.DataDir(name))
 	n.excuse(corrupt, []string{name})
