@@ -1,0 +1,63 @@
+#!/usr/bin/env bash
+# Checks the models with Spin, which needs a C compiler.
+#   check.sh          the small cases, which CI runs
+#   check.sh large    the large ones too
+set -euo pipefail
+models=$(cd "$(dirname "$0")" && pwd)
+
+# Each line has the expected result, a model, and its options.
+small='
+holds group -DHEAR_EVERYONE
+fails group -DHEAR_EVERYONE -DSERVES
+holds group -DENTRIES=2 -DSERVES -DLOG_ONLY
+holds group -DENTRIES=2 -DSERVES -DLOG_ONLY -DGROUP_WITNESSES
+holds group -DMOVE -DLOG_ONLY -DVICTIM=3
+fails group -DNO_GATE
+fails group -DNO_VOTE_GATE
+fails group -DOWN_PROMISE_IS_FIRM
+fails group -DTERMS=3 -DREPEAT_VOTE
+fails group -DNO_PROOF
+fails group -DANY_RUN_CERTIFIES
+fails group -DSERVES -DLOG_ONLY -DLOG_ONLY_NEVER_LEADS
+holds witnesses -DSERVES
+fails witnesses -DANY_THREE
+fails witnesses -DTWO_WITNESSES
+fails witnesses -DSURE_OF_ANY_STAMP
+'
+large='
+holds witnesses -DSERVES -DRUNS=2
+holds group -DTERMS=3 -DHEAR_EVERYONE
+holds group -DTERMS=3 -DSERVES -DLOG_ONLY
+holds group -DTERMS=3 -DSERVES -DLOG_ONLY -DGROUP_WITNESSES
+holds group -DMOVE -DLOG_ONLY
+holds group -DMOVE -DLOG_ONLY -DGROUP_WITNESSES
+holds group -DENTRIES=2 -DMOVE -DLOG_ONLY
+holds group -DENTRIES=2 -DMOVE -DLOG_ONLY -DGROUP_WITNESSES
+'
+
+work=$(mktemp -d)
+trap 'rm -r "$work"' EXIT
+cd "$work"
+cases=$small status=0
+if [[ ${1:-} == large ]]; then
+  cases+=$large
+fi
+while read -r -a words; do
+  ((${#words[@]} > 0)) || continue
+  spin "${words[@]:2}" -a "$models/${words[1]}.pml"
+  cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
+  ./pan -E -w25 -m5000000 >report
+  result=unfinished
+  if grep -q 'assertion violated' report; then
+    result=fails
+  elif grep -q 'errors: 0' report && ! grep -qE 'not completed|too small' report; then
+    result=holds
+  fi
+  printf '%-10s %11s states  %s\n' "$result" "$(awk '/states, stored/ {print $1}' report)" "${words[*]:1}"
+  if [[ $result != "${words[0]}" ]]; then
+    printf 'Expected: %s\n' "${words[0]}"
+    head -5 report
+    status=1
+  fi
+done <<<"$cases"
+exit $status
