@@ -38,6 +38,9 @@ func (r *replica) applyMove(entry *raftpb.Entry) {
 	}
 	change, roster := decodeMove(entry)
 	r.node.ApplyConfChange(raftChange(change, r.roster(), roster))
+	if l := r.leadership; l != nil && change.GetType() == raftpb.ConfChangeRemoveNode {
+		l.removal = &removal{index: entry.GetIndex(), settled: r.settled()}
+	}
 	r.log.record.Roster, r.log.record.RosterIndex = roster, entry.GetIndex()
 	options := pebble.Sync
 	if _, skips := r.machine.(Checkpointer); !skips && change.GetType() == raftpb.ConfChangeUpdateNode {

@@ -46,8 +46,8 @@
 //
 // A disk may have been rolled back while its process was down, taking votes and
 // acknowledgements with it. So a voter that may have run before stays silent until
-// it has had a Want and every witness has told it its term and log position. The
-// witnesses are the hosts in the member list with the highest Gen, minus
+// it has had a Want and the other members' hosts have told it their terms and log
+// positions. Those are the hosts in the member list with the highest Gen, minus
 // Want.Gone. It then casts no vote in the highest term it heard, votes only for
 // candidates whose logs reach the best position it heard, and campaigns only
 // once its own log does. A replica that lacks what its leader knows it
@@ -56,7 +56,26 @@
 //
 // A replica that stopped while installing a snapshot reopens empty, and waits for
 // another. It keeps that snapshot's position, as its answer and as the least that
-// it votes for.
+// it votes for. It tells the others that the position is committed.
+//
+// # Witnesses
+//
+// Waiting for every member would let one absent machine stop a group. So a host
+// whose disk is proven not to be old waits only for the members that are live.
+//
+// A host proves its disk with stamps. A stamp is a counter that the host syncs to its
+// own disk and then to three of five other hosts, its witnesses. After a restart the
+// disk is proven if the witnesses hold no stamp that it lacks. That takes answers
+// from four, or from three that have heard from the host since they last started.
+//
+// A commit or an election must therefore survive an old disk that is proven. It needs
+// the promises of all three voters, or of two whose hosts have since had a stamp
+// witnessed. While every member is present, no witness is asked.
+//
+// The owner calls Host.SetCandidates, from which the host chooses its witnesses, and
+// Host.Repaired once all its replicas have recovered. A host with too few candidates
+// has no witnesses: its promises count at once, and after a restart it waits for
+// every member. The folder model has the rule in Promela.
 //
 // # Idle groups
 //

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // An environment is everything nondeterministic that a Host uses, apart from its disk: the clock,
@@ -24,6 +26,8 @@ type environment interface {
 	link(p *peer)
 	// transfer sends a snapshot of the leader g to a member in the background, and then calls done.
 	transfer(ctx context.Context, g *Group, l *leadership, to uint64, done func(error))
+	// note calls a witness in the background, and then calls done.
+	note(address string, request *wire.NoteRequest, done func(*wire.NoteReply, error))
 }
 
 // system is the environment of a real process.
@@ -49,6 +53,19 @@ func (s *system) transfer(ctx context.Context, g *Group, l *leadership, to uint6
 		}
 		done(err)
 	})
+}
+
+func (s *system) note(address string, request *wire.NoteRequest, done func(*wire.NoteReply, error)) {
+	h := s.host
+	if !h.enter() {
+		return
+	}
+	go func() {
+		defer h.running.Done()
+		ctx, cancel := context.WithTimeout(h.ctx, h.span(callBeats))
+		defer cancel()
+		done(wire.NewRaftClient(h.config.Pool.Conn(address)).Note(ctx, request))
+	}()
 }
 
 // A disk is the ordered store that holds the logs. Batches become durable in the order in which

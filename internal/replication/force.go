@@ -35,7 +35,12 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 		return Member{}, fmt.Errorf("group %d is already at gen %d; give a higher one", group, best.record.Roster.Gen)
 	}
 	self := best.makeSoleMember(gen)
-	return self, catch(func() { commit(pebbleDisk{db}, pebble.Sync, best.putRecord) })
+	return self, catch(func() {
+		commit(pebbleDisk{db}, pebble.Sync, func(b *pebble.Batch) {
+			best.putRecord(b)
+			must(b.Delete([]byte(stampKey), nil)) // its witnesses may be lost too, so it chooses afresh
+		})
+	})
 }
 
 // whole reports whether the log belongs to a member that has data.

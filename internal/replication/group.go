@@ -33,12 +33,12 @@ type Group struct {
 	mail     mail
 	read     *read // the batch that new reads join
 	status   Status
-	witness  witness
+	summary  logSummary
 }
 
-// witness is what a replica tells those that recover. It is published before any
+// A logSummary is what a replica tells those that recover. It is published before any
 // message that depends on it is sent.
-type witness struct {
+type logSummary struct {
 	term   uint64
 	end    position
 	roster *wire.Roster
@@ -47,7 +47,7 @@ type witness struct {
 func newGroup(h *Host, l *raftLog) *Group {
 	g := &Group{name: l.name, host: h}
 	g.replica = newReplica(g, l)
-	g.witness = g.replica.witness()
+	g.summary = g.replica.summary()
 	return g
 }
 
@@ -231,15 +231,15 @@ func (g *Group) stop() {
 func (g *Group) answer() *wire.Answer {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	w := g.witness
+	w := g.summary
 	return &wire.Answer{Term: w.term, LogTerm: w.end.term, LogIndex: w.end.index, Roster: w.roster}
 }
 
 // publish replaces what other goroutines see, and tells the owner of any news.
-func (g *Group) publish(status Status, w witness) {
+func (g *Group) publish(status Status, w logSummary) {
 	g.mu.Lock()
 	old := g.status
-	g.status, g.witness = status, w
+	g.status, g.summary = status, w
 	g.mu.Unlock()
 	same := old.Phase == status.Phase && old.Leader == status.Leader && old.Leading == status.Leading &&
 		old.Term == status.Term && old.Gen == status.Gen && old.Settled == status.Settled &&

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,10 @@ const (
 type Config struct {
 	// Name is this process's name, as it appears in Member.Node.
 	Name string
-	// DB holds the logs, under keys that start with 'r'. It needs its WAL.
+	// DiskName names this host's disk to its witnesses, which may serve hosts of another kind with
+	// the same Name. It defaults to Name.
+	DiskName string
+	// DB holds the logs, under keys that start with 'r', and stamps, under 'w'. It needs its WAL.
 	DB     *pebble.DB
 	Server *rpc.Server
 	Pool   *rpc.Pool
@@ -37,7 +41,7 @@ type Config struct {
 	// again whenever a connection fails.
 	Resolve func(node string) string
 	// Address, if set, is told to the hosts that this one links to. One that has lost its disk may
-	// share no group with this one, and so not know it, and must still answer as a witness.
+	// share no group with this one, and so not know it, and must still answer its questions.
 	Address string
 	// SyncData makes durable all that machines have applied or installed. It is
 	// called concurrently, and may be nil if they are all Checkpointers.
@@ -69,6 +73,9 @@ type Host struct {
 	sendSlots, receiveSlots   chan struct{}
 	checkpoints               checkpoints
 	keptLog                   int64 // see the constant
+
+	stamps    stamps
+	witnessed sync.Map // a *witnessedDisk for each name
 
 	beats           atomic.Int64
 	writes, applies waits
@@ -104,6 +111,7 @@ func Open(config Config) (*Host, error) {
 // newHost reads the stored replicas, and starts nothing.
 func newHost(config Config, env environment, d disk) (*Host, error) {
 	config.Beat = cmp.Or(config.Beat, defaultBeat)
+	config.DiskName = cmp.Or(config.DiskName, config.Name)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	if config.SyncData == nil {
 		config.SyncData = func() error { return nil }
@@ -120,6 +128,9 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 	logs, err := readLogs(d, &h.cache)
 	if err != nil {
 		return nil, fmt.Errorf("read the Raft logs: %w", err)
+	}
+	if err := h.stamps.open(h); err != nil {
+		return nil, fmt.Errorf("read the disk's stamps: %w", err)
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.writes.began, h.applies.began = map[int64]int{}, map[int64]int{}
@@ -217,6 +228,12 @@ func without(groups []*Group, g *Group) []*Group {
 	return slices.DeleteFunc(slices.Clone(groups), func(other *Group) bool { return other == g })
 }
 
+func (h *Host) replicas() []*Group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return slices.Concat(slices.Collect(maps.Values(h.groups))...)
+}
+
 func (h *Host) replicasOf(group uint64) []*Group {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
@@ -260,6 +277,10 @@ func (h *Host) deliver(from *peer, e *wire.Envelope) {
 		from.send(&wire.Envelope{Kind: wire.Envelope_ANSWER, Group: e.Group, To: e.From, Run: e.Run, Answer: answer})
 		return
 	}
+	if e.Kind == wire.Envelope_CERTIFY {
+		h.stamps.certify(certification{from.node, name{e.Group, e.From}}, e.Stamp)
+		return
+	}
 	if g := h.find(name{e.Group, e.To}); g == nil || !g.receive(letter{from, e}) {
 		from.turnAway(e)
 	}
@@ -269,11 +290,8 @@ func (h *Host) deliver(from *peer, e *wire.Envelope) {
 func (h *Host) Close() {
 	h.mu.Lock()
 	h.cancel()
-	var groups []*Group
-	for _, replicas := range h.groups {
-		groups = append(groups, replicas...)
-	}
 	h.mu.Unlock()
+	groups := h.replicas()
 	for _, g := range groups {
 		g.post(g.replica.stop)
 	}

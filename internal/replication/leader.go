@@ -30,6 +30,8 @@ type leadership struct {
 	nudge     alarm
 	// moving is whether a membership change is proposed and not applied.
 	moving bool
+	// removal is the latest removal of a member, until a follower knows that it is committed.
+	removal *removal
 	// successor is the member being handed over to. handOver is when to give up on it
 	// or, if there is none, when to start.
 	successor      uint64

@@ -30,7 +30,7 @@ func (r *replica) watchPeers() {
 	var nodes []string
 	if r.active() {
 		r.nodes[r.id] = r.host.config.Name
-		nodes = append(slices.Clone(r.verdict.witnesses), r.host.config.Name)
+		nodes = append(slices.Clone(r.verdict.asked), r.host.config.Name)
 		for _, m := range r.known() {
 			r.nodes[m.ID] = m.Node
 			nodes = append(nodes, m.Node)
@@ -71,6 +71,7 @@ func (r *replica) send(to uint64, e *wire.Envelope) bool {
 		p = r.host.peer(node, nil)
 	}
 	e.Group, e.From, e.To = r.log.group, r.id, to
+	r.describeCommit(e)
 	return p.send(e)
 }
 
@@ -93,7 +94,13 @@ func (r *replica) sendAll(messages []*raftpb.Message) (unreachable []uint64) {
 }
 
 func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
-	e := &wire.Envelope{Raft: encode(m), Run: r.run, Promoted: r.seat(m.GetTo()).GetPromoted(), Commit: r.log.hard.commit}
+	e := &wire.Envelope{Raft: encode(m), Run: r.run, Promoted: r.seat(m.GetTo()).GetPromoted()}
+	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp {
+		e.Stamp = r.host.stamps.next()
+	}
+	if m.GetType() == raftpb.MsgVoteResp {
+		e.Candidate = r.candidate
+	}
 	switch {
 	case m.GetTerm() != r.term:
 	case r.leadership != nil:
@@ -120,11 +127,16 @@ func (r *replica) receive(l letter) {
 		r.receiveAnswer(l)
 		return
 	}
+	if l.Kind == wire.Envelope_CERTIFIED {
+		r.receiveCertified(l)
+		return
+	}
 	if r.node == nil {
 		l.from.turnAway(l.Envelope)
 		return
 	}
 	r.nodes[l.From] = l.from.node
+	r.learnCommit(l.Envelope)
 	switch l.Kind {
 	case wire.Envelope_HELLO:
 		r.receiveHello(l)
@@ -159,7 +171,7 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 	case raftpb.MsgPreVote:
 		return !r.upholdLeader() && r.mayVoteFor(m)
 	case raftpb.MsgVote:
-		return r.mayVoteFor(m)
+		return r.mayVoteFor(m) && r.admitBallot(e, m)
 	case raftpb.MsgTimeoutNow:
 		// The library ignores this while a committed change of members is not applied.
 		r.flushAll()
@@ -178,9 +190,12 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 				f.keepHeartbeatAnswer(m)
 				return false
 			}
+			return r.admitAcknowledgement(e, m)
 		}
 		return true
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgVoteResp:
+		return r.admitVote(e, m)
+	case raftpb.MsgPreVoteResp:
 		return true
 	default:
 		return false
@@ -214,7 +229,7 @@ func (r *replica) resync(node string, restarted bool) {
 	if !r.active() {
 		return
 	}
-	if r.recovery != nil && slices.Contains(r.verdict.witnesses, node) {
+	if r.recovery != nil && slices.Contains(r.verdict.asked, node) {
 		r.ask(node)
 	}
 	switch {

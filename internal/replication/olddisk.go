@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -37,18 +38,23 @@ func (r *replica) receiveAnswer(l letter) {
 
 func (r *replica) reviewRecovery() {
 	old := r.verdict
+	if r.host.Proven() {
+		r.recovery.excused = slices.DeleteFunc(slices.Clone(old.asked), func(node string) bool { return r.peers[node].live.Load() })
+	}
 	r.verdict = r.recovery.judge(r.want, r.roster())
-	if !slices.Equal(old.witnesses, r.verdict.witnesses) {
+	if !slices.Equal(old.asked, r.verdict.asked) {
 		r.watchPeers()
 		for _, node := range r.verdict.missing {
 			r.ask(node)
 		}
+		r.g.wake() // to excuse those that are already known not to be live
 	}
 	if r.verdict.complete && r.standing == asking {
-		// A vote for itself stands for whatever vote it has forgotten. This needs no
-		// sync, since a crash leads to another recovery.
+		// A vote for itself stands for whatever vote it has forgotten. This needs no sync: any
+		// stamp by which the disk could be proven later is synced after it.
 		if hard := &r.log.hard; r.verdict.term > hard.term || hard.vote == raft.None {
 			hard.term, hard.vote = max(hard.term, r.verdict.term), r.id
+			r.write(pebble.NoSync, r.log.putRecord)
 		}
 		r.standing = belowFloor
 		r.startNode()
@@ -61,8 +67,8 @@ func (r *replica) reviewRecovery() {
 		r.retrySoon()
 	case r.want == nil:
 	case r.rings(&r.askAlarm, func() time.Duration { return r.backoff(2) }):
-		// Fresh answers may show that a silent witness has since been removed.
-		for _, node := range r.verdict.witnesses {
+		// Fresh answers may show that a silent member has since been removed.
+		for _, node := range r.verdict.asked {
 			r.ask(node)
 		}
 	}

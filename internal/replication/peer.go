@@ -274,6 +274,7 @@ func (h *Host) greet() {
 
 func (h *Host) beat() {
 	h.judgeRoom()
+	h.stamps.update(func() {})
 	wasStalled := h.stalled.Load()
 	h.judgeDisk(h.beats.Add(1))
 	if h.stalled.Load() != wasStalled {

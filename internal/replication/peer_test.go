@@ -22,6 +22,7 @@ func TestHostsSendFramesAtTheSameInstants(t *testing.T) {
 // watchedPeer returns the one peer of a host that has no timers and no links.
 func watchedPeer() *peer {
 	h := &Host{config: Config{Name: "a", Log: slog.New(slog.DiscardHandler)}}
+	h.stamps.host = h
 	h.writes.began = map[int64]int{}
 	watcher := &Group{draining: true} // so that waking it starts nothing
 	p := &peer{host: h, node: "b", wake: parallel.NewSignal(), watchers: map[*Group]struct{}{watcher: {}}}

@@ -90,8 +90,11 @@ func (r *replica) observe() {
 		status := r.node.BasicStatus()
 		role, term, leader = status.RaftState, status.GetTerm(), status.Lead
 	}
-	newTerm, newLeader := term != r.term, leader != r.leader
+	newRole, newTerm, newLeader := role != r.role, term != r.term, leader != r.leader
 	r.role, r.term, r.leader = role, term, leader
+	if newRole || newTerm {
+		r.resetGate()
+	}
 	if r.leadership != nil && (role != raft.StateLeader || newTerm) {
 		r.endLeadership()
 	}

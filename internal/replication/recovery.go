@@ -28,6 +28,9 @@ func positionOf(a *wire.Answer) position { return position{a.GetLogTerm(), a.Get
 // member, which had stored the term or the entry before asking for it. So once all
 // the others have answered, their highest term covers every forgotten vote, and
 // their best position every forgotten entry.
+//
+// A proven disk has forgotten nothing that a decision counted on, so it needs no answer to be safe.
+// It still hears from every live member, and at least one, which protects against a second old disk.
 type recovery struct {
 	self Member
 	// floor is the least that the replica's own disk demands.
@@ -35,12 +38,14 @@ type recovery struct {
 	// answers holds each node's latest answer to this run's question. A later one is
 	// as good as the first, and lowers the floor if its holder has lost its disk.
 	answers map[string]*wire.Answer
+	// excused are the nodes that are not live, if the disk is proven.
+	excused []string
 }
 
 // A verdict is what the answers so far allow.
 type verdict struct {
-	// witnesses are the nodes that must answer, and missing those that have not.
-	witnesses, missing []string
+	// asked are the other members' nodes, and missing those whose answers are still needed.
+	asked, missing []string
 	// complete is whether there has been a Want and no answer is missing. Until then
 	// nothing below may be relied on.
 	complete bool
@@ -55,11 +60,15 @@ func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
 	}
 	v := verdict{floor: c.floor}
 	for _, m := range c.members(want, own) {
-		if m.ID != c.self.ID && !slices.Contains(want.Gone, m.Node) && !slices.Contains(v.witnesses, m.Node) {
-			v.witnesses = append(v.witnesses, m.Node)
+		if m.ID != c.self.ID && !slices.Contains(want.Gone, m.Node) && !slices.Contains(v.asked, m.Node) {
+			v.asked = append(v.asked, m.Node)
 		}
 	}
-	for _, node := range v.witnesses {
+	heard := slices.ContainsFunc(v.asked, func(node string) bool { return c.answers[node] != nil && !slices.Contains(c.excused, node) })
+	for _, node := range v.asked {
+		if heard && slices.Contains(c.excused, node) {
+			continue // even if it has answered: its log would be a floor that nobody present might reach
+		}
 		answer, ok := c.answers[node]
 		if !ok {
 			v.missing = append(v.missing, node)

@@ -25,7 +25,7 @@ const (
 	// unvouched: a learner as far as it knows. It follows but never votes or confirms
 	// a read, and starts asking at the first sign that an earlier run was promoted.
 	unvouched
-	// asking: silent, with no Raft node, until the witnesses have answered.
+	// asking: silent, with no Raft node, until the other members have answered.
 	asking
 	// belowFloor: follows, but votes only as the verdict admits, and does not campaign.
 	belowFloor
@@ -79,6 +79,8 @@ type replica struct {
 	term, leader uint64
 
 	leadership *leadership // set while it leads
+	gate       *gate       // set while it leads or is a candidate
+	candidate  uint64      // the run that last asked for its vote
 	requests   requests
 	// eager makes it the first to campaign, until it has known a leader.
 	eager bool
@@ -222,6 +224,9 @@ func (r *replica) review() {
 	if r.recovery != nil {
 		r.reviewRecovery()
 	}
+	if r.gate != nil {
+		r.reviewGate()
+	}
 	switch {
 	case r.node == nil:
 	case r.leadership != nil:
@@ -259,8 +264,8 @@ func (r *replica) preferred() uint64 {
 	return r.want.Leader
 }
 
-func (r *replica) witness() witness {
-	w := witness{term: r.log.hard.term, end: r.log.last(), roster: r.roster()}
+func (r *replica) summary() logSummary {
+	w := logSummary{term: r.log.hard.term, end: r.log.last(), roster: r.roster()}
 	if !isVoter(r.seat(r.id)) {
 		// A learner cannot be elected, so its uncommitted tail would be a floor that
 		// nobody might reach. Whoever sent that tail answers for it.
@@ -273,7 +278,7 @@ func (r *replica) witness() witness {
 func (r *replica) publish() {
 	status := Status{
 		Phase: Running, Leader: r.member(r.leader), Leading: r.leading(), Term: r.log.hard.term, Applied: r.log.applied,
-		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.roster().GetSettled(),
+		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.settled(),
 	}
 	switch {
 	case r.stopped:
@@ -285,7 +290,7 @@ func (r *replica) publish() {
 	case !isVoter(r.seat(r.id)):
 		status.Phase = Joining
 	}
-	r.g.publish(status, r.witness())
+	r.g.publish(status, r.summary())
 }
 
 func (r *replica) member(id uint64) Member { return Member{ID: id, Node: r.nodes[id]} }

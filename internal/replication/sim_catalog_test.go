@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,13 +19,14 @@ type simCatalog struct {
 }
 
 type simRecord struct {
-	group   uint64
-	want    *Want // replaced, never changed
-	keys    keyRange
-	settled bool
-	order   []byte     // a command that the leader is to commit
-	into    *simRecord // the left neighbour that it is being merged into
-	busy    bool       // it is being split or merged
+	group    uint64
+	want     *Want // replaced, never changed
+	keys     keyRange
+	settled  bool
+	founding *Founding  // until it has been split or merged
+	order    []byte     // a command that the leader is to commit
+	into     *simRecord // the left neighbour that it is being merged into
+	busy     bool       // it is being split or merged
 }
 
 func (c *simCatalog) record(group uint64) *simRecord {
@@ -62,16 +62,10 @@ func (w *world) found(keys keyRange) {
 		r.want.Zones[n.name] = n.zone
 	}
 	c.records = append(c.records, r)
-	for i, member := range members {
+	r.founding = &Founding{Group: r.group, Gen: 1, Members: members, State: keys.state()}
+	for _, member := range members {
 		p := w.node(member.Node).process
-		p.execute(func() {
-			m := p.newMachine(name{r.group, member.ID}, keys.state())
-			g, err := p.host.Found(Founding{
-				Group: r.group, Replica: member.ID, Gen: 1, Members: members, State: keys.state(), Machine: m.machine(), Campaign: i == 0, Fresh: true,
-			})
-			must(err)
-			p.adopt(m, g)
-		})
+		p.execute(func() { p.found(*r.founding, member.ID, true) })
 	}
 }
 
@@ -140,111 +134,8 @@ func (w *world) carriesOut(r *simRecord, index uint64) bool {
 		return false
 	}
 	w.logf("group %d has carried out %q", r.group, r.order[0])
-	r.order, r.busy = nil, false
+	r.order, r.busy, r.founding = nil, false, nil
 	return true
-}
-
-func (p *simProcess) reopenAll() {
-	for _, s := range p.host.Stored() {
-		m := p.newMachine(name{s.Group, s.Replica}, s.State)
-		g, err := p.host.Reopen(s.Group, s.Replica, m.machine())
-		must(err)
-		p.adopt(m, g)
-	}
-}
-
-func (p *simProcess) adopt(m *simMachine, g *Group) {
-	m.handle = g
-	p.machines = append(slices.DeleteFunc(slices.Clone(p.machines), func(o *simMachine) bool { return o.name == m.name }), m)
-}
-
-func (p *simProcess) machineOf(n name) *simMachine {
-	if i := slices.IndexFunc(p.machines, func(m *simMachine) bool { return m.name == n }); i >= 0 {
-		return p.machines[i]
-	}
-	return nil
-}
-
-func (p *simProcess) changed(g *Group) {
-	p.w.checkLeader(g)
-	if p.w.trace != nil {
-		p.w.logf("%s %v: %+v", p.name, g.name, g.Status())
-	}
-	if !p.reconciling {
-		p.reconciling = true
-		p.at(4*p.w.delay(), func() {
-			p.reconciling = false
-			p.reconcile()
-		})
-	}
-}
-
-// reconcile does what a node does with the catalog's records.
-func (p *simProcess) reconcile() {
-	if p.cutFromCatalog || p.stalled {
-		return
-	}
-	for _, m := range p.machines {
-		r, status := p.w.catalog.record(m.group), m.handle.Status()
-		if r != nil && (hasMember(r.want.Members, m.replica) || hasMember(r.want.Leaving, m.replica) && !p.succeeded(r)) {
-			p.tend(m, r, status)
-			continue
-		}
-		must(m.handle.Destroy())
-		p.machines = slices.DeleteFunc(slices.Clone(p.machines), func(o *simMachine) bool { return o == m })
-	}
-	for _, r := range p.w.catalog.records {
-		for _, member := range r.want.Members {
-			if n := (name{r.group, member.ID}); member.Node == p.name && p.machineOf(n) == nil {
-				p.join(n, r)
-			}
-		}
-	}
-}
-
-// succeeded reports whether a record's leaving replica on this host has a successor here, which
-// only a broken one gets.
-func (p *simProcess) succeeded(r *simRecord) bool {
-	return slices.ContainsFunc(r.want.Members, func(m Member) bool { return m.Node == p.name })
-}
-
-func (p *simProcess) join(n name, r *simRecord) {
-	if !p.w.shape.joinEarly && slices.ContainsFunc(p.machines, func(o *simMachine) bool { return o.keys.has(r.keys.lo) }) {
-		return
-	}
-	m := &simMachine{name: n, p: p}
-	if g, err := p.host.Join(n.group, n.replica, m.machine()); !errors.Is(err, ErrExists) {
-		must(err)
-		p.adopt(m, g)
-	}
-}
-
-func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
-	w := p.w
-	if m.given != r.want {
-		m.given = r.want
-		m.handle.Want(*r.want)
-	}
-	if status.Phase == Broken && hasMember(r.want.Members, m.replica) {
-		if !p.old {
-			w.failf("replica %v on %s broke on a sound disk: %v", m.name, p.name, status.Err)
-		}
-		w.replace(r, m.replica, p.name)
-	}
-	if !status.Leading {
-		return
-	}
-	if status.Settled == r.want.Gen && !r.settled {
-		r.settled = true
-		r.edit(func(want *Want) { want.Leaving = nil })
-	}
-	if r.into != nil && m.frozen && r.order != nil {
-		w.catalog.lastOrder++
-		r.order, r.into.order = nil, append([]byte{simAbsorb, w.catalog.lastOrder, r.keys.hi, byte(r.group)}, m.values.of(r.keys)...)
-	}
-	if r.order != nil {
-		_, _ = m.handle.submit(r.order) // tried again at the next beat
-	}
 }
 
 // whole reports whether every group has just its members, running and equal, under one leader.

@@ -16,7 +16,7 @@ func (w *world) play() {
 	w.clients.issue()
 	w.runFor(w.upTo(2 * time.Second))
 	for range 2 {
-		pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.installSpell)()
+		pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.installSpell, w.absentSpell)()
 		w.awaitWhole()
 	}
 	w.clients.finish()
@@ -28,6 +28,9 @@ func (w *world) awaitWhole() {
 	w.bootAll()
 	if !w.runUntil(2*time.Minute, w.whole) {
 		w.failf("the groups never became whole%s", w.describe())
+	}
+	if !w.runUntil(time.Minute, w.witnessed) {
+		w.failf("some disk never had sure witnesses")
 	}
 	for _, n := range w.nodes {
 		n.old = false
@@ -96,15 +99,13 @@ func (w *world) forgetfulSpell() {
 	members := w.shuffledMembers(r)
 	victim, behind, holder := members[0], members[1], members[2]
 	reshape := func() { pick(w, w.orderSplit, w.orderSplit, w.orderMerge, w.move, w.preferLeader)(r) }
-	w.maybe(0.9, func() { w.copyDisk(victim) })
+	w.maybe(0.9, w.copyDisks)
 	w.maybe(0.6, func() {
 		reshape()
 		w.runFor(w.upTo(3 * time.Second))
 	})
 	w.maybe(0.2, func() { // the victim is a member that joined after its disk was copied
-		for _, n := range w.nodes {
-			w.copyDisk(n)
-		}
+		w.copyDisks()
 		if joiner := w.moveMember(r, victim); joiner != nil {
 			victim = joiner
 			w.runFor(w.upTo(5 * time.Second))
@@ -118,6 +119,7 @@ func (w *world) forgetfulSpell() {
 
 	w.rollBack(victim)
 	w.maybe(0.6, func() { w.crash(holder) })
+	w.maybe(0.3, func() { w.rollBackWitness(victim) })
 	w.maybe(0.15, w.powerCut)
 	clear(w.cuts)
 	pick(w, w.isolate, w.crash, func(n *simNode) { w.separate(n, behind) }, func(n *simNode) { w.separate(n, behind) })(holder)
@@ -140,7 +142,7 @@ func (w *world) installSpell() {
 	crashes := w.counts.crashes
 	w.runUntil(3*time.Second, func() bool { return w.counts.crashes > crashes })
 	w.maybe(0.7, func() { w.restart(members[1]) })
-	w.maybe(0.7, func() { w.rollBack(members[2]) })
+	w.maybe(0.7, func() { pick(w, w.rollBack, w.replaceDisk)(members[2]) })
 	w.pause()
 }
 
@@ -264,5 +266,23 @@ func (w *world) rollBack(n *simNode) {
 	w.logf("%s is rolled back to copy %d", n.name, image)
 	if n.disk, n.old = (simImage{}), true; image >= 0 {
 		n.disk = n.images[image]
+	}
+}
+
+func (w *world) copyDisks() {
+	for _, n := range w.nodes {
+		w.copyDisk(n)
+	}
+}
+
+// replaceDisk gives a node an empty disk, and its members new ids, as the real catalog does.
+func (w *world) replaceDisk(n *simNode) {
+	w.crash(n)
+	w.logf("%s gets a new disk", n.name)
+	n.disk, n.old = simImage{}, true
+	for _, r := range w.catalog.records {
+		if i := slices.IndexFunc(r.want.Members, func(m Member) bool { return m.Node == n.name }); i >= 0 {
+			w.replace(r, r.want.Members[i].ID, n.name)
+		}
 	}
 }

@@ -174,3 +174,11 @@ func (p *simProcess) transfer(ctx context.Context, g *Group, l *leadership, to u
 		})
 	})
 }
+
+func (p *simProcess) note(address string, request *wire.NoteRequest, done func(*wire.NoteReply, error)) {
+	var reply *wire.NoteReply
+	p.request(p.w.node(address), 4*defaultBeat, func(to *simProcess) (err error) {
+		reply, err = to.host.note(request)
+		return err
+	}, func(err error) { done(reply, err) })
+}

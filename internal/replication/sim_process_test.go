@@ -15,6 +15,8 @@ type simNode struct {
 	images     []simImage  // copies that the disk may be rolled back to
 	// old is set from a rollback until every group is whole again.
 	old bool
+	// absent keeps the power off.
+	absent bool
 }
 
 // A simProcess is one run of a Host, and that Host's environment.
@@ -37,8 +39,8 @@ type simProcess struct {
 	writesLeft           int // if above 0, the power goes at that step of a write
 	crashInInstall       bool
 
-	machines    []*simMachine
-	reconciling bool
+	machines                []*simMachine
+	reconciling, introduced bool
 }
 
 type simRound struct {
@@ -51,7 +53,7 @@ type simRound struct {
 type powerCut struct{}
 
 func (w *world) boot(n *simNode) {
-	if n.process != nil {
+	if n.process != nil || n.absent {
 		return
 	}
 	w.logf("%s boots", n.name)

@@ -59,7 +59,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		leaders: map[[2]uint64]uint64{}, applied: map[[2]uint64]string{},
 	}
 	w.shape = worldShape{
-		nodes: pick(w, 3, 4, 6, 6, 7), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
+		nodes: pick(w, 3, 4, 6, 6, 6, 7, 9), zones: 3, latency: pick(w, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
 		keptLog: pick[int64](w, 0, 1000, keptLog), joinEarly: w.chance(0.5),
 	}
 	for i := range w.shape.nodes {

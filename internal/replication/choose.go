@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+)
+
+const (
+	// A disk has witnessCount witnesses or none, and a stamp is witnessed once witnessQuorum of them
+	// hold it. Any four then include two that did, so one may be absent and another's disk old.
+	witnessCount  = 5
+	witnessQuorum = 3
+
+	// With three zones or more, the witnesses are spread so that another zone's loss leaves a quorum,
+	// and so that a rollback of the disk's whole zone takes only one of them along.
+	mostInOwnZone   = 1
+	mostInOtherZone = witnessCount - witnessQuorum
+
+	// A host is offered this many candidates in all, and this many in one of three zones or more.
+	mostCandidates     = 12
+	mostZoneCandidates = 4
+)
+
+// A Candidate is a host that may be asked to witness another's disk.
+type Candidate struct{ Name, Address, Zone string }
+
+// Shortlist returns the candidates that a host should choose its witnesses from, best first. Each
+// host ranks the others differently, which spreads the work. A change in all changes few shortlists.
+func Shortlist(self Candidate, all []Candidate) []Candidate {
+	type ranked struct {
+		Candidate
+		score uint64
+		place int // within its zone
+	}
+	var others []ranked
+	for _, c := range all {
+		if c.Address != self.Address {
+			hash := fnv.New64a()
+			hash.Write([]byte(self.Name + "\x00" + c.Name))
+			others = append(others, ranked{Candidate: c, score: scramble(hash.Sum64())})
+		}
+	}
+	slices.SortFunc(others, func(a, b ranked) int { return cmp.Compare(a.score, b.score) })
+	inZone := map[string]int{self.Zone: 0}
+	for i, c := range others {
+		others[i].place = inZone[c.Zone]
+		inZone[c.Zone]++
+	}
+	slices.SortStableFunc(others, func(a, b ranked) int { return cmp.Compare(a.place, b.place) })
+	var list []Candidate
+	for _, c := range others[:min(len(others), mostCandidates)] {
+		if c.place < mostZoneCandidates || len(inZone) < 3 {
+			list = append(list, c.Candidate)
+		}
+	}
+	return list
+}
+
+// scramble spreads the bits of a hash. FNV alone ranks names that differ in their last letter alike for every host.
+func scramble(n uint64) uint64 {
+	n = (n ^ n>>32) * 0x9e3779b97f4a7c15
+	return (n ^ n>>29) * 0x9e3779b97f4a7c15
+}
+
+// chooseWitnesses picks a host's witnesses, or none if the candidates cannot be spread safely.
+//
+// It prefers those that are usable, and then those that have not been away for long. While a zone is
+// away, only a bare quorum could be spread. It then takes more than mostInOtherZone from another
+// zone, so that one more failure does not stop the host's groups.
+func chooseWitnesses(zone string, candidates []Candidate, usable, away func(name string) bool) []Candidate {
+	zones := map[string]bool{zone: true}
+	for _, c := range candidates {
+		zones[c.Zone] = true
+	}
+	fill := func(chosen []Candidate, mostInOther int, fit func(string) bool) []Candidate {
+		for _, c := range candidates {
+			room := mostInOther
+			if c.Zone == zone {
+				room = mostInOwnZone
+			}
+			for _, other := range chosen {
+				if other.Zone == c.Zone {
+					room--
+				}
+			}
+			if len(chosen) < witnessCount && (room > 0 || len(zones) < 3) && fit(c.Name) && !slices.Contains(chosen, c) {
+				chosen = append(chosen, c)
+			}
+		}
+		return chosen
+	}
+	anyone := func(string) bool { return true }
+	if len(fill(nil, mostInOtherZone, anyone)) < witnessCount {
+		return nil
+	}
+	chosen := fill(nil, mostInOtherZone, usable)
+	chosen = fill(chosen, mostInOtherZone, func(name string) bool { return !away(name) })
+	if len(chosen) <= witnessQuorum {
+		chosen = fill(chosen, witnessCount, usable)
+	}
+	return fill(chosen, mostInOtherZone, anyone)
+}

@@ -1,0 +1,198 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// This file calls a host's witnesses and candidates, and replaces the witnesses that stay away.
+
+// In beats.
+const (
+	// A witness is called this often even with no new stamp, which makes it sure again soon after it
+	// restarts. Other candidates are called to learn whether they are usable, and so that they know of
+	// every run if an old copy of the disk names them.
+	refreshBeats   = 2
+	candidateBeats = 20
+	// callBeats limits one call, and a witness that has not answered for awayBeats is replaced.
+	callBeats = 20
+	awayBeats = 20
+)
+
+// A contact is a witness or a candidate. One call at a time is made to it.
+type contact struct {
+	name, address string
+	listed        string // its address among the candidates, which Relocate may have corrected
+	calling       bool
+	due           int64 // the beat of the next call
+	// Whether any call has ended, whether the last one succeeded, and the beat at which one last did.
+	tried, answering bool
+	answeredAt       int64
+	reply            *wire.NoteReply // the latest; nil before the first
+	stored           uint64          // the newest stamp of this run that it has stored
+}
+
+// Relocate tells the host that a candidate or witness may have a new address. The host takes it
+// only if the old one does not answer.
+func (h *Host) Relocate(name, address string) {
+	s := &h.stamps
+	s.update(func() {
+		if c := s.contacts[name]; c != nil && !c.answering {
+			c.address = address
+		}
+	})
+}
+
+// MissingWitnesses names the witnesses that do not answer, if too few do to have a stamp witnessed.
+// The host's groups then commit only while all their members are present.
+func (h *Host) MissingWitnesses() (missing []string) {
+	s := &h.stamps
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, set := range [][]*wire.Witness{s.witnesses, s.former} {
+		var away []string
+		for _, w := range set {
+			if s.awayLocked(s.contacts[w.Name]) && !slices.Contains(s.gone, w.Name) {
+				away = append(away, w.Name)
+			}
+		}
+		left := slices.DeleteFunc(slices.Clone(set), func(w *wire.Witness) bool { return slices.Contains(s.gone, w.Name) })
+		if len(left)-len(away) < min(witnessQuorum, len(left)) {
+			missing = append(missing, away...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(missing)))
+}
+
+func (s *stamps) awayLocked(c *contact) bool {
+	return c.tried && !c.answering && s.host.beats.Load()-c.answeredAt >= awayBeats
+}
+
+func (s *stamps) isWitnessLocked(name string) bool {
+	named := func(w *wire.Witness) bool { return w.Name == name }
+	return slices.ContainsFunc(s.witnesses, named) || slices.ContainsFunc(s.former, named)
+}
+
+func (s *stamps) sortedContactsLocked() []*contact {
+	return slices.SortedFunc(maps.Values(s.contacts), func(a, b *contact) int { return strings.Compare(a.name, b.name) })
+}
+
+// updateContactsLocked keeps a contact for each witness, and for each candidate if there are enough.
+func (s *stamps) updateContactsLocked() {
+	old := s.contacts
+	s.contacts = map[string]*contact{}
+	keep := func(name, address string) *contact {
+		if old[name] == nil {
+			old[name] = &contact{name: name, address: address, answeredAt: s.host.beats.Load()}
+		}
+		s.contacts[name] = old[name]
+		return old[name]
+	}
+	for _, w := range slices.Concat(s.witnesses, s.former) {
+		keep(w.Name, w.Address)
+	}
+	if len(s.candidates) >= witnessCount {
+		for _, candidate := range s.candidates {
+			if c := keep(candidate.Name, candidate.Address); c.listed != candidate.Address {
+				c.address, c.listed = candidate.Address, candidate.Address
+			}
+		}
+	}
+}
+
+// reviewWitnessesLocked takes the next step towards the best witnesses, on a proven disk.
+//
+// Copies of the disk from before a change still name the former witnesses. So those count too, until a
+// quorum of them holds a stamp that such copies lack.
+func (s *stamps) reviewWitnessesLocked() {
+	if len(s.former) > 0 {
+		if s.quorumHoldsLocked(s.former) < s.changedAt {
+			return
+		}
+		s.former, s.changed = nil, true
+		s.updateContactsLocked()
+	}
+	if s.candidates == nil || s.reviewedAt == s.host.beats.Load() && len(s.witnesses) > 0 {
+		return
+	}
+	s.reviewedAt = s.host.beats.Load()
+	chosen, ok := s.chooseLocked()
+	switch {
+	case !ok:
+	case !slices.EqualFunc(chosen, s.witnesses, func(a, b *wire.Witness) bool { return a.Name == b.Name }):
+		s.host.config.Log.Info("choosing new witnesses for the disk", "witnesses", witnessNames(chosen))
+		s.witnesses, s.former, s.changed, s.changedAt = chosen, s.witnesses, true, s.begun+1
+	case !slices.EqualFunc(chosen, s.witnesses, func(a, b *wire.Witness) bool { return a.Address == b.Address }):
+		s.witnesses, s.changed = chosen, true
+	}
+}
+
+// chooseLocked returns the best witnesses in order of name, unless too little is known to choose.
+func (s *stamps) chooseLocked() (chosen []*wire.Witness, ok bool) {
+	for _, c := range s.contacts {
+		if !c.tried && s.host.beats.Load()-c.answeredAt < refreshBeats || c.answering && !c.reply.Record.GetComplete() {
+			return nil, false // a call that is under way will tell
+		}
+	}
+	away := func(name string) bool { return s.awayLocked(s.contacts[name]) }
+	usable := func(name string) bool { return s.contacts[name].answering || s.isWitnessLocked(name) && !away(name) }
+	working := 0
+	for _, c := range chooseWitnesses(s.zone, s.candidates, usable, away) {
+		chosen = append(chosen, &wire.Witness{Name: c.Name, Address: s.contacts[c.Name].address})
+		if usable(c.Name) {
+			working++
+		}
+	}
+	slices.SortFunc(chosen, func(a, b *wire.Witness) int { return strings.Compare(a.Name, b.Name) })
+	return chosen, len(chosen) == 0 || working >= witnessQuorum
+}
+
+func witnessNames(witnesses []*wire.Witness) (names []string) {
+	for _, w := range witnesses {
+		names = append(names, w.Name)
+	}
+	return names
+}
+
+// callLocked sends the newest durable stamp to each contact that needs it or is due for a call.
+func (s *stamps) callLocked() {
+	h, now, proven := s.host, s.host.beats.Load(), s.proven.Load()
+	for _, c := range s.sortedContactsLocked() {
+		witness := s.isWitnessLocked(c.name)
+		behind := c.answering && (witness && c.stored < s.stored || proven && !c.reply.Sure)
+		if c.calling || s.stored == 0 || !behind && now < c.due {
+			continue
+		}
+		request := &wire.NoteRequest{Disk: h.config.DiskName, Witness: c.name, Stamp: &wire.Stamp{Run: h.incarnation, Count: s.stored}}
+		for _, stamp := range c.reply.GetRecord().GetStamps() {
+			if holds(s.durable, stamp) {
+				request.Held = append(request.Held, stamp)
+			}
+		}
+		if proven {
+			request.ProvenTo = c.reply.GetRun()
+		}
+		c.calling = true
+		h.env.note(c.address, request, func(reply *wire.NoteReply, err error) {
+			s.update(func() { s.endCallLocked(c, request, reply, err) })
+		})
+	}
+}
+
+func (s *stamps) endCallLocked(c *contact, request *wire.NoteRequest, reply *wire.NoteReply, err error) {
+	now := s.host.beats.Load()
+	if c.answering {
+		c.answeredAt = max(c.answeredAt, now-refreshBeats) // a candidate is called too rarely to count from its last answer
+	}
+	c.calling, c.tried, c.answering, c.due = false, true, err == nil, now+1
+	if err != nil {
+		return
+	}
+	c.reply, c.stored, c.answeredAt, c.due = reply, request.Stamp.Count, now, now+candidateBeats
+	if s.isWitnessLocked(c.name) {
+		c.due = now + refreshBeats
+	}
+}

@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// servesWithin is how soon after the last restart every key must serve without the absent machines.
+const servesWithin = 30 * time.Second
+
+// hasWitnesses reports whether the world is large enough for disks to have witnesses.
+func (w *world) hasWitnesses() bool { return len(w.nodes) > witnessCount }
+
+// witnessed reports whether every disk is proven, and has witnesses that are sure of it.
+func (w *world) witnessed() bool {
+	return !slices.ContainsFunc(w.nodes, func(n *simNode) bool {
+		if n.process == nil {
+			return !n.absent
+		}
+		s := &n.process.host.stamps
+		if !s.proven.Load() || w.hasWitnesses() && len(s.witnesses) == 0 || len(s.former) > 0 || s.begun > s.stored {
+			return true
+		}
+		return slices.ContainsFunc(s.sortedContactsLocked(), func(c *contact) bool {
+			witness := w.node(c.name).process
+			return s.isWitnessLocked(c.name) && witness != nil && (!c.reply.GetSure() || c.reply.Run != witness.host.incarnation)
+		})
+	})
+}
+
+// spread reports whether every disk's witnesses outlive any zone. They do not just after a long outage of one.
+func (w *world) spread() bool {
+	return !slices.ContainsFunc(w.nodes, func(n *simNode) bool {
+		inZone := map[string]int{}
+		for _, witness := range n.process.host.stamps.witnesses {
+			inZone[w.node(witness.Name).zone]++
+		}
+		return slices.Max(slices.Collect(maps.Values(inZone))) > mostInOtherZone
+	})
+}
+
+// absentSpell keeps one machine or one zone away, and demands that every key serves without it.
+func (w *world) absentSpell() {
+	if !w.hasWitnesses() {
+		return
+	}
+	w.awaitWhole()
+	away := pick(w, w.nodes...)
+	if w.chance(0.7) {
+		w.strike(w.random.IntN(4), w.harmlessFaults())
+		w.keepAway(away)
+		w.strike(w.random.IntN(6), w.harmlessFaults())
+		w.maybe(0.5, w.powerCut)
+	} else {
+		if !w.runUntil(servesWithin, func() bool { return w.witnessed() && w.spread() }) {
+			w.failf("some zone keeps a quorum of a disk's witnesses")
+		}
+		w.loseZone(away.zone)
+	}
+	w.healAll()
+	w.bootAll()
+	if !w.clients.serveAll(servesWithin) {
+		w.failf("some key does not serve without %s%s", away.name, w.describe())
+	}
+	for _, n := range w.nodes {
+		n.absent = false
+	}
+}
+
+func (w *world) keepAway(n *simNode) {
+	w.crash(n)
+	w.logf("%s stays away", n.name)
+	n.absent = true
+}
+
+// loseZone keeps a zone away while other processes restart, each once the last has been heard from.
+func (w *world) loseZone(zone string) {
+	for _, n := range w.nodes {
+		if n.zone == zone {
+			w.keepAway(n)
+		}
+	}
+	for range 3 {
+		w.pause()
+		w.restart(pick(w, w.nodes...))
+		if !w.runUntil(servesWithin, w.witnessed) {
+			w.failf("a process was not proven without zone %s", zone)
+		}
+	}
+}
+
+// rollBackWitness gives one other node an old record of the victim's disk, as a rollback of that
+// node would. Its replicas are left alone, since no group may have two old disks.
+func (w *world) rollBackWitness(victim *simNode) {
+	n, key := pick(w, w.nodes...), witnessPrefix+victim.name
+	if n == victim || len(n.images) == 0 {
+		return
+	}
+	w.crash(n)
+	w.logf("%s forgets what it witnessed of %s", n.name, victim.name)
+	old := openStore(pick(w, n.images...).logs, nil).values[key]
+	n.disk.logs = append(slices.Clone(n.disk.logs), []simWrite{{key, old}})
+	w.boot(n)
+}

@@ -1,0 +1,154 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+)
+
+// This file does for a simulated process what a node does with the catalog's records.
+
+func (p *simProcess) reopenAll() {
+	for _, s := range p.host.Stored() {
+		m := p.newMachine(name{s.Group, s.Replica}, s.State)
+		g, err := p.host.Reopen(s.Group, s.Replica, m.machine())
+		must(err)
+		p.adopt(m, g)
+	}
+}
+
+func (p *simProcess) adopt(m *simMachine, g *Group) {
+	m.handle = g
+	p.machines = append(slices.DeleteFunc(slices.Clone(p.machines), func(o *simMachine) bool { return o.name == m.name }), m)
+}
+
+func (p *simProcess) machineOf(n name) *simMachine {
+	if i := slices.IndexFunc(p.machines, func(m *simMachine) bool { return m.name == n }); i >= 0 {
+		return p.machines[i]
+	}
+	return nil
+}
+
+func (p *simProcess) changed(g *Group) {
+	p.w.checkLeader(g)
+	if p.w.trace != nil {
+		p.w.logf("%s %v: %+v", p.name, g.name, g.Status())
+	}
+	if !p.reconciling {
+		p.reconciling = true
+		p.at(4*p.w.delay(), func() {
+			p.reconciling = false
+			p.reconcile()
+		})
+	}
+}
+
+// reconcile does what a node does with the catalog's records.
+func (p *simProcess) reconcile() {
+	if p.cutFromCatalog || p.stalled {
+		return
+	}
+	for _, m := range p.machines {
+		r, status := p.w.catalog.record(m.group), m.handle.Status()
+		if r != nil && (hasMember(r.want.Members, m.replica) || hasMember(r.want.Leaving, m.replica) && !p.succeeded(r)) {
+			p.tend(m, r, status)
+			continue
+		}
+		must(m.handle.Destroy())
+		p.machines = slices.DeleteFunc(slices.Clone(p.machines), func(o *simMachine) bool { return o == m })
+	}
+	for _, r := range p.w.catalog.records {
+		for _, member := range r.want.Members {
+			if n := (name{r.group, member.ID}); member.Node == p.name && p.machineOf(n) == nil {
+				p.join(n, r)
+			}
+		}
+	}
+	if !p.introduced {
+		p.introduced = true
+		p.host.SetCandidates(p.zone, Shortlist(p.candidate(), mapped(p.w.nodes, (*simNode).candidate)), nil)
+	}
+	if !p.host.Proven() && !slices.ContainsFunc(p.w.catalog.records, p.mayHaveForgotten) {
+		p.host.Repaired()
+	}
+}
+
+func (n *simNode) candidate() Candidate {
+	return Candidate{Name: n.name, Address: n.name, Zone: n.zone}
+}
+
+func mapped[T, U any](items []T, f func(T) U) (out []U) {
+	for _, item := range items {
+		out = append(out, f(item))
+	}
+	return out
+}
+
+// mayHaveForgotten reports whether a record names a replica here that has yet to recover, or may spawn one.
+func (p *simProcess) mayHaveForgotten(r *simRecord) bool {
+	return slices.ContainsFunc(slices.Concat(r.want.Members, r.want.Leaving), func(member Member) bool {
+		m := p.machineOf(name{r.group, member.ID})
+		return member.Node == p.name && (m == nil || m.handle.Status().Phase != Running || r.busy)
+	})
+}
+
+// succeeded reports whether a record's leaving replica on this host has a successor here, which
+// only a broken one gets.
+func (p *simProcess) succeeded(r *simRecord) bool {
+	return slices.ContainsFunc(r.want.Members, func(m Member) bool { return m.Node == p.name })
+}
+
+func (p *simProcess) found(f Founding, replica uint64, fresh bool) {
+	m := &simMachine{name: name{f.Group, replica}, p: p, keys: rangeOf(f.State)}
+	m.store()
+	must(p.host.config.SyncData())
+	f.Replica, f.Machine, f.Fresh, f.Campaign = replica, m.machine(), fresh, replica == 1
+	g, err := p.host.Found(f)
+	must(err)
+	p.adopt(m, g)
+}
+
+// join starts a member that the disk lacks. A first member starts from the beginning if it can,
+// since all of them may have crashed before they stored anything.
+func (p *simProcess) join(n name, r *simRecord) {
+	taken := slices.ContainsFunc(p.machines, func(o *simMachine) bool { return o.keys.overlaps(r.keys) })
+	if r.founding != nil && hasMember(r.founding.Members, n.replica) && !taken {
+		p.found(*r.founding, n.replica, false)
+		return
+	}
+	if !p.w.shape.joinEarly && slices.ContainsFunc(p.machines, func(o *simMachine) bool { return o.keys.has(r.keys.lo) }) {
+		return
+	}
+	m := &simMachine{name: n, p: p}
+	if g, err := p.host.Join(n.group, n.replica, m.machine()); !errors.Is(err, ErrExists) {
+		must(err)
+		p.adopt(m, g)
+	}
+}
+
+func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
+	w := p.w
+	if m.given != r.want {
+		m.given = r.want
+		m.handle.Want(*r.want)
+	}
+	if status.Phase == Broken && hasMember(r.want.Members, m.replica) {
+		if !p.old {
+			w.failf("replica %v on %s broke on a sound disk: %v", m.name, p.name, status.Err)
+		}
+		w.replace(r, m.replica, p.name)
+	}
+	if !status.Leading {
+		return
+	}
+	if status.Settled == r.want.Gen && !r.settled {
+		r.settled = true
+		r.edit(func(want *Want) { want.Leaving = nil })
+	}
+	if r.into != nil && m.frozen && r.order != nil {
+		w.catalog.lastOrder++
+		r.order, r.into.order = nil, append([]byte{simAbsorb, w.catalog.lastOrder, r.keys.hi, byte(r.group)}, m.values.of(r.keys)...)
+	}
+	if r.order != nil {
+		_, _ = m.handle.submit(r.order) // tried again at the next beat
+	}
+}

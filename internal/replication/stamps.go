@@ -1,0 +1,247 @@
+package replication
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// This file has a host's own disk witnessed, and proves it after a restart. See "Witnesses" in doc.go.
+
+const (
+	stampKey = "ws" // a wire.StampRecord
+	// keptRuns is how many runs' stamps a disk keeps. A witness that still holds an older one makes
+	// the proof fail, which costs only time.
+	keptRuns = 256
+)
+
+// stamps is the state of this host's disk as its witnesses know it. Its methods never block.
+//
+// Invariants:
+//  1. witnessed <= stored <= begun <= stored+1.
+//  2. Every change of the record is written with a new stamp, and no stamp is sent before it is durable.
+//  3. A copy of the disk that lacks a witnessed stamp cannot be proven by the witnesses that it names.
+type stamps struct {
+	host *Host
+	// proven is set once the disk is known to hold every promise that any decision has counted on.
+	proven atomic.Bool
+
+	mu sync.Mutex
+	// The record as it will next be written. Its slices are replaced, never changed.
+	held              []*wire.Stamp
+	witnesses, former []*wire.Witness
+	changed           bool
+	changedAt         uint64        // the first stamp that is stored with the present witnesses
+	reviewedAt        int64         // the beat at which they were last chosen
+	durable           []*wire.Stamp // held, as last stored
+
+	// Counts of this run's stamps.
+	wanted, begun, stored, witnessed uint64
+
+	zone       string
+	candidates []Candidate // nil until the owner has given them
+	gone       []string
+	contacts   map[string]*contact
+	waiting    map[certification]uint64 // the stamp that each asker waits for
+}
+
+// A certification is one replica's request that this host's disk be witnessed.
+type certification struct {
+	node string
+	name
+}
+
+func (s *stamps) open(h *Host) error {
+	s.host = h
+	return catch(func() {
+		record := readMessage(h.disk, []byte(stampKey), new(wire.StampRecord))
+		s.held, s.witnesses, s.former = record.Stamps, record.Witnesses, record.Former
+		s.contacts, s.waiting, s.changedAt = map[string]*contact{}, map[certification]uint64{}, 1
+		s.updateContactsLocked()
+	})
+}
+
+// SetCandidates gives the host its zone and the Shortlist to choose its witnesses from, and names the hosts that
+// will never return. It does not block.
+func (h *Host) SetCandidates(zone string, candidates []Candidate, gone []string) {
+	s := &h.stamps
+	s.update(func() {
+		s.zone, s.candidates, s.gone = zone, append([]Candidate{}, candidates...), slices.Clone(gone)
+		s.updateContactsLocked()
+	})
+}
+
+// Proven reports whether the disk is known to have forgotten nothing that matters, because its
+// witnesses say so or Repaired was called. Replicas then recover without the members that are absent.
+func (h *Host) Proven() bool { return h.stamps.proven.Load() }
+
+// Repaired tells the host that every replica which an earlier run may have had on this disk is now
+// Running, or no longer a member. A new disk is proven only in this way, and so is one that was rolled back.
+func (h *Host) Repaired() {
+	if h.stamps.proven.CompareAndSwap(false, true) {
+		h.stamps.update(func() {})
+		h.announceProof()
+	}
+}
+
+func (h *Host) announceProof() {
+	for _, g := range h.replicas() {
+		g.wake()
+	}
+}
+
+// next returns the first stamp that will follow all that has been written, or nil if the disk has no
+// witnesses. Such a disk is never proven after a restart, so its promises need no stamp.
+func (s *stamps) next() *wire.Stamp {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.witnesses)+len(s.former) == 0 {
+		return nil
+	}
+	return &wire.Stamp{Run: s.host.incarnation, Count: s.begun + 1}
+}
+
+// certify has a stamp witnessed, and tells the asker of the progress until it is.
+func (s *stamps) certify(asker certification, stamp *wire.Stamp) {
+	if stamp.GetRun() != s.host.incarnation {
+		return // this run cannot tell whether the disk still holds an earlier run's promise
+	}
+	var witnessed uint64
+	s.update(func() {
+		if witnessed = s.witnessed; stamp.Count > witnessed {
+			s.wanted, s.waiting[asker] = max(s.wanted, stamp.Count), max(s.waiting[asker], stamp.Count)
+		}
+	})
+	if stamp.Count <= witnessed {
+		s.tell(asker, witnessed)
+	}
+}
+
+func (s *stamps) tell(asker certification, witnessed uint64) {
+	s.host.peer(asker.node, nil).send(&wire.Envelope{
+		Kind: wire.Envelope_CERTIFIED, Group: asker.group, To: asker.replica, Stamp: &wire.Stamp{Run: s.host.incarnation, Count: witnessed},
+	})
+}
+
+// update makes a change under the lock, and then does whatever has become possible.
+func (s *stamps) update(change func()) {
+	s.mu.Lock()
+	change()
+	proved := s.provesLocked() && s.proven.CompareAndSwap(false, true)
+	if s.proven.Load() {
+		s.adoptLocked()
+		s.reviewWitnessesLocked()
+	}
+	askers, witnessed := s.advanceLocked(), s.witnessed
+	s.writeLocked()
+	s.callLocked()
+	s.mu.Unlock()
+
+	if proved {
+		s.host.config.Log.Info("the witnesses have proven that the disk is not old")
+		s.host.announceProof()
+	}
+	for _, asker := range askers {
+		s.tell(asker, witnessed)
+	}
+}
+
+// provesLocked reports whether the replies so far show that the disk holds every witnessed stamp.
+func (s *stamps) provesLocked() bool {
+	if s.proven.Load() || len(s.witnesses) == 0 {
+		return false
+	}
+	for _, c := range s.contacts {
+		if slices.ContainsFunc(c.reply.GetRecord().GetStamps(), func(stamp *wire.Stamp) bool { return !holds(s.held, stamp) }) {
+			return false
+		}
+	}
+	return s.heardEnoughLocked(s.witnesses) && s.heardEnoughLocked(s.former)
+}
+
+// heardEnoughLocked reports whether every quorum of a set includes a witness that has answered from
+// an up-to-date disk. One witness that is not sure may have an old disk.
+func (s *stamps) heardEnoughLocked(set []*wire.Witness) bool {
+	silent, unsure := 0, 0
+	for _, w := range set {
+		if reply := s.contacts[w.Name].reply; !reply.GetRecord().GetComplete() {
+			silent++
+		} else if !reply.Sure {
+			unsure++
+		}
+	}
+	return silent+min(unsure, 1) < witnessQuorum
+}
+
+// adoptLocked takes in the stamps of a history that a rollback has lost. A proven disk has made up for it.
+func (s *stamps) adoptLocked() {
+	for _, c := range s.sortedContactsLocked() {
+		for _, stamp := range c.reply.GetRecord().GetStamps() {
+			if !holds(s.held, stamp) {
+				s.held, s.changed = withStamp(s.held, stamp), true
+			}
+		}
+	}
+}
+
+// advanceLocked counts the newest witnessed stamp, and returns the askers that must hear of it.
+func (s *stamps) advanceLocked() []certification {
+	witnessed := min(s.quorumHoldsLocked(s.witnesses), s.quorumHoldsLocked(s.former))
+	if witnessed <= s.witnessed {
+		return nil
+	}
+	s.witnessed = witnessed
+	askers := slices.SortedFunc(maps.Keys(s.waiting), func(a, b certification) int {
+		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.replica, b.replica))
+	})
+	maps.DeleteFunc(s.waiting, func(_ certification, count uint64) bool { return count <= witnessed })
+	return askers
+}
+
+// quorumHoldsLocked returns the newest stamp that a quorum of a set holds. If so many are gone for
+// good that no quorum is left, all the others suffice: nobody can be proven without them.
+func (s *stamps) quorumHoldsLocked(set []*wire.Witness) uint64 {
+	var counts []uint64
+	for _, w := range set {
+		if c := s.contacts[w.Name]; c.answering || !slices.Contains(s.gone, w.Name) {
+			counts = append(counts, c.stored)
+		}
+	}
+	if len(counts) == 0 {
+		return s.stored
+	}
+	slices.Sort(counts)
+	return counts[max(len(counts)-witnessQuorum, 0)]
+}
+
+// writeLocked begins to store the next stamp, if one is needed and none is being stored.
+func (s *stamps) writeLocked() {
+	first := s.begun == 0 && len(s.contacts) > 0
+	if s.begun > s.stored || !first && !s.changed && s.wanted <= s.begun {
+		return
+	}
+	s.begun, s.changed = s.begun+1, false
+	s.held = withStamp(s.held, &wire.Stamp{Run: s.host.incarnation, Count: s.begun})
+	s.held = s.held[max(len(s.held)-keptRuns, 0):]
+	record := &wire.StampRecord{Stamps: s.held, Witnesses: s.witnesses, Former: s.former}
+	s.host.env.spawn(name{}, func() { s.store(record) })
+}
+
+// store writes the record of the stamp that has been begun, and tries again for as long as that fails.
+func (s *stamps) store(record *wire.StampRecord) {
+	h := s.host
+	if !h.enter() {
+		return
+	}
+	defer h.running.Done()
+	if err := catch(func() { h.store([]byte(stampKey), record) }); err != nil {
+		h.config.Log.Error("cannot store the disk's stamp", "error", err)
+		h.env.after(h.span(refreshBeats), func() { s.store(record) })
+		return
+	}
+	s.update(func() { s.stored, s.durable = s.begun, record.Stamps })
+}

@@ -1,0 +1,152 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// offerWitnesses lets a node choose among all the others, as of their present addresses.
+func (c *cluster) offerWitnesses(node string, gone ...string) {
+	var candidates []Candidate
+	for _, other := range c.nodes {
+		if other != node && !slices.Contains(gone, other) {
+			candidates = append(candidates, Candidate{Name: other, Address: c.resolve(other)})
+		}
+	}
+	c.process(node).host.SetCandidates("", candidates, gone)
+}
+
+// witnessAll returns once every node has stored its choice of witnesses.
+func (c *cluster) witnessAll() {
+	for _, node := range c.nodes {
+		c.process(node).host.Repaired()
+		c.offerWitnesses(node)
+	}
+	for _, p := range c.running() {
+		c.eventually(p.node+" has witnesses", func() bool {
+			s := &p.host.stamps
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return len(s.witnesses) > 0 && s.witnessed >= s.changedAt
+		})
+	}
+}
+
+// relocateAll tells every node where the others are, since each boot listens at a new address.
+func (c *cluster) relocateAll() {
+	for _, p := range c.running() {
+		for _, other := range c.running() {
+			p.host.Relocate(other.node, other.addr)
+		}
+	}
+}
+
+func TestAGroupServesAfterAPowerCutWithoutOneMember(t *testing.T) {
+	c := three(t, 6)
+	c.witnessAll()
+	diskOfC := c.powerOff("c")
+	c.put(1, "second")
+	c.powerOff("a")
+	c.boot("c", diskOfC)
+	for _, node := range []string{"b", "d", "e", "f"} {
+		c.restart(node)
+	}
+	c.relocateAll()
+	c.expect(1, "second")
+	c.put(1, "third")
+}
+
+// As above, but b's disk has lost the write, which only the absent a now holds.
+func TestAnOldDiskIsNotProven(t *testing.T) {
+	c := three(t, 6)
+	c.witnessAll()
+	old, diskOfC := c.copyDisk("b"), c.powerOff("c")
+	c.put(1, "second")
+	diskOfA := c.powerOff("a")
+	c.powerOff("b")
+	c.boot("b", old)
+	c.boot("c", diskOfC)
+	c.relocateAll()
+	c.eventually("c is proven", c.process("c").host.Proven)
+	c.awaitWaitingFor("b", "a")
+	c.always("b is not proven, and nobody leads", func() bool { return !c.process("b").host.Proven() && c.noLeader("b", "c")() })
+	c.boot("a", diskOfA)
+	c.expect(1, "second")
+}
+
+func TestWithoutWitnessesAWriteNeedsEveryMember(t *testing.T) {
+	c := three(t, 6)
+	c.witnessAll()
+	for _, node := range []string{"d", "e", "f"} {
+		c.powerOff(node)
+	}
+	c.put(1, "second")
+	c.powerOff("c")
+	ctx, cancel := context.WithTimeout(t.Context(), 10*c.beat)
+	defer cancel()
+	if c.tryPropose(ctx, putCommand(2, "unwitnessed"), 2) == nil {
+		t.Fatal("two members committed a write with no witnesses")
+	}
+	c.expect(1, "second")
+	c.eventually("a names them", func() bool { return slices.Equal(c.process("a").host.MissingWitnesses(), []string{"c", "d", "e", "f"}) })
+
+	c.offerWitnesses("a", "c", "d", "e", "f")
+	c.offerWitnesses("b", "c", "d", "e", "f")
+	c.put(1, "third")
+}
+
+func TestAWitnessRefusesAStampMeantForAnother(t *testing.T) {
+	c := three(t, 3)
+	if _, err := c.process("a").host.note(&wire.NoteRequest{Disk: "b", Witness: "c", Stamp: &wire.Stamp{Run: 2, Count: 1}}); err == nil {
+		t.Error("a took the stamp, so one host at a reused address could count twice")
+	}
+}
+
+func TestChoosingWitnesses(t *testing.T) {
+	// A name's letter is its zone. The host is in zone a.
+	for _, test := range []struct{ name, candidates, away, want string }{
+		{"six nodes", "a2 b1 b2 c1 c2", "", "a2 b1 b2 c1 c2"},
+		{"five nodes", "b1 b2 c1 c2", "", ""},
+		{"zones are spread", "a2 a3 b1 b2 b3 c1 c2 c3", "", "a2 b1 b2 c1 c2"},
+		{"a zone of one node", "a2 a3 b1 b2 c1", "", ""},
+		{"two zones protect nothing, so any five do", "a2 a3 b1 b2 b3", "", "a2 a3 b1 b2 b3"},
+		{"a node is away", "a2 a3 b1 b2 b3 c1 c2 c3", "b1", "a2 b2 b3 c1 c2"},
+		{"one node away is no reason to crowd a zone", "a2 b1 b2 c1 c2 c3", "b1", "a2 b1 b2 c1 c2"},
+		{"a zone is away", "a2 a3 b1 b2 b3 c1 c2 c3", "b1 b2 b3", "a2 b1 c1 c2 c3"},
+	} {
+		var candidates []Candidate
+		for name := range strings.FieldsSeq(test.candidates) {
+			candidates = append(candidates, Candidate{Name: name, Zone: name[:1]})
+		}
+		away := func(name string) bool { return strings.Contains(test.away, name) }
+		chosen := chooseWitnesses("a", candidates, func(name string) bool { return !away(name) }, away)
+		got := strings.Join(slices.Sorted(slices.Values(mapped(chosen, func(c Candidate) string { return c.Name }))), " ")
+		if got != test.want {
+			t.Errorf("%s: got %q, want %q", test.name, got, test.want)
+		}
+	}
+}
+
+func TestWitnessingIsSpreadOverALargeCluster(t *testing.T) {
+	var all []Candidate
+	for i := range 150 {
+		all = append(all, Candidate{Name: fmt.Sprint("node-", i), Address: fmt.Sprint(i), Zone: fmt.Sprint(i % 3)})
+	}
+	load := map[string]int{}
+	for _, self := range all {
+		chosen := chooseWitnesses(self.Zone, Shortlist(self, all), func(string) bool { return true }, func(string) bool { return false })
+		if len(chosen) != witnessCount || slices.Contains(chosen, self) {
+			t.Fatalf("%s chose %v", self.Name, chosen)
+		}
+		for _, c := range chosen {
+			if load[c.Name]++; load[c.Name] > 3*witnessCount {
+				t.Fatalf("%s witnesses %d disks", c.Name, load[c.Name])
+			}
+		}
+	}
+}
