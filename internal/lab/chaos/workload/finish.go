@@ -45,6 +45,7 @@ func (w *Workload) Finish(ctx context.Context, trial func(context.Context) error
 	}
 	w.actorsDone.Wait()
 	if trial != nil && !w.step(ctx, trialTime, "the trial", trial) {
+		w.noteLayout(ctx)
 		return
 	}
 	w.StopClients()
@@ -143,6 +144,16 @@ func (w *Workload) layOut(ctx context.Context) error {
 		w.record.Add(last)
 	}
 	return err
+}
+
+// noteLayout records where the shards are, for whoever reads a failed run's history.
+func (w *Workload) noteLayout(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if e, err := w.Layout(ctx); err == nil {
+		e.Op = history.Note
+		w.record.Add(e)
+	}
 }
 
 // Layout asks where the shards are. Every node that has not been retired counts as live.

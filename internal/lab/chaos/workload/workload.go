@@ -210,6 +210,9 @@ func (w *Workload) StoreRate() int64 {
 	return w.NodesRate()
 }
 
+// StoreOnly reports whether the restores forbid copies from peers.
+func (w *Workload) StoreOnly() bool { return w.plan.Source == api.Source_SOURCE_STORE }
+
 // Go runs an operator's errand, for which Finish waits. If it fails, so does the run, unless
 // ctx was cancelled, for which the caller records the reason.
 func (w *Workload) Go(ctx context.Context, what string, errand func(context.Context, *rand.Rand) error) {
