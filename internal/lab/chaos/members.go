@@ -68,6 +68,11 @@ func (n *nemesis) loseNode(ctx context.Context, random *rand.Rand) error {
 	}
 	n.record.Addf(history.Fault, "lose %s for good", name)
 	parallel.Sleep(ctx, time.Duration(random.Int64N(int64(3*time.Second))))
+	return n.giveUp(ctx, name)
+}
+
+// giveUp declares a dead node gone.
+func (n *nemesis) giveUp(ctx context.Context, name string) error {
 	defer n.record.Addf(history.Note, "gave up %s", name)
 	return workload.Retry(ctx, func() error {
 		_, err := n.admin.Recover(ctx, &api.RecoverRequest{Gone: name})

@@ -39,6 +39,7 @@ var trials = []trial{
 	{name: "frozen disk", kind: freeze, evenZones: true, grow: true, lateBytes: lateBytes, alone: (*nemesis).restoreBesideFrozenDisk},
 	{name: "rot", evenZones: true, lateBytes: lateBytes, alone: (*nemesis).rotUnreadFile},
 	{name: "zone outage", evenZones: true, grow: true, alone: (*nemesis).loseZones},
+	{name: "absent process", evenZones: true, lateBytes: lateBytes, alone: (*nemesis).restoreWithoutOne},
 	{name: "broken path", storeLinked: true, lateBytes: lateBytes, beside: (*nemesis).breakPathSometime, alone: (*nemesis).restoreOverBrokenPath},
 	{name: largePackets, storeLinked: true, lateBytes: lateBytes, beside: (*nemesis).breakPathSometime, alone: (*nemesis).restoreOverBrokenPath},
 	{name: "forgotten connections", kind: forget, storeLinked: true, lateBytes: lateBytes, alone: (*nemesis).restoreAfterForgetting},

@@ -20,6 +20,9 @@ const (
 	// may cost, and time for a client to give up a request that began just before.
 	outageTime = 10*time.Second + patience + time.Second
 
+	// restartTime is how long a table may take to serve after the last restart, with one machine absent.
+	restartTime = 30 * time.Second
+
 	lateTime   = 3 * time.Second // that the late restore is paced to take
 	probeEvery = 2000            // keys, which is less than a shard
 )
@@ -47,24 +50,53 @@ func (w *Workload) RestoreLate(ctx context.Context) error {
 	})
 	err := w.submit(restoring, w.late)
 	if err == nil {
-		err = w.await(restoring, w.late.request.Id, "succeeded")
+		err = w.awaitLate(restoring)
 	}
 	stop()
-	if err != nil {
-		return errors.Join(fmt.Errorf("a restore, within %v: %w", jobTime, err), serving.Wait())
-	}
-	for _, t := range w.late.tables {
-		t.reported.Store(true)
-	}
-	if err := serving.Wait(); err != nil {
+	if err := errors.Join(err, serving.Wait()); err != nil {
 		return err
 	}
 	return w.Serve(ctx)
 }
 
+// RestoreThrough starts the restore that RestoreLate would, and after a delay calls a fault that
+// restarts processes. Every table must then serve again, and the job must succeed.
+func (w *Workload) RestoreThrough(ctx context.Context, delay time.Duration, fault func() error) error {
+	if err := w.submit(ctx, w.late); err != nil {
+		return err
+	}
+	parallel.Sleep(ctx, delay)
+	if err := errors.Join(fault(), w.ServeAfterRestarts(ctx)); err != nil {
+		return err
+	}
+	restoring, stop := context.WithTimeout(ctx, jobTime)
+	defer stop()
+	if err := w.awaitLate(restoring); err != nil {
+		return err
+	}
+	return w.Serve(ctx)
+}
+
+func (w *Workload) awaitLate(ctx context.Context) error {
+	if err := w.await(ctx, w.late.request.Id, "succeeded"); err != nil {
+		return fmt.Errorf("a restore, within %v: %w", jobTime, err)
+	}
+	for _, t := range w.late.tables {
+		t.reported.Store(true)
+	}
+	return nil
+}
+
 // Serve fails unless every shard of every reported table answers a read, and the table takes a write, within outageTime.
-func (w *Workload) Serve(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, outageTime)
+func (w *Workload) Serve(ctx context.Context) error { return w.serveWithin(ctx, outageTime) }
+
+// ServeAfterRestarts is Serve within restartTime.
+func (w *Workload) ServeAfterRestarts(ctx context.Context) error {
+	return w.serveWithin(ctx, restartTime)
+}
+
+func (w *Workload) serveWithin(ctx context.Context, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	began := w.record.Now()
 	var probes errgroup.Group
@@ -72,7 +104,7 @@ func (w *Workload) Serve(ctx context.Context) error {
 		probes.Go(func() error {
 			return Retry(ctx, func() error {
 				if got := request(); got == history.Unavailable || got == history.Unknown {
-					return fmt.Errorf("%s of %s has not served for %v, from %.1fs", key, t.name, outageTime, began.Seconds())
+					return fmt.Errorf("%s of %s has not served for %v, from %.1fs", key, t.name, limit, began.Seconds())
 				}
 				return nil // The checker judges any other answer.
 			})
