@@ -74,6 +74,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	tasks.Go(func() { c.quorum.Lead(ctx, c.lead) })
 	tasks.Go(func() { c.tables.Run(ctx) })
 	tasks.Go(func() { c.explainStalls(ctx) })
+	tasks.Go(func() { c.offerWitnesses(ctx) })
 	var broken error
 	select {
 	case <-ctx.Done():
@@ -172,6 +173,10 @@ func stallNote(members []quorum.Member) *string {
 	for _, m := range members {
 		if len(m.WaitingFor) > 0 {
 			return new(waitNote(m))
+		}
+		if len(m.MissingWitnesses) > 0 {
+			return new(fmt.Sprintf("%s needs all the other coordinators, or more of the nodes that witness its disk: start %s",
+				m.Name, strings.Join(m.MissingWitnesses, ", ")))
 		}
 		if m.Live && !m.Running {
 			empty = append(empty, m.Name)

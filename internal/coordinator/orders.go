@@ -33,6 +33,10 @@ type session struct {
 	stale  bool                    // some peer's record has changed
 	jobs   map[uint64]*pb.JobOrder // as last sent
 	probes []*pb.Probe
+
+	witnesses        *pb.Witnesses // as last sent
+	witnessesCurrent bool          // no node has changed since
+	missingWitnesses []string      // as the node last reported them
 }
 
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
@@ -56,6 +60,7 @@ func (s *session) changed(shard uint64) {
 }
 
 func (s *session) peerChanged(name string) {
+	s.witnessesCurrent = false
 	if s.peers[name] {
 		s.peers[name], s.stale = false, true
 		s.wake.Send()
@@ -93,6 +98,12 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	}
 	s.stale, s.probes = false, nil
 	s.collectJobs(v, jobs, orders)
+	if !s.witnessesCurrent {
+		if now := witnessesFor(s.hello, v.Nodes()); !proto.Equal(now, s.witnesses) {
+			s.witnesses, orders.Witnesses = now, now
+		}
+		s.witnessesCurrent = true
+	}
 	return orders
 }
 

@@ -27,6 +27,7 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err != nil {
 		return err
 	}
+	c.quorum.Relocate(first.Hello.GetName(), first.Hello.GetAddress())
 	l, err := c.confirmed(stream.Context())
 	if err != nil {
 		return err
@@ -138,6 +139,7 @@ func (l *leader) take(s *session, report *pb.Report) {
 		return
 	}
 	l.view.Take(s.node, report)
+	s.missingWitnesses = report.MissingWitnesses
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity
 	}

@@ -37,7 +37,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 		return nil, errDeposed
 	}
 	status := &api.StatusResponse{Nodes: members.Nodes, Tables: int64(l.view.TableCount()), Shards: int64(l.view.ShardCount())}
-	facts := problems.Facts{View: l.view, Network: l.networkFacts()}
+	facts := problems.Facts{View: l.view, Network: l.networkFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	status.Jobs, facts.Jobs, status.LastBackup = l.notableJobs()
 	facts.Jobs = append(facts.Jobs, status.Jobs...)

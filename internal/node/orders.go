@@ -84,7 +84,10 @@ func (n *node) Hello() *pb.Hello {
 // Vitals implements session.Node.
 func (n *node) Vitals() *pb.Report {
 	usage := n.usage()
-	return &pb.Report{FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports()}
+	return &pb.Report{
+		FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
+		MissingWitnesses: n.host.MissingWitnesses(),
+	}
 }
 
 // Probe implements session.Node.
@@ -138,6 +141,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	// A job starts once it has all of the batch's shards to choose from.
 	n.wantLoads(batch.Shards)
 	n.followJobs(batch, first)
+	n.followWitnesses(batch.Witnesses)
 	n.uploads.Keep(batch.Revision, batch.Cuts)
 	slices.Sort(touched)
 	for _, id := range slices.Compact(touched) {

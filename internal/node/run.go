@@ -20,6 +20,7 @@ func serve(ctx context.Context, cfg process.Config) error {
 	n.tasks.Go(func() { stopped <- n.server.Serve(cfg.Listener) })
 	n.tasks.Go(func() { n.engine.Watch(n.ctx) })
 	n.tasks.Go(n.deleteSetAside)
+	n.tasks.Go(n.awaitRepair)
 	select {
 	case <-ctx.Done():
 		return nil

@@ -24,6 +24,8 @@ type Facts struct {
 	// Jobs are those that have not ended, and those that have failed and still matter.
 	Jobs    []*api.Job
 	Network Network
+	// MissingWitnesses lists, for each process that has too few witnesses left, those that are silent.
+	MissingWitnesses map[string][]string
 
 	unhealthy []*pb.Shard
 }
@@ -49,7 +51,7 @@ type check struct {
 func List(f Facts) []*api.Problem {
 	f.unhealthy = f.Unhealthy()
 	var urgent, automatic []*api.Problem
-	for _, c := range slices.Concat(nodeChecks, networkChecks, shardChecks, jobChecks) {
+	for _, c := range slices.Concat(nodeChecks, networkChecks, shardChecks, waitingChecks, jobChecks) {
 		if problem := c.run(f); c.automatic {
 			automatic = append(automatic, problem)
 		} else {

@@ -84,6 +84,7 @@ func (q *Quorum) greeting() *quorumpb.Greeting {
 	greeting := &quorumpb.Greeting{
 		Self: q.self, Roster: known.Roster, Gone: known.Gone,
 		Leading: status.Leading, Running: status.Phase == replication.Running, WaitingFor: status.WaitingFor,
+		MissingWitnesses: q.host.MissingWitnesses(),
 	}
 	if r := q.replica.Load(); r != nil && !r.wanted.Load() {
 		greeting.WaitingFor = q.unmet(known.Roster)
@@ -91,8 +92,12 @@ func (q *Quorum) greeting() *quorumpb.Greeting {
 	return greeting
 }
 
-// unmet returns the coordinators on roster that this run has not heard from and that are not gone.
+// unmet returns the coordinators on roster that this run must still hear from. On a proven disk
+// there are none: an outdated roster can then cost only time.
 func (q *Quorum) unmet(roster *quorumpb.Roster) (names []string) {
+	if q.host.Proven() {
+		return nil
+	}
 	excused := append(goneNames(roster, q.store.Gone()), q.self.Name)
 	for _, seat := range seated(roster) {
 		if q.peers.lastMet(seat.Name) == nil && !slices.Contains(excused, seat.Name) && !slices.Contains(names, seat.Name) {

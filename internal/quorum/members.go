@@ -26,6 +26,7 @@ type Member struct {
 	Running             bool // it has caught up in its present seat, and votes
 	Leader              bool
 	WaitingFor          []string // whom it must hear from after a restart
+	MissingWitnesses    []string // the silent witnesses of its disk, if too few are left
 }
 
 // Members lists the coordinators by name, as this one sees them. It needs no leader.
@@ -39,6 +40,7 @@ func (q *Quorum) Members(ctx context.Context) []Member {
 			m := &members[i]
 			if answer := q.checkOn(ctx, seat); answer != nil {
 				m.Live, m.Zone, m.WaitingFor = true, answer.Self.Zone, answer.WaitingFor
+				m.MissingWitnesses = answer.MissingWitnesses
 				m.Running = answer.Running && answer.Self.Disk == seat.Disk
 				m.Leader = answer.Leading && m.Address == q.Leader()
 			}

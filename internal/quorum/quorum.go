@@ -14,8 +14,8 @@
 // # Old disks
 //
 // A stored roster may be out of date. So a reopened replica is given none, and stays silent, until
-// everyone on the newest roster known has been greeted or declared gone. Package replication's
-// old-disk rule takes over from there.
+// everyone on the newest roster known has been greeted or declared gone, or the nodes that witness
+// the disk have proven it. Package replication's old-disk rule takes over from there.
 package quorum
 
 import (
@@ -109,7 +109,7 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 		return err
 	}
 	q.host, err = replication.Open(replication.Config{
-		Name: cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
+		Name: cfg.Name, DiskName: "coordinator/" + cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
 		Resolve:  q.addressOf,
 		OnChange: func(*replication.Group) { q.changes.raise() },
 	})

@@ -179,6 +179,9 @@ func (q *Quorum) follow(r *replica, roster *quorumpb.Roster) error {
 		Gone: goneNames(roster, gone),
 	})
 	status := r.Status()
+	if status.Phase == replication.Running {
+		q.host.Repaired()
+	}
 	if len(status.WaitingFor) > 0 {
 		return waitingFor(status.WaitingFor)
 	}

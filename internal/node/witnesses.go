@@ -1,0 +1,53 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// repairCheck is how often a node whose disk is not proven looks whether its replicas have recovered.
+const repairCheck = 200 * time.Millisecond
+
+// followWitnesses passes the coordinator's candidates, if it sent any, to the replication host.
+func (n *node) followWitnesses(witnesses *pb.Witnesses) {
+	if witnesses == nil {
+		return
+	}
+	candidates := make([]replication.Candidate, len(witnesses.Candidates))
+	for i, p := range witnesses.Candidates {
+		candidates[i] = replication.Candidate{Name: p.Name, Address: p.Address, Zone: p.Zone}
+	}
+	n.host.SetCandidates(n.cfg.Zone, candidates, witnesses.Gone)
+}
+
+// awaitRepair tells the replication host once the disk has made up for whatever it may have lost.
+// It returns then, or when the disk's witnesses have proven that it lost nothing.
+func (n *node) awaitRepair() {
+	for !n.host.Proven() && parallel.Sleep(n.ctx, repairCheck) {
+		if n.repaired() {
+			n.host.Repaired()
+		}
+	}
+}
+
+// repaired reports whether every replica that an earlier run may have had on this disk has
+// recovered. The catalog's records name them all, except the right half of a split that is under way.
+func (n *node) repaired() bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for _, record := range n.orders.records {
+		me := n.mine(record)
+		if me == nil || record.State != pb.Shard_SEALED || me.Incarnation == n.host.Incarnation() {
+			continue
+		}
+		running := func(r *replica) bool { return r.id == me.Id && r.status().Phase == replication.Running }
+		if record.Split != nil || !slices.ContainsFunc(n.replicas[record.Id], running) {
+			return false
+		}
+	}
+	return n.orders.revision > 0
+}

@@ -1,0 +1,47 @@
+package problems
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// waitingChecks name the two states in which a group with a majority of its members must still wait.
+var waitingChecks = []check{{
+	kind:  "shard_waiting",
+	title: "Shards that wait for an absent node, because a restarted node cannot prove that its disk is not old",
+	next:  "Bring back the absent node. If it will never return, run `longshore recover --gone NAME`, which may lose writes that only it holds.",
+	find: func(f Facts) (subjects []subject) {
+		for _, s := range f.unhealthy {
+			if detail := f.waits(s); detail != "" && s.Published && f.Down(s) {
+				subjects = append(subjects, subject{strconv.FormatUint(s.Id, 10), detail})
+			}
+		}
+		return subjects
+	},
+}, {
+	kind:  "witnesses_away",
+	title: "Processes whose disks have too few witnesses, so that their shards or the catalog take writes only with every member present",
+	next:  "Bring back the nodes that are named. For one that will never return, run `longshore recover --gone NAME`.",
+	find: func(f Facts) (subjects []subject) {
+		for _, name := range slices.Sorted(maps.Keys(f.MissingWitnesses)) {
+			subjects = append(subjects, subject{name, "cannot reach " + strings.Join(f.MissingWitnesses[name], ", ")})
+		}
+		return subjects
+	},
+}}
+
+// waits says which of a shard's replicas waits for which absent node, or returns "".
+func (f Facts) waits(s *pb.Shard) string {
+	for _, r := range s.Members() {
+		for _, node := range f.Report(s, r).GetWaitingFor() {
+			if f.Node(node) != nil && f.Away(node) > 0 {
+				return r.Node + " waits for " + node
+			}
+		}
+	}
+	return ""
+}
