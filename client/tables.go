@@ -49,7 +49,7 @@ type Table struct {
 func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, error] {
 	return func(yield func(Table, error) bool) {
 		l := listing{client: c, request: &api.ListTablesRequest{Patterns: globs}, ctx: ctx}
-		defer l.drop(nil)
+		defer l.drop()
 		for {
 			tables, err := request(ctx, c, l.next, struct{}{})
 			if errors.Is(err, io.EOF) {
@@ -77,11 +77,8 @@ type listing struct {
 	request *api.ListTablesRequest
 	ctx     context.Context // of the whole listing, which outlives each page's
 
-	// atNode says that the leading coordinator was too busy, so a node is asked.
-	atNode bool
 	stream api.Directory_ListTablesClient // nil until opened
 	cancel context.CancelCauseFunc
-	done   func(error) // set while the stream is a node's
 }
 
 // next returns the next page, or io.EOF.
@@ -97,53 +94,30 @@ func (l *listing) next(ctx context.Context, _ struct{}) ([]*api.Table, error) {
 		case !errors.Is(sentinelOf(err), ErrUnavailable):
 			return nil, err
 		}
-		l.drop(err)
-		pause := directory.RetryAfter(err)
-		if busy := pause > 0; busy && !l.atNode {
-			l.atNode = true
-			continue
-		} else if !busy {
-			l.atNode, pause = false, relistPause
-		}
-		if !parallel.Sleep(ctx, pause) {
+		l.drop()
+		// A busy leader is waited for. Nodes list tables too, but a restore needs their links.
+		if !parallel.Sleep(ctx, max(directory.RetryAfter(err), relistPause)) {
 			return nil, err
 		}
 	}
 }
 
-func (l *listing) receive(ctx context.Context) (*api.ListTablesResponse, error) {
-	var streamCtx context.Context
+func (l *listing) receive(ctx context.Context) (_ *api.ListTablesResponse, err error) {
 	if l.stream == nil {
+		var streamCtx context.Context
 		streamCtx, l.cancel = context.WithCancelCause(l.ctx)
+		if l.stream, err = l.client.leader.ListTables(streamCtx, l.request); err != nil {
+			return nil, err
+		}
 	}
 	cancel := l.cancel
 	defer context.AfterFunc(ctx, func() { cancel(ctx.Err()) })()
-	if l.stream == nil {
-		if err := l.open(streamCtx); err != nil {
-			return nil, err
-		}
-	}
 	return l.stream.Recv()
 }
 
-func (l *listing) open(ctx context.Context) (err error) {
-	server := l.client.leader
-	if l.atNode {
-		if ctx, server, l.done, err = l.client.nodes.Open(ctx); err != nil {
-			return err
-		}
-	}
-	l.stream, err = server.ListTables(ctx, l.request)
-	return err
-}
-
-// drop ends the stream, which has failed with err if that is not nil.
-func (l *listing) drop(err error) {
-	if l.done != nil {
-		l.done(err)
-	}
+func (l *listing) drop() {
 	if l.cancel != nil {
 		l.cancel(nil)
 	}
-	l.stream, l.done = nil, nil
+	l.stream = nil
 }

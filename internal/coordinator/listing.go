@@ -17,12 +17,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	// listingSpacing is the least time between two snapshots of the table list, each of which takes the lock.
-	listingSpacing = 5 * time.Millisecond
-	// spareChanges is how many more names than there are tables may change before the list is built afresh.
-	spareChanges = 4096
-)
+// spareChanges is how many more names than there are tables may change before the list is built afresh.
+const spareChanges = 4096
 
 // A lister makes the snapshots of the table list from which clients are answered. It holds the lock
 // only to learn what has changed. One goroutine uses it.

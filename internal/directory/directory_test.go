@@ -67,11 +67,11 @@ func newRig(t *testing.T) *rig {
 	nodePool, clientPool := rpc.NewPool(folders.Node, nil), rpc.NewPool(folders.Client, nil)
 	t.Cleanup(nodePool.Close)
 	t.Cleanup(clientPool.Close)
-	update := Copy(pb.NewTableFeedClient(nodePool.Conn(serve(NewServer(r.fetch, 0)))))
+	update := Copy(pb.NewTableFeedClient(nodePool.Conn(serve(NewServer(r.fetch, OnLeader)))))
 	r.node = NewServer(func(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
 		r.fetches.Add(1)
 		return update(ctx, previous)
-	}, 5*time.Millisecond)
+	}, OnLeader)
 	r.atNode = api.NewDirectoryClient(clientPool.Conn(serve(r.node)))
 	return r
 }
@@ -184,7 +184,7 @@ func TestListingsMatchANaiveModel(t *testing.T) {
 
 func TestARenameHidesNoTableFromAListing(t *testing.T) {
 	r := newRig(t)
-	want := append(numbered(30*pageTables), "z")
+	want := append(numbered(120*pageTables), "z")
 	r.set(api.TableReady, want...)
 	got, err := r.list(&api.ListTablesRequest{}, sync.OnceFunc(func() {
 		r.set("", "z")

@@ -15,13 +15,8 @@ import (
 	"github.com/longshore-db/longshore/internal/trust"
 )
 
-const (
-	// CopySpacing is the least time between two updates of a node's copy. It bounds the node's calls
-	// to the leader, and is also about how long a repeated look-up of a hidden table takes.
-	CopySpacing = 100 * time.Millisecond
-	// copyPatience bounds the search for a leader. It outlasts an election.
-	copyPatience = 10 * time.Second
-)
+// copyPatience bounds the search for a leader. It outlasts an election.
+const copyPatience = 10 * time.Second
 
 // Feed returns the service from which nodes copy a leader's snapshots.
 func (s *Server) Feed() pb.TableFeedServer { return feed{server: s} }

@@ -17,6 +17,8 @@ const (
 	freeMisses = 3
 	missMemory = time.Minute
 	mostMissed = 1 << 16
+	// hiddenPatience bounds the wait for a copy of the list, after which the leader is asked after all.
+	hiddenPatience = time.Second
 )
 
 // A Locator looks tables up at the leading coordinator, but keeps retries of a hidden or missing
@@ -58,10 +60,12 @@ func (l *Locator) Locate(ctx context.Context, r *api.LocateRequest, options ...g
 
 func (l *Locator) locate(ctx context.Context, r *api.LocateRequest, retried bool, options []grpc.CallOption) (*api.LocateResponse, error) {
 	if retried {
-		if err := l.hidden(ctx, r.Table); isHidden(err) {
+		brief, cancel := context.WithTimeout(ctx, hiddenPatience)
+		defer cancel()
+		if err := l.hidden(brief, r.Table); isHidden(err) {
 			return nil, err
 		} else if err != nil {
-			parallel.Sleep(ctx, CopySpacing) // the leader has to answer, but not in a tight loop
+			parallel.Sleep(brief, OnNode.spacing) // the leader has to answer, but not in a tight loop
 		}
 	}
 	for {

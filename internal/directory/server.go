@@ -15,17 +15,29 @@ import (
 )
 
 const (
-	// pageTables bounds one message of a listing.
-	pageTables = 1024
+	// pageTables bounds one message of a listing. gRPC gives a message of over 32 KiB a buffer of 1 MiB,
+	// which a slow reader would keep.
+	pageTables = 256
 	// A question that looks at fewer tables than this costs no more than any other call.
 	fewTables = 256
 
 	// callsPerCore is the calls a second that each role may make, which take about a fifth of that core.
 	callsPerCore = 4000
-	// listedRate is the tables a second that each role may list: about 6 MB/s, and a twentieth of a core.
-	listedRate = 100_000
-	// copiedRate is the same for nodes that copy the whole list. Each does that once, to spare the leader many clients.
-	copiedRate = 10 * listedRate
+	// copiedRate is the tables a second that nodes may copy whole. Each does that once, to spare the leader many clients.
+	copiedRate = 1_000_000
+)
+
+// Limits says how much of its process a Server may use.
+type Limits struct {
+	spacing    time.Duration // the least time between two snapshots
+	listedRate float64       // the tables a second that each role may list, at about 50 bytes each
+}
+
+var (
+	// OnLeader keeps snapshots, each of which takes the leader's lock, apart, and listings to about a tenth of a core.
+	OnLeader = Limits{spacing: 5 * time.Millisecond, listedRate: 250_000}
+	// OnNode keeps a node to ten calls to the leader a second, and leaves nearly all of its link to restores.
+	OnNode = Limits{spacing: 100 * time.Millisecond, listedRate: 25_000}
 )
 
 // A Server answers listings and waits from snapshots. It is safe for concurrent use.
@@ -37,13 +49,13 @@ type Server struct {
 	wide chan struct{}
 }
 
-// NewServer returns a server that calls fetch at most once in every spacing. It answers while Run runs.
-func NewServer(fetch Fetch, spacing time.Duration) *Server {
+// NewServer returns a server that answers from what fetch returns, while Run runs.
+func NewServer(fetch Fetch, limits Limits) *Server {
 	s := &Server{
-		source: &source{fetch: fetch, spacing: spacing, wake: parallel.NewSignal(), change: newRound()},
+		source: &source{fetch: fetch, spacing: limits.spacing, wake: parallel.NewSignal(), change: newRound()},
 		calls:  map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1),
 	}
-	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
+	for role, listed := range map[trust.Role]float64{trust.Client: limits.listedRate, trust.Operator: limits.listedRate, trust.Node: copiedRate} {
 		s.calls[role] = &budget{rate: float64(callsPerCore * runtime.GOMAXPROCS(0))}
 		s.listed[role] = &budget{rate: listed}
 	}
