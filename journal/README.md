@@ -31,6 +31,9 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Zones before evenness, and room as a share of the disk](zones.md)
 - [Making a refusal final](final-refusals.md)
 - [Old disks](old-disks.md)
+- [One absent machine](one-absent-machine.md)
+- [Simulating replication](replication-simulation.md)
+- [Raft's memory](raft-memory.md)
 - [Full, frozen and damaged disks](full-disks.md)
 - [Holes in a database](holes.md)
 - [Finding and repairing damage that nobody reads](damage-at-rest.md)

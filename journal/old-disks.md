@@ -53,7 +53,7 @@ The first five were rejected by argument. The planted bugs below check those mar
 - **A learner answers with its commit position.** It cannot be elected, so its uncommitted tail could be a floor that
   nobody reaches.
 - **The latest answer counts, and questions are repeated.** If the floor's holder loses its disk too, the floor would
-  otherwise stand for ever. Repeats also bring the news that a silent witness has been removed.
+  otherwise stand for ever. Repeats also bring the news that a silent member has been removed.
 - **Leaders send their record of each follower** (index and term) with every append and heartbeat. A follower that falls
   short is broken and replaced. Given such a log the library panics or sticks; worse, a heartbeat commits by index alone,
   so it would commit a stale tail of the right length. If an election has reset the record, the replica just catches up.
@@ -105,14 +105,16 @@ and one lost disk cost a group its majority for good. No chaos run showed it; it
 
 The install's first synced write drops the log, and stores the snapshot's position and State. After a crash:
 
-- **That position is its floor,** and its answer as a witness. The snapshot is committed and was not in its log, so it covers every committed
+- **That position is its floor,** and its answer to others. The snapshot is committed and was not in its log, so it covers every committed
   entry that the replica acknowledged. It votes as it would have after the install, and cannot campaign until its log is there.
 - **Its term is one higher,** if it had a log. That deposes the one leader that can remember its acknowledgements, at the price of an election.
 - **It takes no older snapshot with another State.** The install may have erased a frozen neighbour, and a replayed merge would take
   in the empty span. An older one with the same State is taken: a restarted survivor may not know that its last entries are committed, and
   cannot commit them alone. A coordinator also takes none from before its checkpoint. A late split does not displace it.
 
-That refusal leaves a limit. If the only other copy has yet to learn that such an order, or the saved checkpoint, was committed, the group stays unavailable.
+That refusal left a gap: if the only other copy had yet to learn that such an order, or the saved checkpoint, was committed, the group stayed unavailable.
+The emptied replica knows that its floor is committed, so it now says so in every message. A member whose log holds that entry commits and applies
+up to it, and its snapshot is then new enough (`commit.go`).
 
 `TestACrashInAnInstallIsNoLostDisk` restarts a node from before each sync of catching up across a split, beside a wiped disk.
 `TestAVoterOutlivesACrashInItsInstall` crashes twice, and loses the leader, a follower or nobody. `TestAJoinerOutlivesACrashInItsInstall` replaces a test that
@@ -123,6 +125,7 @@ All three failed before the change. With the new term left out, three of the vot
 
 ## The price
 
+[Witnesses](one-absent-machine.md) have since removed this price from clusters of six nodes or more.
 With one member unreachable and another restarted, a group of three waits, and names the node it waits for, until that
 node returns or is declared gone. The two cases cannot be told apart from inside: the unreachable member may hold a write
 that the restarted one acknowledged and forgot. A write survives as long as one disk that stored it does.
