@@ -8,7 +8,6 @@ import (
 	"hash"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
@@ -16,35 +15,55 @@ import (
 // keySchema is the one that a Pebble DB with the default comparer knows.
 var keySchema = colblk.DefaultKeySchema(sstable.DefaultComparer, 16)
 
+// blockSize is the size of a data block before it is compressed.
+const blockSize = 32 << 10
+
+// zstdData compresses data blocks with Zstandard at level 3, and the rest, which lookups read most, with snappy.
+var zstdData = func() *sstable.CompressionProfile {
+	profile := *sstable.SnappyCompression
+	profile.Name, profile.DataBlocks = sstable.ZstdCompression.Name, sstable.ZstdCompression.DataBlocks
+	return &profile
+}()
+
 // WriterOptions returns the settings of a data file. A Pebble DB with the default
 // comparer, at format FormatNewest of v2.1, can attach such a file as it is.
 func WriterOptions() sstable.WriterOptions {
 	return sstable.WriterOptions{
-		TableFormat:        sstable.TableFormatPebblev7,
-		Comparer:           sstable.DefaultComparer,
-		KeySchema:          &keySchema,
-		Compression:        sstable.SnappyCompression,
-		FilterPolicy:       bloom.FilterPolicy(10),
-		BlockSize:          16 << 10,
-		IndexBlockSize:     256 << 10,
+		TableFormat: sstable.TableFormatPebblev7,
+		Comparer:    sstable.DefaultComparer,
+		KeySchema:   &keySchema,
+		Compression: zstdData,
+		BlockSize:   blockSize,
+		// A large file gets a two-level index, of which a node needs to cache only the small top level.
+		IndexBlockSize:     4 << 10,
 		DisableValueBlocks: true,
 	}
 }
 
 // A FileWriter writes one data file from pairs in ascending key order, and works
-// out its manifest entry. The same pairs always give the same bytes. Writers are
-// independent of each other and of the manifest's [Writer].
+// out its manifest entry. In one build of a program, the same pairs always give the
+// same bytes. Writers are independent of each other and of the manifest's [Writer].
 type FileWriter struct {
-	table *sstable.Writer // nil once ended
+	table *sstable.Writer // nil until the compression is chosen, and once ended
+	early [][2][]byte     // the pairs until then
 	out   *digestWriter
 	file  File
 }
 
 // NewFileWriter starts a data file on w, which receives it a block at a time.
 // End it with [FileWriter.Finish] or [FileWriter.Abort].
+//
+// A file of less than one block is compressed with snappy. It takes one request at any size, and
+// without cgo Pebble spends longer setting up Zstandard than compressing that much.
 func NewFileWriter(w io.Writer) *FileWriter {
-	out := &digestWriter{w: w, digest: sha256.New()}
-	return &FileWriter{table: sstable.NewWriter(out, WriterOptions()), out: out}
+	return &FileWriter{out: &digestWriter{w: w, digest: sha256.New()}}
+}
+
+// NewFileWriterWith is like [NewFileWriter], with a variant of [WriterOptions] for a file of any size.
+func NewFileWriterWith(w io.Writer, options sstable.WriterOptions) *FileWriter {
+	writer := NewFileWriter(w)
+	writer.table = sstable.NewWriter(writer.out, options)
+	return writer
 }
 
 // Add appends a pair whose key is greater than all before it. It keeps neither slice.
@@ -55,18 +74,50 @@ func (w *FileWriter) Add(key, value []byte) error {
 	if err := w.file.addPair(key, value); err != nil {
 		return err
 	}
+	if w.table == nil && w.file.Bytes < blockSize {
+		w.early = append(w.early, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+		return nil
+	}
+	if w.table == nil {
+		if err := w.begin(WriterOptions()); err != nil {
+			return err
+		}
+	}
 	return w.table.Set(key, value)
 }
 
+// begin starts the table with the pairs that were held back.
+func (w *FileWriter) begin(options sstable.WriterOptions) error {
+	w.table = sstable.NewWriter(w.out, options)
+	for _, pair := range w.early {
+		if err := w.table.Set(pair[0], pair[1]); err != nil {
+			return err
+		}
+	}
+	w.early = nil
+	return nil
+}
+
 // Size estimates the file's size if it were finished now.
-func (w *FileWriter) Size() int64 { return int64(w.table.Raw().EstimatedSize()) }
+func (w *FileWriter) Size() int64 {
+	if w.table == nil {
+		return int64(w.file.Bytes)
+	}
+	return int64(w.table.Raw().EstimatedSize())
+}
 
 // Finish completes the file, which must hold a pair, and returns its entry. The
 // caller stores the bytes under name: see [DataName].
 func (w *FileWriter) Finish(name string) (File, error) {
+	var err error
+	if w.table == nil {
+		options := WriterOptions()
+		options.Compression = sstable.SnappyCompression
+		err = w.begin(options)
+	}
 	table := w.table
 	w.table = nil
-	if err := table.Close(); err != nil {
+	if err := errors.Join(err, table.Close()); err != nil {
 		return File{}, fmt.Errorf("write %s: %w", name, err)
 	}
 	if w.file.Keys == 0 {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -67,4 +68,29 @@ func hashPair(key, value []byte) uint64 {
 func appendHead(b, key, value []byte) []byte {
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(key)))
 	return binary.LittleEndian.AppendUint32(append(b, key...), uint32(len(value)))
+}
+
+// A Summer adds up a run of pairs in ascending key order, faster than [Totals.AddPair] does.
+type Summer struct {
+	Totals
+	buffer  []byte // begins with the last pair's head
+	keySize int
+}
+
+// AddNext counts a pair, or reports false if its key is not greater than the last one.
+func (s *Summer) AddNext(key, value []byte) bool {
+	const lengthSize, mostCopied = 4, 4 << 10
+	if s.Keys > 0 && bytes.Compare(key, s.buffer[lengthSize:lengthSize+s.keySize]) <= 0 {
+		return false
+	}
+	s.buffer, s.keySize = appendHead(s.buffer[:0], key, value), len(key)
+	if len(value) > mostCopied {
+		s.AddPair(key, value)
+		return true
+	}
+	s.buffer = append(s.buffer, value...)
+	s.Keys++
+	s.Bytes += uint64(len(key) + len(value))
+	s.Checksum += xxh3.Hash(s.buffer)
+	return true
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/units"
 )
 
 // runner runs a node or a coordinator until its context ends.
@@ -66,6 +67,10 @@ standard AWS settings. Logs go to stderr as JSON, and SIGTERM stops the process.
 	flags.StringVar(&f.config.Name, "name", "", "name, unique in the cluster (default: the advertised address)")
 	flags.StringVar(&f.config.Zone, "zone", "default", "failure zone; a shard's replicas go to different zones")
 	flags.IPVar(&f.outboundIP, "outbound-ip", nil, "source address for the connections that this process makes")
+	if role == "node" {
+		flags.Var((*units.SizeFlag)(&f.config.CacheSize), "cache-size",
+			"memory for cached blocks of data (default: a 32nd of the node's data, up to a quarter of its memory)")
+	}
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	return command
 }

@@ -63,7 +63,7 @@ func (l *Lease) AttachCopy(pack *Pack, files []File) error {
 	defer e.leave()
 	staging := &staging{engine: e}
 	defer staging.discard()
-	tables := tableCutter{options: e.tableOptions, create: staging.create}
+	tables := tableCutter{options: e.fastOptions, create: staging.create}
 	err = pack.whileOpen(func() error { return e.readFiles(external, &tables) })
 	if err := errors.Join(err, tables.finish()); err != nil {
 		return err

@@ -40,6 +40,8 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
+	// CacheSize is the size of the block cache in bytes. With 0 it follows the data and the memory.
+	CacheSize int64
 	// OnDamage is called, on a goroutine of its own, with the span of each lease that depends on
 	// a corrupt or missing file. It repeats every few seconds while the damage keeps being met.
 	// The remedy is to release the lease and fill a new one. It may be nil.
@@ -52,7 +54,10 @@ type Engine struct {
 	*Disk
 	onDamage      func(keys.Span, error)
 	data          *pebble.DB
+	cacheSize     int64
+	flushes       atomic.Int64 // that have ended
 	tableOptions  sstable.WriterOptions
+	fastOptions   sstable.WriterOptions // with a flush's compression
 	readerOptions sstable.ReaderOptions
 	packs         *packStore
 	leases        leaseMap
@@ -76,7 +81,7 @@ type Engine struct {
 // lost files, everything is set aside and the engine starts empty, under a new DiskID. Any other
 // error leaves the stored data as it was. On a full disk it uses the reserve, and then fails or waits for room.
 func Open(cfg Config) (*Engine, error) {
-	e := &Engine{onDamage: cfg.OnDamage}
+	e := &Engine{onDamage: cfg.OnDamage, cacheSize: cfg.CacheSize}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.janitor = newJanitor(e)
 	e.externalIngests.run = func(files []pebble.ExternalFile) error {
@@ -112,7 +117,8 @@ func (e *Engine) openData(fresh bool) error {
 		return err
 	}
 	options := e.dataOptions(packs)
-	options.Cache = newDataCache()
+	cache := newBlockCache(e.cacheSize)
+	options.Cache = cache.Cache
 	defer options.Cache.Unref() // the database holds its own reference
 	data, err := e.openDB(dataDir, options, fresh)
 	if err != nil {
@@ -122,7 +128,12 @@ func (e *Engine) openData(fresh bool) error {
 		return errors.Join(err, data.Close(), packs.Close())
 	}
 	e.data, e.packs = data, packs
-	e.measureData = func() int64 { return data.Metrics().Total().TablesSize }
+	e.measureData = func() int64 {
+		stored := data.Metrics().Total().TablesSize
+		cache.fit(stored)
+		return stored
+	}
+	e.fastOptions = options.MakeWriterOptions(0, data.TableFormat())
 	e.tableOptions = options.MakeWriterOptions(bottomLevel, data.TableFormat())
 	e.readerOptions = options.MakeReaderOptions()
 	return nil

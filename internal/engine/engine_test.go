@@ -81,14 +81,15 @@ func TestConcurrentAttachesShareAnIngest(t *testing.T) {
 func TestReadersShareFewDescriptors(t *testing.T) {
 	t.Parallel()
 	e := openSwept(t, vfs.NewMem())
-	for i := range 2 * packOpenFiles {
+	e.packs.mostIdle = 50
+	for i := range 2 * e.packs.mostIdle {
 		pack, got := must(e.CreatePack(space.Loads, smallPack+1)), []byte{0}
 		must(pack.WriteAt([]byte{byte(i)}, 0))
 		if must(pack.ReadAt(got, 0)); got[0] != byte(i) {
 			t.Fatalf("pack %d holds %d", i, got[0])
 		}
 	}
-	if n := e.packs.idle.Len(); n > packOpenFiles {
+	if n := e.packs.idle.Len(); n > e.packs.mostIdle {
 		t.Errorf("%d packs are open for reading", n)
 	}
 }
@@ -284,15 +285,15 @@ func TestMeasure(t *testing.T) {
 	e := openSwept(t, vfs.NewMem())
 	lease := load(t, e, keys.TableSpan(1), randomTables(1, 1, 1, 12_000, 993))
 	right := must(lease.Split(keys.Encode(1, userKey(2000))))
-	size := must(right.Measure(t.Context()))
-	if size.Keys != 10_000 || size.Logical != 10_000_000 || size.Stored < 9_900_000 || size.Stored > 10_400_000 {
+	size := must(must(right.View()).Measure(t.Context(), everything))
+	if size.Logical != 10_000_000 || size.Stored < 9_900_000 || size.Stored > 10_400_000 {
 		t.Errorf("10 MB of random pairs measure %+v", size)
 	}
 	if middle := (keys.Span{Start: keys.Encode(1, userKey(6800)), End: keys.Encode(1, userKey(7200))}); !middle.Contains(size.Middle) {
 		t.Errorf("the middle key is %q", size.Middle)
 	}
 	last := must(right.Split(keys.Encode(1, userKey(11_999))))
-	if size := must(last.Measure(t.Context())); size.Keys != 1 || size.Middle != nil {
+	if size := must(must(last.View()).Measure(t.Context(), everything)); size.Logical != 1000 || size.Middle != nil {
 		t.Errorf("one pair measures %+v", size)
 	}
 }

@@ -76,22 +76,16 @@ func (e *Engine) checkEdge(edge []byte, before bool) error {
 
 // seekIn reads what Pebble must to cut a table at edge. It returns the name of the table's file.
 func (e *Engine) seekIn(table pebble.SSTableInfo, edge []byte, before bool) (path string, _ error) {
-	ctx, files := context.Background(), e.data.ObjProvider()
-	list := files.List()
-	i := slices.IndexFunc(list, func(file objstorage.ObjectMetadata) bool { return file.DiskFileNum == table.BackingSSTNum })
-	if i < 0 {
+	file, ok := e.backingsOf([]pebble.SSTableInfo{table})[uint64(table.BackingSSTNum)]
+	if !ok {
 		return "", nil // a compaction has read and replaced it
 	}
-	if path = files.Path(list[i]); list[i].IsExternal() {
+	if path = e.data.ObjProvider().Path(file); file.IsExternal() {
 		edge = edge[keys.PrefixLen:]
 	}
-	file, err := files.OpenForReading(ctx, list[i].FileType, list[i].DiskFileNum, objstorage.OpenOptions{})
+	reader, err := e.openTable(context.Background(), file)
 	if err != nil {
 		return path, err
-	}
-	reader, err := sstable.NewReader(ctx, file, e.readerOptions)
-	if err != nil {
-		return path, errors.Join(err, file.Close())
 	}
 	iter, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
@@ -103,6 +97,21 @@ func (e *Engine) seekIn(table pebble.SSTableInfo, edge []byte, before bool) (pat
 		iter.SeekGE(edge, 0)
 	}
 	return path, errors.Join(iter.Error(), iter.Close(), reader.Close())
+}
+
+// openTable opens one of the data database's files past Pebble's caches.
+func (e *Engine) openTable(ctx context.Context, file objstorage.ObjectMetadata) (_ *sstable.Reader, err error) {
+	var readable objstorage.Readable
+	if file.IsExternal() {
+		readable = extentReader{e.packs, parseExtent(file.Remote.CustomObjectName)}
+	} else if readable, err = e.data.ObjProvider().OpenForReading(ctx, file.FileType, file.DiskFileNum, objstorage.OpenOptions{}); err != nil {
+		return nil, err
+	}
+	reader, err := sstable.NewReader(ctx, readable, e.readerOptions)
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return reader, nil
 }
 
 // tablesIn returns the current tables that overlap span. Its cost grows with all tables.

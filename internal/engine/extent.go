@@ -107,7 +107,7 @@ func (r *scanReader) Close() error {
 
 func (s *packStore) ReadObject(_ context.Context, name string) (remote.ObjectReader, int64, error) {
 	x := parseExtent(name)
-	return extentReader{s, x}, x.size, nil
+	return &attachedReader{extentReader: extentReader{s, x}}, x.size, nil
 }
 
 func (*packStore) Size(name string) (int64, error) { return parseExtent(name).size, nil }

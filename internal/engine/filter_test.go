@@ -3,6 +3,8 @@ package engine
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/bloom"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -27,7 +29,7 @@ func (w mistakenWriter) AddKey(key []byte) { w.FilterWriter.AddKey(append([]byte
 func TestAWrongFilterInABackupFileHidesNoKey(t *testing.T) {
 	const pairs = 100
 	options := backup.WriterOptions()
-	options.FilterPolicy = mistakenFilter{options.FilterPolicy}
+	options.FilterPolicy = mistakenFilter{bloom.FilterPolicy(10)}
 	var object objstorage.MemObj
 	out := sstable.NewWriter(&object, options)
 	for i := range pairs {

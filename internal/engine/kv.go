@@ -28,34 +28,40 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 	err = l.withKey(key, func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		stored, closer, err := l.engine.data.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		}
+		// Pebble's own Get takes no context.
+		iter, err := l.engine.data.NewIterWithContext(lookupContext, &pebble.IterOptions{LowerBound: key, UpperBound: successor(key)})
 		if err != nil {
+			return err
+		}
+		if iter.SeekPrefixGE(key) {
+			stored, _ := iter.ValueAndErr() // Close returns the error
+			value, found = append([]byte{}, stored...), true
+		}
+		if err := iter.Close(); err != nil {
+			value, found = nil, false
 			return l.engine.readError(l.Span(), err)
 		}
-		value, found = append([]byte{}, stored...), true
-		return closer.Close()
+		return nil
 	})
 	return value, found, err
 }
 
 // Put sets key's value. It is durable after SyncData.
 func (l *Lease) Put(key, value []byte) error {
-	return l.write(key, func() error { return l.engine.data.Set(key, value, pebble.NoSync) })
+	return l.write(key, len(key)-keys.PrefixLen+len(value), func() error { return l.engine.data.Set(key, value, pebble.NoSync) })
 }
 
 // Delete removes key, if it is there. It is durable after SyncData.
 func (l *Lease) Delete(key []byte) error {
-	return l.write(key, func() error { return l.engine.data.Delete(key, pebble.NoSync) })
+	return l.write(key, 0, func() error { return l.engine.data.Delete(key, pebble.NoSync) })
 }
 
-func (l *Lease) write(key []byte, apply func() error) error {
+func (l *Lease) write(key []byte, size int, apply func() error) error {
 	return l.withKey(key, func() error {
 		l.writing.RLock()
 		defer l.writing.RUnlock()
 		l.untouched.Store(false)
+		defer func() { l.recent.add(l.engine.flushes.Load(), int64(size), 1) }()
 		return apply()
 	})
 }

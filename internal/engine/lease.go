@@ -27,6 +27,7 @@ type Lease struct {
 	span atomic.Pointer[keys.Span]
 	// untouched means that the span holds nothing, not even after a power loss.
 	untouched atomic.Bool
+	recent    recentWrites
 
 	reporting sync.Mutex // taken before mu
 	reported  time.Time  // when the owner was last told of damage
@@ -118,6 +119,7 @@ func (l *Lease) Split(key []byte) (right *Lease, err error) {
 		}
 		right = l.engine.newLease(keys.Span{Start: key, End: span.End})
 		right.untouched.Store(l.untouched.Load())
+		l.recent.moveTo(&right.recent, l.engine.flushes.Load(), 0.5)
 		m := &l.engine.leases
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -151,6 +153,7 @@ func (l *Lease) Join(right *Lease) error {
 			defer m.mu.Unlock()
 			m.remove(right)
 			right.released = true
+			right.recent.moveTo(&l.recent, l.engine.flushes.Load(), 1)
 			l.span.Store(&keys.Span{Start: l.Span().Start, End: right.Span().End})
 			l.untouched.Store(l.untouched.Load() && right.untouched.Load())
 			return nil

@@ -9,6 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/remote"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/longshore-db/longshore/backup"
 )
 
 const (
@@ -18,15 +21,9 @@ const (
 	diskFormat = pebble.FormatValueSeparation
 
 	// Caches and memtables start small and grow to these sizes with use.
-	dataCacheSize    = 32 << 20
 	dataMemTableSize = 8 << 20
 	logCacheSize     = 4 << 20
 	logMemTableSize  = 4 << 20
-
-	// Together these keep an engine under 4,096 descriptors.
-	dataOpenFiles = 2500
-	logOpenFiles  = 200
-	packOpenFiles = 256
 )
 
 // baseOptions returns what the two databases have in common.
@@ -57,7 +54,7 @@ func (d *Disk) logOptions() *pebble.Options {
 	options := d.baseOptions()
 	options.CacheSize = logCacheSize
 	options.MemTableSize = d.memTableSize(logMemTableSize)
-	options.MaxOpenFiles = logOpenFiles
+	_, options.MaxOpenFiles, _ = openFiles()
 	options.EventListener.DataCorruption = d.logDamaged
 	options.EnsureDefaults()
 	return options
@@ -66,14 +63,22 @@ func (d *Disk) logOptions() *pebble.Options {
 func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options := e.baseOptions()
 	options.FS = &databaseFS{FS: e.fs, disk: e.Disk, noted: true}
-	options.CacheSize = dataCacheSize
 	options.MemTableSize = e.memTableSize(dataMemTableSize)
-	options.MaxOpenFiles = dataOpenFiles
+	options.MaxOpenFiles, _, _ = openFiles()
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) }
 	options.Levels[0].FilterPolicy = ownFilter{bloom.FilterPolicy(10)} // lower levels inherit it
-	options.Levels[0].BlockSize = 16 << 10
-	options.Levels[0].IndexBlockSize = 256 << 10
+	// Compactions and snapshots write what a backup does, so that rewriting restored data does not
+	// make it larger. Flushes are soon rewritten, and keep the faster default compression.
+	asBackup := backup.WriterOptions()
+	options.Levels[0].BlockSize = asBackup.BlockSize
+	options.Levels[0].IndexBlockSize = asBackup.IndexBlockSize
+	options.Levels[1].Compression = func() *sstable.CompressionProfile { return asBackup.Compression }
 	options.EventListener.DataCorruption = e.dataDamaged
+	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		if info.Err == nil {
+			e.flushes.Add(1)
+		}
+	}
 	options.EventListener.TableDeleted = e.janitor.tableDeleted
 
 	experimental := &options.Experimental

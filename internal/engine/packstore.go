@@ -31,6 +31,7 @@ type packStore struct {
 	budget   *budget.Budget
 	dirSyncs batcher[struct{}]
 	creating sync.Mutex
+	mostIdle int // descriptors that stay open with no reader
 
 	mu     sync.Mutex
 	shared *packFile // where the next small pack goes, if anywhere yet
@@ -59,6 +60,7 @@ func openPackStore(fsys vfs.FS, dir string, budget *budget.Budget) (*packStore, 
 		return nil, err
 	}
 	s := &packStore{fs: fsys, dir: dir, budget: budget, files: make(map[uint64]*packFile, len(names))}
+	_, _, s.mostIdle = openFiles()
 	s.dirSyncs.run = func([]struct{}) error { return SyncDir(fsys, dir) }
 	for _, name := range names {
 		if id, err := strconv.ParseUint(strings.TrimSuffix(name, packSuffix), 16, 64); err == nil {
@@ -233,7 +235,7 @@ func (s *packStore) endRead(file *packFile) {
 	file.idleAt = s.idle.PushBack(file)
 	if s.closed || s.files[file.id] != file {
 		s.closeIdle(file)
-	} else if s.idle.Len() > packOpenFiles {
+	} else if s.idle.Len() > s.mostIdle {
 		s.closeIdle(s.idle.Front().Value.(*packFile))
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/rangekey"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/longshore-db/longshore/internal/keys"
@@ -83,15 +82,12 @@ func (r *ReadBack) sumFiles(ctx context.Context, span keys.Span) (tables tableSu
 		return nil, err
 	}
 	defer e.leave()
-	var buffers sstable.BufferPool
-	buffers.Init(4) // two levels of index, and a block as stored and as decompressed
-	defer buffers.Release()
 	first, _ := slices.BinarySearchFunc(r.files, span.Start, func(f *pebble.ExternalFile, key []byte) int { return bytes.Compare(f.EndKey, key) })
 	for _, file := range r.files[first:] {
 		if bytes.Compare(file.StartKey, span.End) >= 0 {
 			break
 		}
-		if err := e.sumFile(ctx, file, span, &buffers, &tables); err != nil {
+		if err := e.sumFile(ctx, file, span, &tables); err != nil {
 			return nil, err
 		}
 	}
@@ -99,7 +95,7 @@ func (r *ReadBack) sumFiles(ctx context.Context, span keys.Span) (tables tableSu
 }
 
 // sumFile adds the pairs that file shows in span.
-func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span keys.Span, buffers *sstable.BufferPool, tables *tableSums) error {
+func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span keys.Span, tables *tableSums) (err error) {
 	bounds := keys.Span{Start: file.StartKey, End: file.EndKey}
 	if file.EndKeyIsInclusive {
 		bounds.End = successor(file.EndKey)
@@ -107,56 +103,31 @@ func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span ke
 	if span = span.Intersect(bounds); isEmpty(span) {
 		return nil
 	}
-	reader, err := sstable.NewReader(ctx, newScanReader(extentReader{e.packs, parseExtent(file.ObjName)}), e.readerOptions)
-	if err != nil {
+	table, start := keys.Decode(span.Start)
+	end, sameTable := bytes.CutPrefix(span.End, file.SyntheticPrefix)
+	if !sameTable || len(file.SyntheticPrefix) != keys.PrefixLen || !bytes.HasPrefix(span.Start, file.SyntheticPrefix) || len(file.SyntheticSuffix) > 0 {
+		return errNeedsMerging
+	}
+	// Pebble's decoders panic on a malformed block. The database's iterator then decides what that means.
+	defer func() {
+		if recover() != nil {
+			err = errNeedsMerging
+		}
+	}()
+	scan := newScanReader(extentReader{e.packs, parseExtent(file.ObjName)})
+	defer func() { _ = scan.Close() }()
+	blocks := blockReaders.Get().(*blockReader)
+	defer blockReaders.Put(blocks)
+	if err := blocks.open(ctx, scan); err != nil {
 		return err
 	}
-	defer func() { _ = reader.Close() }()
-	iter, err := attachedIter(ctx, reader, file, span, buffers)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = iter.Close() }()
-	var previous []byte
-	unchecked := checkEvery
-	for kv := iter.SeekGE(span.Start, 0); kv != nil; kv = iter.Next() {
-		key := kv.K.UserKey
-		if kv.Kind() != sstable.InternalKeyKindSet || bytes.Compare(key, previous) <= 0 {
-			return errNeedsMerging
-		}
-		previous = append(previous[:0], key...)
-		value, _, err := kv.Value(nil)
-		if unchecked += len(key) + len(value); err == nil && unchecked >= checkEvery {
-			unchecked, err = 0, e.interrupted(ctx)
-		}
-		if err != nil {
+	first := 0
+	if !bytes.Equal(span.Start, file.StartKey) {
+		if first, err = blocks.find(ctx, start); err != nil {
 			return err
 		}
-		tables.add(key, value)
 	}
-	return iter.Error()
-}
-
-// attachedIter opens span of file with the settings that the database's own iterator gives it.
-func attachedIter(ctx context.Context, reader *sstable.Reader, file *pebble.ExternalFile, span keys.Span, buffers *sstable.BufferPool) (sstable.Iterator, error) {
-	hideObsolete, filters := reader.TryAddBlockPropertyFilterForHideObsoletePoints(1, 0, nil)
-	filterer, err := sstable.IntersectsTable(filters, nil, reader.UserProperties, file.SyntheticSuffix)
-	if err != nil {
-		return nil, err
-	}
-	if filterer == nil {
-		return nil, errNeedsMerging
-	}
-	return reader.NewPointIter(ctx, sstable.IterOptions{
-		Lower: span.Start,
-		Upper: span.End,
-		Transforms: sstable.IterTransforms{
-			SyntheticPrefixAndSuffix: sstable.MakeSyntheticPrefixAndSuffix(file.SyntheticPrefix, file.SyntheticSuffix),
-			HideObsoletePoints:       hideObsolete,
-		},
-		Filterer:       filterer,
-		Env:            sstable.ReadEnv{Block: block.ReadEnv{BufferPool: buffers}},
-		ReaderProvider: sstable.MakeTrivialReaderProvider(reader),
-		BlobContext:    sstable.AssertNoBlobHandles,
-	})
+	totals, err := blocks.sum(ctx, first, start, end, func() error { return e.interrupted(ctx) })
+	tables.addTotals(table, totals)
+	return err
 }

@@ -22,10 +22,20 @@ type tableSums []TableTotals
 
 func (s *tableSums) add(key, value []byte) {
 	table, userKey := keys.Decode(key)
+	s.of(table).AddPair(userKey, value)
+}
+
+func (s *tableSums) addTotals(table uint64, totals backup.Totals) {
+	if totals.Keys > 0 {
+		s.of(table).Add(totals)
+	}
+}
+
+func (s *tableSums) of(table uint64) *TableTotals {
 	if len(*s) == 0 || (*s)[len(*s)-1].Table != table {
 		*s = append(*s, TableTotals{Table: table})
 	}
-	(*s)[len(*s)-1].AddPair(userKey, value)
+	return &(*s)[len(*s)-1]
 }
 
 // Totals reads span back and sums each table that has a pair in it, in order of id.
@@ -51,33 +61,20 @@ func (l *Lease) Totals(ctx context.Context) ([]TableTotals, error) {
 	return view.Totals(ctx, view.Span())
 }
 
-// Size describes a lease's live pairs. It depends on them alone, so replicas agree on it.
-type Size struct {
-	Keys    int64
-	Logical int64 // bytes of table-relative keys and of values
-	// Stored is what the pairs take once compacted. It is exact up to 4 MiB of pairs, and scaled
-	// up from samples beyond that.
-	Stored int64
+// Measurement describes a span's live pairs. It depends on them alone, so replicas agree on it.
+type Measurement struct {
+	// Size has in Stored what the pairs take once compacted. That is exact up to 4 MiB of pairs,
+	// and scaled up from samples beyond.
+	Size
 	// Middle is a stored key with about half of the logical bytes before it, and at least one
 	// pair. It is nil if there are fewer than two pairs.
 	Middle []byte
 }
 
-// Measure reads the whole lease. Pebble's own estimates are wrong for part of an attached file,
-// and count neither recent writes nor deletes.
-func (l *Lease) Measure(ctx context.Context) (Size, error) {
-	view, err := l.View()
-	if err != nil {
-		return Size{}, err
-	}
-	defer view.Close()
-	return view.Measure(ctx, view.Span())
-}
-
-// Measure is like Lease.Measure, for a part of the view.
-func (v *View) Measure(ctx context.Context, span keys.Span) (Size, error) {
+// Measure reads all of span, which is needed only to choose where to split it.
+func (v *View) Measure(ctx context.Context, span keys.Span) (Measurement, error) {
 	const sampleLength, samplePeriod = 4 << 20, 32 << 20
-	var size Size
+	var size Measurement
 	var middle middleFinder
 	var sampled int64
 	var counter byteCounter
@@ -85,7 +82,6 @@ func (v *View) Measure(ctx context.Context, span keys.Span) (Size, error) {
 	err := v.Each(ctx, span, func(key, value []byte) error {
 		_, userKey := keys.Decode(key)
 		before, length := size.Logical, int64(len(userKey)+len(value))
-		size.Keys++
 		size.Logical += length
 		middle.add(key, before)
 		if before%samplePeriod >= sampleLength {
@@ -95,22 +91,11 @@ func (v *View) Measure(ctx context.Context, span keys.Span) (Size, error) {
 		return sample.Set(key, value)
 	})
 	if err = errors.Join(err, sample.Close()); err != nil || sampled == 0 {
-		return Size{}, err
+		return Measurement{}, err
 	}
 	size.Stored = int64(float64(counter) * float64(size.Logical) / float64(sampled))
 	size.Middle = middle.nearest(size.Logical / 2)
 	return size, nil
-}
-
-// DiskUsage estimates the lease's bytes on disk without reading its pairs. It misses writes that
-// are still in memory, and undercounts an attached file that lies only partly in the lease.
-func (l *Lease) DiskUsage() (usage int64, err error) {
-	err = l.shared(func() error {
-		estimate, err := l.engine.data.EstimateDiskUsage(l.Span().Start, l.Span().End)
-		usage = int64(estimate)
-		return err
-	})
-	return usage, err
 }
 
 // middleFinder remembers a bounded number of evenly spaced keys from a walk of unknown length.

@@ -77,7 +77,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	tables := newTables(coordinator)
 	n.names = names.New(tables.locator)
 
-	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, OnDamage: n.damaged}); err != nil {
+	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged}); err != nil {
 		return nil, err
 	}
 	if err := n.readCluster(); err != nil {

@@ -4,22 +4,19 @@ import (
 	"sync"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Measuring reads a whole shard, so it is rationed.
+// Measuring a shard reads its tables' metadata, and a few MiB of it if it may be small. Only one
+// that is due for a split is read whole.
 const (
 	// A shard that is written to is measured after this long, or, until the writes
-	// reach a quarter of its size, after a second for each MiB that it holds.
+	// reach a quarter of its size, after a second for each 4 MiB that it holds.
 	measureDelay = 2 * time.Second
 	// After a measurement that no order waits for, the node rests this many times as long.
 	measureRest = 4
-	// A shard below this size is cheap to measure, and near enough to the limit for
-	// small shards that an estimate will not do.
-	smallShard = 4 << 20
 	// No split may leave a half below this size.
 	leastHalf = 1 << 20
 )
@@ -94,7 +91,7 @@ func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, void bool, retr
 	case s.written > 0:
 		delay := measureDelay
 		if s.written < s.quarter {
-			delay = max(delay, time.Duration(logical>>20)*time.Second)
+			delay = max(delay, time.Duration(logical>>22)*time.Second)
 		}
 		if retry = delay - time.Since(s.since); retry <= 0 {
 			n.measure(r, record, n.scales.routine)
@@ -123,7 +120,7 @@ func (n *node) measure(r *replica, record *pb.Shard, scale chan struct{}) {
 		}
 		began := time.Now()
 		rest := time.Duration(0)
-		if err := r.measure(record, scale == n.scales.routine); err != nil {
+		if err := r.measure(record); err != nil {
 			n.log.Debug("cannot measure a shard", "shard", r.shard, "error", err)
 			rest = time.Second
 		} else if scale == n.scales.routine {
@@ -137,48 +134,49 @@ func (n *node) measure(r *replica, record *pb.Shard, scale chan struct{}) {
 	})
 }
 
-func (r *replica) measure(record *pb.Shard, routine bool) error {
+func (r *replica) measure(record *pb.Shard) error {
 	s := &r.sizes
 	r.mu.RLock()
-	lease, state := r.lease, r.state.Load()
+	lease := r.lease
 	s.mu.Lock()
-	shape, written, unchanged := s.shape, s.written, s.known == nil && !s.reshaped && s.written == 0
+	shape, written := s.shape, s.written
 	s.mu.Unlock()
 	r.mu.RUnlock()
 	if lease == nil {
 		return errOutlived
 	}
 
-	var known *pb.Sizes
-	if !routine || !unchanged || state.Fenced() || !looksLike(lease, record) {
-		size, err := lease.Measure(r.n.ctx)
-		if err != nil {
+	size, err := lease.Size(r.n.ctx)
+	if err != nil {
+		return err
+	}
+	known := &pb.Sizes{Stored: size.Stored, Logical: size.Logical}
+	if oversize(record, size.Stored) {
+		if known.Middle, err = r.fairMiddle(); err != nil {
 			return err
-		}
-		known = &pb.Sizes{Stored: size.Stored, Logical: size.Logical}
-		if oversize(record, size.Stored) && size.Middle != nil {
-			if known.Middle, err = r.fairMiddle(size); err != nil {
-				return err
-			}
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shape == shape && (known != nil || s.known == nil) {
+	if s.shape == shape {
 		s.known, s.reshaped, s.restarted = known, false, false
 		s.written, s.since = max(s.written-written, 0), time.Now()
 	}
 	return nil
 }
 
-// fairMiddle returns size.Middle, or nil if a half would be small, and so be merged back. Each half
+// fairMiddle returns the key that halves the shard, or nil if a half would be small, and so be merged back. Each half
 // is measured, since values differ in size and in how well they compress.
-func (r *replica) fairMiddle(size engine.Size) ([]byte, error) {
+func (r *replica) fairMiddle() ([]byte, error) {
 	view, err := r.view()
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
+	size, err := view.Measure(r.n.ctx, view.Span())
+	if err != nil || size.Middle == nil {
+		return nil, err
+	}
 	left, err := view.Measure(r.n.ctx, keys.Span{Start: view.Span().Start, End: size.Middle})
 	if err != nil {
 		return nil, err
@@ -192,12 +190,4 @@ func (r *replica) fairMiddle(size engine.Size) ([]byte, error) {
 
 func oversize(record *pb.Shard, stored int64) bool {
 	return record.SplitSize > 0 && stored > record.SplitSize
-}
-
-// looksLike reports whether a large shard takes about the disk space that its
-// record says, which spares a restarted node from reading all that it leads.
-func looksLike(lease *engine.Lease, record *pb.Shard) bool {
-	usage, err := lease.DiskUsage()
-	stored := record.StoredBytes
-	return err == nil && !oversize(record, stored) && min(stored, record.LogicalBytes) >= smallShard && usage > stored*7/8 && usage < stored*9/8
 }

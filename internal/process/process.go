@@ -12,7 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/trust"
 )
 
-// Config describes one server process. Every field is required.
+// Config describes one server process. Every field but CacheSize is required.
 type Config struct {
 	Name      string // unique in the cluster
 	Data      string // the folder for this process's state
@@ -23,4 +23,5 @@ type Config struct {
 	Dial      func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
 	FS        vfs.FS                                                               // does all disk I/O
 	Log       *slog.Logger
+	CacheSize int64 // of a node's block cache, in bytes; 0 for the default
 }

@@ -15,6 +15,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
 	"github.com/longshore-db/longshore/backup"
 )
 
@@ -171,8 +174,18 @@ func (d *Dataset) tableSeed(t int) uint64 {
 	return mix(mix(d.Seed) + uint64(t))
 }
 
+// fileOptions returns the settings with which the first release wrote its files. Keeping them keeps
+// every synthetic benchmark's bytes the same, and such files in use. The benchmarks on real data
+// cover what import and backup write now.
+func fileOptions() sstable.WriterOptions {
+	options := backup.WriterOptions()
+	options.Compression, options.FilterPolicy = sstable.SnappyCompression, bloom.FilterPolicy(10)
+	options.BlockSize, options.IndexBlockSize = 16<<10, 256<<10
+	return options
+}
+
 func writeFile(out io.Writer, name string, pairs iter.Seq2[[]byte, []byte]) (backup.File, error) {
-	w := backup.NewFileWriter(out)
+	w := backup.NewFileWriterWith(out, fileOptions())
 	defer w.Abort()
 	for key, value := range pairs {
 		if err := w.Add(key, value); err != nil {

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+// blockReader reads the data blocks of a backup's file in turn, with Pebble's checksums and block
+// iterator. Unlike Pebble's table iterator it lets the engine choose the decompressor.
+type blockReader struct {
+	file     objstorage.Readable
+	checksum block.ChecksumType
+	handles  []block.HandleWithProperties
+
+	stored, plain []byte
+	decoder       colblk.DataBlockDecoder
+	iter          colblk.DataBlockIter
+}
+
+var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
+
+// open prepares to read file. It fails with errNeedsMerging unless the database's iterator would
+// show every block of it, and find every value inside its block.
+func (r *blockReader) open(ctx context.Context, file objstorage.Readable) error {
+	table, err := sstable.NewReader(ctx, unclosed{file}, sstable.ReaderOptions{KeySchemas: backupKeySchemas})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = table.Close() }()
+	layout, err := table.Layout()
+	if err != nil {
+		return err
+	}
+	_, filters := table.TryAddBlockPropertyFilterForHideObsoletePoints(1, 0, nil)
+	shown, err := sstable.IntersectsTable(filters, nil, table.UserProperties, nil)
+	if err != nil {
+		return err
+	}
+	mayBeSkipped := func(h block.HandleWithProperties) bool { return len(h.Props) > 0 }
+	if shown == nil || !layout.Format.BlockColumnar() || table.Attributes.Has(sstable.AttributeValueBlocks) ||
+		slices.ContainsFunc(layout.Data, mayBeSkipped) {
+		return errNeedsMerging
+	}
+	r.file, r.checksum, r.handles = file, table.BlockReader().ChecksumType(), layout.Data
+	r.iter.InitOnce(backupKeySchema, sstable.DefaultComparer, nil)
+	return nil
+}
+
+// load points iter at a block.
+func (r *blockReader) load(ctx context.Context, index int) error {
+	handle := r.handles[index].Handle
+	if handle.Length > uint64(r.file.Size()) {
+		return errNeedsMerging
+	}
+	r.stored = resized(r.stored, int(handle.Length)+block.TrailerLen)
+	if err := r.file.ReadAt(ctx, r.stored, int64(handle.Offset)); err != nil {
+		return err
+	}
+	if err := block.ValidateChecksum(r.checksum, r.stored, handle); err != nil {
+		return err
+	}
+	data, compression := r.stored[:handle.Length], block.CompressionIndicator(r.stored[handle.Length])
+	if compression != block.NoCompressionIndicator {
+		length, err := block.DecompressedLen(compression, data)
+		if err != nil {
+			return err
+		}
+		r.plain = resized(r.plain, length)
+		if err := decompress(compression, data, r.plain); err != nil {
+			return err
+		}
+		data = r.plain
+	}
+	r.decoder.Init(backupKeySchema, data)
+	return r.iter.Init(&r.decoder, block.IterTransforms{HideObsoletePoints: true})
+}
+
+// resized returns a buffer of a given length, with slack that lets a decompressor copy whole words.
+func resized(buffer []byte, length int) []byte {
+	const slack = 64
+	return slices.Grow(buffer[:0], length+slack)[:length]
+}
+
+// find returns the first block that has a key at or after start.
+func (r *blockReader) find(ctx context.Context, start []byte) (index int, err error) {
+	index = sort.Search(len(r.handles), func(i int) bool {
+		if err == nil {
+			err = r.load(ctx, i)
+		}
+		return err != nil || r.iter.SeekGE(start, 0) != nil
+	})
+	return index, err
+}
+
+// sum adds up the pairs from the block with the given index on whose keys lie from start up to
+// end. interrupted is called between blocks.
+func (r *blockReader) sum(ctx context.Context, index int, start, end []byte, interrupted func() error) (backup.Totals, error) {
+	var pairs backup.Summer
+	for ; index < len(r.handles); index++ {
+		if err := cmp.Or(interrupted(), r.load(ctx, index)); err != nil {
+			return backup.Totals{}, err
+		}
+		last := r.iter.Last()
+		ends := last != nil && bytes.Compare(last.K.UserKey, end) >= 0
+		kv := r.iter.First()
+		if pairs.Keys == 0 {
+			kv = r.iter.SeekGE(start, 0)
+		}
+		for ; kv != nil; kv = r.iter.Next() {
+			if ends && bytes.Compare(kv.K.UserKey, end) >= 0 {
+				return pairs.Totals, nil
+			}
+			if kv.Kind() != sstable.InternalKeyKindSet || !pairs.AddNext(kv.K.UserKey, kv.InPlaceValue()) {
+				return backup.Totals{}, errNeedsMerging
+			}
+		}
+	}
+	return pairs.Totals, nil
+}
+
+// unclosed keeps a table's reader from closing the file that it was given.
+type unclosed struct{ objstorage.Readable }
+
+func (unclosed) Close() error { return nil }
