@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -36,6 +38,13 @@ const dataFolders = 100
 // Writers on several machines each take an id of their own, or their own numbers.
 func DataName(id string, n int64) string {
 	return fmt.Sprintf("data/%s/%02d/%07d.sst", id, n%dataFolders, n)
+}
+
+// ParseDataName undoes [DataName]. It reports false for any other name.
+func ParseDataName(name string) (id string, n int64, ok bool) {
+	id = strings.TrimPrefix(path.Dir(path.Dir(name)), "data/")
+	n, err := strconv.ParseInt(strings.TrimSuffix(path.Base(name), ".sst"), 10, 32)
+	return id, n, err == nil && n >= 0 && DataName(id, n) == name
 }
 
 // CheckAbsent returns [ErrExists] if src holds a backup.

@@ -2,18 +2,15 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
-	"slices"
 	"strings"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/cut"
@@ -51,19 +48,13 @@ func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (er
 
 // writeManifest stores the pages of a copied cut, and records its root in the catalog.
 func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) error {
-	tables := cut.Join(r.work.held, r.work.copied)
-	var commit *pb.StepBackup_Commit
-	var strays []string
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		strays, err = checkStored(ctx, store, r.job.Backup, tables)
+	var stored cut.Stored
+	commit, err := writePages(ctx, store, r.job.Backup, r.work, &stored)
+	if err != nil {
 		return err
-	})
-	group.Go(func() (err error) {
-		commit, err = writePages(ctx, store, r.job.Backup, tables)
-		return err
-	})
-	if err := group.Wait(); err != nil {
+	}
+	strays, err := checkStored(ctx, store, r.job.Backup, &stored)
+	if err != nil {
 		return err
 	}
 	commit.Traffic = r.work.tally.Traffic
@@ -71,7 +62,8 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientSto
 	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Commit_{Commit: commit}})
 }
 
-func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord, tables []*cut.Table) (*pb.StepBackup_Commit, error) {
+// writePages stores the manifest without its root, and tells stored of each file.
+func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord, work *copying, stored *cut.Stored) (*pb.StepBackup_Commit, error) {
 	id, keeper := cut.WriterID(record), &rootKeeper{Store: store}
 	w, err := backup.Create(ctx, keeper, id)
 	if err != nil {
@@ -79,10 +71,9 @@ func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord
 	}
 	defer w.Abort()
 	w.SetMissing(backup.Missing{Count: record.NotRestored, Names: record.NotRestoredNames})
-	for _, t := range tables {
-		if err := w.AddTable(t.Name, t.Totals, t.Files); err != nil {
-			return nil, keeper.blame(err)
-		}
+	addFile := func(f backup.File) error { return cmp.Or(stored.Expect(f.Name, f.Size), w.AddFile(f)) }
+	if err := work.entries.each(work.held, addFile, w.EndTable); err != nil {
+		return nil, keeper.blame(err)
 	}
 	b, err := w.Commit(ctx)
 	if err != nil {
@@ -97,21 +88,17 @@ func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord
 
 // checkStored fails unless the coordinator sees every file that the nodes
 // wrote, and returns any others.
-func checkStored(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, tables []*cut.Table) (strays []string, err error) {
-	sizes := map[string]int64{}
-	if err := store.List(ctx, cut.DataFolder(b), func(e objstore.Entry) { sizes[e.Name] = e.Size }); err != nil {
-		return nil, err
-	}
-	for _, t := range tables {
-		for _, f := range t.Files {
-			if sizes[f.Name] != f.Size {
-				return nil, fatal{fmt.Errorf("a node wrote %s, but the coordinator does not find it whole; "+
-					"give every process the same store or mount, and delete nothing there while the job runs", f.Name)}
-			}
-			delete(sizes, f.Name)
+func checkStored(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, stored *cut.Stored) (strays []string, err error) {
+	err = store.List(ctx, cut.DataFolder(b), func(e objstore.Entry) {
+		if stored.Found(e.Name, e.Size); !stored.Names(e.Name) {
+			strays = append(strays, e.Name)
 		}
+	})
+	if name := stored.Missing(); err == nil && name != "" {
+		return nil, fatal{fmt.Errorf("a node wrote %s, but the coordinator does not find it whole; "+
+			"give every process the same store or mount, and delete nothing there while the job runs", name)}
 	}
-	return slices.Collect(maps.Keys(sizes)), nil
+	return strays, err
 }
 
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
@@ -148,13 +135,10 @@ func (r *backupRun) tidy(ctx context.Context, store objstore.PatientStore, b *ba
 	if err != nil {
 		return err
 	}
-	named := map[string]bool{}
-	err = b.Files(ctx, tables, func(_ int, f backup.File) error {
-		named[f.Name] = true
-		return nil
-	})
+	var stored cut.Stored
+	err = b.Files(ctx, tables, func(_ int, f backup.File) error { return stored.Expect(f.Name, f.Size) })
 	if err != nil {
 		return err
 	}
-	return store.Sweep(ctx, cut.DataFolder(record), func(name string) bool { return named[name] })
+	return store.Sweep(ctx, cut.DataFolder(record), stored.Names)
 }

@@ -25,7 +25,7 @@ const stalled = time.Second
 // copying is the work on one cut. Only the run's own goroutine uses it.
 type copying struct {
 	held     []*cut.Held
-	copied   [][]*pb.CopiedTable // by piece
+	entries  *entrySpool
 	board    *cut.Board
 	tally    *cut.Tally
 	calls    map[*cut.Copy]*copyCall
@@ -36,10 +36,11 @@ type copying struct {
 // A copyCall is one Copy call to a node.
 type copyCall struct {
 	*cut.Copy
-	cancel func()
-	pace   *pb.CopyRequest      // the latest
-	paces  chan *pb.CopyRequest // holds the latest, until it is sent
-	tables []*pb.CopiedTable
+	fileSize int64
+	cancel   func()
+	pace     *pb.CopyRequest      // the latest
+	paces    chan *pb.CopyRequest // holds the latest, until it is sent
+	tables   []*pb.CopiedTable
 }
 
 // copyNews is a node's next message, or the error that ended the call.
@@ -49,11 +50,23 @@ type copyNews struct {
 	err error
 }
 
-func newCopying(held []*cut.Held) *copying {
-	return &copying{
-		held: held, copied: make([][]*pb.CopiedTable, len(held)), board: cut.NewBoard(held), tally: cut.NewTally(held),
+// beginWork starts the work on a cut.
+func (r *backupRun) beginWork(held []*cut.Held) {
+	r.endWork()
+	r.work = &copying{
+		held: held, entries: newEntrySpool(r.FS, r.spools(), len(held)), board: cut.NewBoard(held), tally: cut.NewTally(held),
 		calls: map[*cut.Copy]*copyCall{}, troubles: map[string]string{}, moved: time.Now(),
 	}
+}
+
+func (r *backupRun) endWork() {
+	if r.work == nil {
+		return
+	}
+	if err := r.work.entries.close(); err != nil {
+		r.Log.Warn("cannot delete a backup's file entries", "job", r.job.Id, "error", err)
+	}
+	r.work = nil
 }
 
 // copy has the nodes store the cut, and then writes its manifest. If the cut is lost, it gives the attempt up.
@@ -65,7 +78,7 @@ func (r *backupRun) copy(ctx context.Context, store objstore.PatientStore) error
 		} else if held == nil {
 			return r.abandon("the nodes no longer have all of it")
 		}
-		r.work = newCopying(held)
+		r.beginWork(held)
 	}
 	orphan, err := r.copyPieces(ctx)
 	if err != nil {
@@ -122,7 +135,7 @@ func (r *backupRun) steer(now time.Time) (started []*copyCall) {
 	unlock()
 	if !pace.Paused {
 		for _, c := range w.board.Start(now, pace.RateLimit > 0) {
-			w.calls[c] = &copyCall{Copy: c, paces: make(chan *pb.CopyRequest, 1)}
+			w.calls[c] = &copyCall{Copy: c, fileSize: cut.FileSize(r.job.Bytes, w.held[c.Piece].Bytes), paces: make(chan *pb.CopyRequest, 1)}
 			w.tally.Reset(c.Piece)
 			started = append(started, w.calls[c])
 		}
@@ -154,7 +167,7 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 	watched, node, cancel := r.reach(ctx, call.Node)
 	defer cancel()
 	b := r.job.Backup
-	order := &pb.CopyOrder{Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: cut.WriterID(b), FileSize: cut.FileSize(r.job.Bytes)}
+	order := &pb.CopyOrder{Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: cut.WriterID(b), FileSize: call.fileSize}
 	stream, err := node.Copy(watched)
 	if err == nil {
 		go func() {
@@ -209,12 +222,17 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 		if n.Traffic.GetStoreBytes() > 0 {
 			w.moved = now
 		}
-		if n.call.tables = append(n.call.tables, n.Tables...); n.Done {
+		if n.call.tables = append(n.call.tables, n.Tables...); !n.Done {
+			return false
+		}
+		err := w.entries.add(c.Piece, n.call.tables)
+		if err == nil {
 			w.board.Finish(c, now)
 			w.tally.Finish(c.Piece, n.call.tables)
-			w.copied[c.Piece] = n.call.tables
+			return true
 		}
-		return n.Done
+		w.board.Fail(c, cut.Troubled, now) // the node keeps its result, so another try copies nothing
+		w.troubles[c.Node] = "the leading coordinator cannot write to its disk: " + err.Error()
 	}
 	w.tally.Reset(c.Piece)
 	return true

@@ -47,7 +47,7 @@ func (r *backupRun) cut(ctx context.Context) error {
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: taken}}); err != nil {
 		return err
 	}
-	r.work = newCopying(held)
+	r.beginWork(held)
 	return nil
 }
 

@@ -49,6 +49,7 @@ func (l *leader) startBackups() {
 }
 
 func (r *backupRun) run() {
+	defer r.endWork()
 	for failures := 0; r.refresh(); {
 		err := r.step()
 		if f, ok := errors.AsType[fatal](err); ok {
@@ -115,7 +116,7 @@ func (r *backupRun) step() error {
 		cancel()
 	})
 	if b.Phase != pb.BackupRecord_COPYING {
-		r.work = nil
+		r.endWork()
 	}
 	return r.withStore(ctx, b.Request.Url, func(store objstore.PatientStore) error {
 		switch {

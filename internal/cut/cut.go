@@ -5,6 +5,7 @@
 //	cut.go       choose the tables, and divide them into pieces by shard
 //	board.go     share the pieces among the replicas that pinned them
 //	manifest.go  join the copied pieces into a manifest; name the objects
+//	stored.go    check that the store has every file
 //	progress.go  describe all this to the operator
 //
 // Package upload explains why the pinned pairs are one cut, and the catalog
@@ -191,9 +192,14 @@ func (p *Plan) Place(v *health.View) ([]*Held, error) {
 	return held, nil
 }
 
-// FileSize returns the size of a backup's data files. A restore splits between
-// files, so a small backup needs small ones to spread over a large cluster.
-func FileSize(bytes int64) int64 { return min(max(bytes/2048, 256<<10), 8<<20) }
+// FileSize returns the size of the data files for one piece of a backup. A restore splits between
+// files, so a small backup needs small ones to spread over a large cluster. A piece is divided
+// evenly, with a little to spare, so that it does not end with a sliver.
+func FileSize(backupBytes, pieceBytes int64) int64 {
+	usual := min(max(backupBytes/2048, 256<<10), 32<<20)
+	files := max((pieceBytes+usual/2)/usual, 1)
+	return max(pieceBytes/files*33/32, usual)
+}
 
 // With adds a node's word that it has the piece. h may be nil.
 func (h *Held) With(node string, has *pb.HeldPiece) *Held {

@@ -36,32 +36,21 @@ func Later(b *pb.BackupRecord, name string) bool {
 	return err == nil && attempt > b.Attempt
 }
 
-// Table is one table of the finished backup.
-type Table struct {
-	Name   string
-	Totals backup.Totals // as its pairs left the engines
-	Files  []backup.File
-}
-
-// Join returns the backup's tables in order of name. copied[i] is the result for held[i].
-func Join(held []*Held, copied [][]*pb.CopiedTable) []*Table {
-	tables := map[uint64]*Table{}
-	for i, piece := range held {
+// Tables returns the tables of a cut's pieces, each once, in order of name.
+func Tables(held []*Held) []*pb.PieceTable {
+	tables := map[uint64]*pb.PieceTable{}
+	for _, piece := range held {
 		for _, t := range piece.Tables {
-			if tables[t.Id] == nil {
-				tables[t.Id] = &Table{Name: t.Name}
-			}
-		}
-		for _, part := range copied[i] {
-			t := tables[part.Id]
-			t.Totals.Add(part.Totals.Plain())
-			for _, f := range part.Files {
-				t.Files = append(t.Files, backup.File{
-					Name: f.File.Name, Size: f.File.Size, SHA256: [32]byte(f.File.Sha256),
-					FirstKey: f.File.FirstKey, LastKey: f.File.LastKey, Totals: f.Totals.Plain(),
-				})
-			}
+			tables[t.Id] = t
 		}
 	}
-	return slices.SortedFunc(maps.Values(tables), func(a, b *Table) int { return strings.Compare(a.Name, b.Name) })
+	return slices.SortedFunc(maps.Values(tables), func(a, b *pb.PieceTable) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// Entry returns a copied file's entry in the manifest.
+func Entry(f *pb.CopiedFile) backup.File {
+	return backup.File{
+		Name: f.File.Name, Size: f.File.Size, SHA256: [32]byte(f.File.Sha256),
+		FirstKey: f.File.FirstKey, LastKey: f.File.LastKey, Totals: f.Totals.Plain(),
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -83,6 +84,10 @@ func (m *fileMaker) writeTable(from *engine.View, span keys.Span, table *pb.Copi
 // Write takes the next block of the file being made. Pacing here, and not in
 // the upload, paces the disk and the CPU too.
 func (m *fileMaker) Write(block []byte) (int, error) {
+	if full := int(m.order.FileSize); len(m.buffer)+len(block) > cap(m.buffer) && len(m.buffer) > full/16 {
+		// The file will probably be a full one, and growing to that in steps would copy it five times.
+		m.buffer = slices.Grow(m.buffer, max(full+full/16-len(m.buffer), 0))
+	}
 	m.buffer = append(m.buffer, block...)
 	return len(block), m.pace(m.ctx, len(block))
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/limits"
 	"github.com/longshore-db/longshore/internal/parallel"
 )
 
@@ -13,6 +14,8 @@ const (
 	// A copy uploads up to fullUploads full files at once, or smallUploads small ones, while it makes the next.
 	fullUploads  = 4
 	smallUploads = 24
+	// No further upload starts once a copy has this share of the memory in them.
+	memoryPerUploadByte = 128
 	// Uploads that share a slow link for too long look stalled, so fewer are tried.
 	quickUpload, slowUpload = time.Second, 3 * time.Second
 )
@@ -29,7 +32,8 @@ type window struct {
 
 // newWindow returns a window that begins at the width which an earlier copy reached, if that is not zero.
 func newWindow(fileSize int64, width int) *window {
-	return &window{room: fullUploads * fileSize, width: cmp.Or(width, 2), left: parallel.NewSignal()}
+	room := min(fullUploads*fileSize, limits.Memory()/memoryPerUploadByte)
+	return &window{room: room, width: cmp.Or(width, 2), left: parallel.NewSignal()}
 }
 
 // enter waits until an upload may start. A file of any size may go alone.

@@ -1,0 +1,90 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"runtime"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// discardingStore is an empty store that keeps nothing.
+type discardingStore struct{}
+
+func (discardingStore) Get(context.Context, string) (io.ReadCloser, error) {
+	return nil, fs.ErrNotExist
+}
+func (discardingStore) Put(context.Context, string, io.ReadSeeker) error    { return nil }
+func (discardingStore) PutNew(context.Context, string, io.ReadSeeker) error { return nil }
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // empties the pools
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// commitInvented does a leader's bookkeeping for a backup of so many shards, and writes its
+// manifest. It returns the number of files, and the memory that is in use at the end.
+func commitInvented(t testing.TB, shards int, shardBytes int64) (files, heap int64) {
+	t.Helper()
+	before := liveHeap()
+	record := &pb.BackupRecord{Folder: backup.NewID(), Attempt: 1}
+	work := &copying{entries: newEntrySpool(vfs.Default, t.TempDir(), shards)}
+	defer work.entries.close()
+	size := cut.FileSize(36e12, shardBytes)
+	for shard := range int64(shards) {
+		id, writer := uint64(shard/200+1), cut.WriterID(record)
+		work.held = append(work.held, &cut.Held{Piece: &pb.Piece{Number: shard, Tables: []*pb.PieceTable{{Id: id, Name: fmt.Sprint("t", id)}}}})
+		table := &pb.CopiedTable{Id: id, Totals: &pb.Totals{}}
+		for n := int64(0); n*size < shardBytes; n++ {
+			table.Totals.Keys, table.Totals.Bytes = table.Totals.Keys+2, table.Totals.Bytes+1<<24
+			table.Files = append(table.Files, &pb.CopiedFile{Totals: &pb.Totals{Keys: 2, Bytes: 1 << 24}, File: &pb.File{
+				Name: backup.DataName(writer, n), Size: size, Sha256: bytes.Repeat([]byte{1}, 32),
+				FirstKey: fmt.Appendf(nil, "order/%09d/%09d", shard, 2*n), LastKey: fmt.Appendf(nil, "order/%09d/%09d", shard, 2*n+1),
+			}})
+		}
+		if err := work.entries.add(shard, []*pb.CopiedTable{table}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var stored cut.Stored
+	commit, err := writePages(t.Context(), discardingStore{}, record, work, &stored)
+	if err != nil {
+		t.Fatal(err)
+	}
+	heap = liveHeap() - before
+	runtime.KeepAlive([]any{work, &stored})
+	return commit.Files, heap
+}
+
+func TestABackupsFilesTakeLittleOfTheLeadersMemory(t *testing.T) {
+	if files, _ := commitInvented(t, 10, 256<<20); files != 80 {
+		t.Errorf("ten shards of 256 MiB make %d files, want 80", files)
+	}
+	// An entry in memory takes over 400 bytes. The rest of the limit is for the manifest's compressors.
+	if files, heap := commitInvented(t, 100, 64<<30); files < 190_000 || heap > 100*files {
+		t.Errorf("%d files take %d bytes of memory", files, heap)
+	}
+}
+
+// BenchmarkCommitOf36TB has no data and no store. Run it alone, with -benchtime=1x.
+func BenchmarkCommitOf36TB(b *testing.B) {
+	for b.Loop() {
+		files, heap := commitInvented(b, 140_000, 256<<20)
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		b.ReportMetric(float64(files), "files")
+		b.ReportMetric(float64(heap)/1e6, "live-MB")
+		b.ReportMetric(float64(stats.Sys)/1e6, "peak-MB")
+	}
+}
