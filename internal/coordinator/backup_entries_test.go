@@ -71,8 +71,9 @@ func TestABackupsFilesTakeLittleOfTheLeadersMemory(t *testing.T) {
 	if files, _ := commitInvented(t, 10, 256<<20); files != 80 {
 		t.Errorf("ten shards of 256 MiB make %d files, want 80", files)
 	}
-	// An entry in memory takes over 400 bytes. The rest of the limit is for the manifest's compressors.
-	if files, heap := commitInvented(t, 100, 64<<30); files < 190_000 || heap > 100*files {
+	commitInvented(t, 100, 64<<30) // makes the manifest's compressors, which stay
+	// An entry in memory would take over 400 bytes.
+	if files, heap := commitInvented(t, 100, 64<<30); files < 190_000 || heap > 50*files {
 		t.Errorf("%d files take %d bytes of memory", files, heap)
 	}
 }

@@ -198,7 +198,7 @@ func (l *Lease) rewrite(span keys.Span) error {
 		defer l.writing.Unlock()
 		staging := &staging{engine: e}
 		defer staging.discard()
-		tables := tableCutter{options: e.tableOptions, create: staging.create}
+		tables := tableCutter{options: e.rewriteOptions(span), create: staging.create}
 		part, length := span, 0
 		err := e.read(span, func(key, value []byte) error {
 			if length >= rewriteStep {

@@ -70,7 +70,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	// Compactions and snapshots write what a backup does, so that rewriting restored data does not
 	// make it larger. Flushes are soon rewritten, and keep the faster default compression.
 	asBackup := backup.WriterOptions()
-	options.Levels[0].BlockSize = asBackup.BlockSize
+	options.Levels[0].BlockSize, options.Levels[1].BlockSize = asBackup.BlockSize/2, asBackup.BlockSize
 	options.Levels[0].IndexBlockSize = asBackup.IndexBlockSize
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return asBackup.Compression }
 	options.EventListener.DataCorruption = e.dataDamaged

@@ -197,3 +197,21 @@ func (w *recentWrites) moveTo(other *recentWrites, flushes int64, share float64)
 	w.add(flushes, -moved, 0)
 	other.add(flushes, moved, count)
 }
+
+// rewriteOptions returns how to write span's pairs so that they keep about their size. Data that
+// came with snappy stays so, since otherwise a shard's size would depend on which replica leads.
+func (e *Engine) rewriteOptions(span keys.Span) sstable.WriterOptions {
+	tables, _ := e.tablesIn(span) // without them, the smaller format is the safe one
+	var snappy, other uint64
+	for _, table := range tables {
+		if table.TableStats.CompressionType == sstable.SnappyCompression {
+			snappy += table.Size
+		} else {
+			other += table.Size
+		}
+	}
+	if snappy > 20*other {
+		return e.fastOptions
+	}
+	return e.tableOptions
+}

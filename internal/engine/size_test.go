@@ -189,3 +189,16 @@ func TestTheCacheFollowsTheDataUnlessItsSizeIsGiven(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotOfSnappyDataKeepsItsSize(t *testing.T) {
+	t.Parallel()
+	e := openSwept(t, vfs.NewMem())
+	lease := must(e.Claim(keys.TableSpan(1)))
+	check(t, lease.AttachCopy(newPack(e, textTable(3000, 1000), 3000)))
+	stored := must(lease.Size(t.Context())).Stored
+	eventually(t, "Pebble has read the table's properties", func() bool { return must(e.tablesIn(everything))[0].TableStats.NumEntries > 0 })
+	var snapshot bytes.Buffer
+	if check(t, must(lease.View()).Stream(t.Context(), &snapshot)); !near(int64(snapshot.Len()), stored, 2) || stored < 2_500_000 {
+		t.Errorf("%d bytes became %d in a snapshot", stored, snapshot.Len())
+	}
+}

@@ -38,7 +38,7 @@ func (v *View) Stream(ctx context.Context, w io.Writer) error {
 	if err := errors.Join(out.frame(frameSpanStart, v.span.Start), out.frame(frameSpanEnd, v.span.End)); err != nil {
 		return err
 	}
-	tables := tableCutter{options: v.engine.tableOptions, create: func() (objstorage.Writable, error) { return out, nil }}
+	tables := tableCutter{options: v.engine.rewriteOptions(v.span), create: func() (objstorage.Writable, error) { return out, nil }}
 	if err := errors.Join(v.Each(ctx, v.span, tables.add), tables.finish()); err != nil {
 		return err
 	}
