@@ -88,9 +88,9 @@ type replica struct {
 	matchedByAll uint64
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
-	// staging is whether a snapshot is being received, and arrived is that snapshot
+	// staging is the snapshot that is being received, if any, and arrived is that snapshot
 	// while it is offered to the Raft node.
-	staging bool
+	staging *arrival
 	arrived *arrival
 
 	askAlarm, electAlarm alarm

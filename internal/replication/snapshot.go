@@ -138,6 +138,7 @@ type arrival struct {
 	header  *wire.SnapshotHeader
 	message *raftpb.Message
 	staged  Staged // nil once its Install has been called
+	abandon func() // makes the receiving fail
 }
 
 type snapshotServer struct{ host *Host }
@@ -169,8 +170,8 @@ func (s snapshotServer) receive(w http.ResponseWriter, request *http.Request) er
 	})
 }
 
-// receiveSnapshot reads a snapshot and offers it to its replica. If that replica halts meanwhile,
-// it calls interrupt, which must make reads of the body fail.
+// receiveSnapshot reads a snapshot and offers it to its replica. If that replica halts meanwhile, or is
+// sent another snapshot, it calls interrupt, which must make reads of the body fail.
 func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, interrupt func()) error {
 	a := &arrival{header: new(wire.SnapshotHeader), message: new(raftpb.Message)}
 	if err := protodelim.UnmarshalFrom(body, a.header); err != nil {
@@ -185,10 +186,18 @@ func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, interrup
 		return errors.New("it has no such replica")
 	}
 	r := g.replica
+	wanted, abandon := context.WithCancel(r.ctx)
+	defer abandon()
+	a.abandon = abandon
 	admitted := false
 	g.call(func() {
-		if admitted = !r.staging && r.admitSnapshot(a); admitted {
-			r.staging = true
+		// A leader sends one snapshot at a time, so it has given the earlier one up, or has replaced that one's sender.
+		// Its connection may be silent, and would otherwise keep the next try out for all of snapshotSilence.
+		if r.staging != nil && a.message.GetTerm() >= r.staging.message.GetTerm() {
+			r.staging.abandon()
+		}
+		if admitted = r.staging == nil && r.admitSnapshot(a); admitted {
+			r.staging = a
 			g.transfers.Add(1)
 		}
 	})
@@ -196,9 +205,9 @@ func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, interrup
 		return errors.New("its replica cannot take this snapshot now")
 	}
 	defer g.transfers.Done()
-	defer g.post(func() { r.staging = false })
+	defer g.post(func() { r.staging = nil })
 	interrupted := make(chan struct{})
-	stop := context.AfterFunc(r.ctx, func() {
+	stop := context.AfterFunc(wanted, func() {
 		defer close(interrupted)
 		interrupt()
 	})
