@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/schedule"
 )
 
 // Repair replaces replicas that are ruined, or whose nodes are draining, stay away or have no room for them.
@@ -34,8 +35,8 @@ func (b *Balancer) replaceUnfit(r *Round) {
 	for id := range cramped {
 		suspects[id] = struct{}{}
 	}
-	if len(v.Running()) > 0 && len(suspects) > 0 {
-		r.speeds, _ = v.Speeds()
+	if len(suspects) > 0 {
+		r.speeds = loadSpeeds(v)
 	}
 	patience, exempted := r.newPatience(), map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(suspects)) {
@@ -59,6 +60,20 @@ func (b *Balancer) replaceUnfit(r *Round) {
 			r.Exempt(node)
 		}
 	}
+}
+
+// loadSpeeds returns how fast each node loads the running jobs. A node that stands still gets a speed
+// of one, so that it is chosen last. All get zero if none has been measured.
+func loadSpeeds(v *health.View) map[string]float64 {
+	total := map[string]float64{}
+	for _, job := range v.Running() {
+		if speeds, median := v.Speeds(job.Number, schedule.Recent); median > 0 && v.Active(job) {
+			for name, speed := range speeds {
+				total[name] += max(speed, 1)
+			}
+		}
+	}
+	return total
 }
 
 // findCramped returns, by shard, the joiners whose nodes have long had too little room for their snapshots.
@@ -123,7 +138,7 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		// A job waits for the last copy, and the nodes with the fewest replicas may be the slowest.
 		if speed := r.speeds[t.Name]; speed > 0 {
 			given := t.Bytes - v.Holding(t.Name).Bytes // in this round
-			return (v.Status(t.Name).Ahead() + float64(given+int64(t.Filling+1)*s.StoredBytes)) / speed
+			return float64(v.Status(t.Name).Backlog()+given+int64(t.Filling+1)*s.StoredBytes) / speed
 		}
 		return float64(t.Replicas)
 	})

@@ -37,10 +37,10 @@ type Round struct {
 	Targets  []*Target
 	Commands []*pb.Command
 
-	mean, meanBytes float64 // of a node
-	most            int     // replicas that MaxSkew allows one node
-	busy            map[uint64]bool
-	speeds          map[string]float64 // how fast nodes load; Repair sets it while a job runs
+	mean   float64 // replicas of a node
+	most   int     // replicas that MaxSkew allows one node
+	busy   map[uint64]bool
+	speeds map[string]float64 // how fast nodes load; Repair sets it while a job runs
 }
 
 // NewRound starts a pass over the cluster as v has it.
@@ -49,24 +49,28 @@ func NewRound(v *health.View) *Round {
 	for _, n := range v.Usable() {
 		h := v.Holding(n.Name)
 		r.Targets = append(r.Targets, &Target{
-			Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Bytes: h.Bytes, Filling: filling(v, n), Room: room(v, n.Name, space.Loads),
+			Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Bytes: h.Bytes, Filling: Filling(v, n), Room: room(v, n.Name, space.Loads),
 		})
-		r.meanBytes += float64(h.Bytes)
 	}
-	nodes := float64(max(1, len(r.Targets)))
-	r.mean, r.meanBytes = float64(catalog.Copies*v.ShardCount())/nodes, r.meanBytes/nodes
-	r.most = Most(r.mean, MaxSkew)
+	r.mean, r.most = meanReplicas(v, len(r.Targets)), MostReplicas(v)
 	return r
 }
+
+func meanReplicas(v *health.View, nodes int) float64 {
+	return float64(catalog.Copies*v.ShardCount()) / float64(max(1, nodes))
+}
+
+// MostReplicas returns how many replicas MaxSkew allows one node.
+func MostReplicas(v *health.View) int { return Most(meanReplicas(v, len(v.Usable())), MaxSkew) }
 
 // exempt reports whether none of the jobs owes a node P5's minimum.
 func exempt(jobs []*pb.JobRecord, node string) bool {
 	return !slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool { return !slices.Contains(job.ExemptNodes, node) })
 }
 
-// filling counts the snapshots that are on their way to a node. One that cannot
+// Filling counts the snapshots that are on their way to a node. One that cannot
 // arrive does not count, or it would block the move that replaces it.
-func filling(v *health.View, n *pb.NodeRecord) (count int) {
+func Filling(v *health.View, n *pb.NodeRecord) (count int) {
 	for id := range v.Holding(n.Name).Moving {
 		s := v.Shard(id)
 		if r := s.ReplicaOn(n.Name, n.Disk); v.Unfilled(s, r) && v.Serves(s) {
@@ -93,13 +97,8 @@ func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
 // Crowded reports whether one more replica would put t past P5.
 func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
 
-// Lacks reports whether t holds fewer replicas than the mean.
-func (r *Round) Lacks(t *Target) bool { return t.Replicas < int(r.mean) }
-
-// StaysEven reports whether both nodes are within the balance bounds once a replica of so many bytes has gone from one to the other.
-func (r *Round) StaysEven(from, to *Target, bytes int64) bool {
-	return from.Replicas > int(r.mean/2) && to.Replicas < r.most && float64(to.Bytes+bytes) <= MaxSkew*r.meanBytes
-}
+// AtMinimum reports whether t has no replica to spare above what a healthy node must hold when a job succeeds.
+func (r *Round) AtMinimum(t *Target) bool { return t.Replicas <= int(r.mean/2) }
 
 // Move orders one of s's replicas to t.
 func (r *Round) Move(s *pb.Shard, from *pb.Replica, t *Target) {

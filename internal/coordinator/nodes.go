@@ -34,9 +34,7 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 			Live: status.Live, Replicas: int64(h.Replicas), Leaders: int64(h.Leaders), FreeBytes: status.Free,
 			StoredBytes: l.view.StoredBytes(n.Name), PlannedBytes: h.Bytes,
 		}
-		if rate, current := status.Rate(); current {
-			node.Rate = rate
-		}
+		node.Rate = status.Rate()
 		for _, job := range status.Jobs {
 			if status.Live && job.Trouble != "" {
 				node.Note = job.Trouble

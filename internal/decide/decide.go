@@ -69,7 +69,7 @@ func (d *Decider) Next() (next Decision) {
 		round := balance.NewRound(v)
 		d.Balancer.Tick(v)
 		d.Balancer.Repair(round)
-		restore.Rescatter(round)
+		restore.Steal(round)
 		next.Commands = append(next.Commands, round.Commands...)
 	})
 	if d.stale = d.stale || len(shards)+len(next.Commands) > 0; more {

@@ -1,11 +1,15 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/internal/schedule"
+)
 
 const (
 	// firstPatience is how long the tables that are wanted first may stand still before others pass them.
 	firstPatience = 3 * time.Second
-	// Others also pass once the store sends less than firstShare of what it did, as behind a slow node.
+	// Others also pass once the job loads at less than firstShare of what it did, as behind a slow node.
 	firstShare = 0.25
 )
 
@@ -13,16 +17,16 @@ const (
 type first struct {
 	left   int64     // bytes that their planned leaders still need
 	heard  time.Time // when any of those last changed
-	best   float64   // the store's highest bytes a second meanwhile
+	best   float64   // the job's highest bytes a second meanwhile
 	passed bool      // until none is left
 }
 
-func (v *View) followFirst(job uint64, f *Flow) {
+func (f *Flow) followFirst() {
 	if f.first.left == 0 {
 		f.first = first{}
-	} else if rates, known := v.Rates(job, 0); known {
-		f.first.best = max(f.first.best, rates.Store)
-		f.first.passed = f.first.passed || rates.Store < firstShare*f.first.best
+	} else if rate, known := f.Rate(schedule.Recent / 2); known {
+		f.first.best = max(f.first.best, rate)
+		f.first.passed = f.first.passed || rate < firstShare*f.first.best
 	}
 }
 

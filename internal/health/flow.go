@@ -5,6 +5,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/schedule"
 )
 
 // Flow is a job's loading, kept as running totals so that status needs no scan.
@@ -13,15 +14,35 @@ type Flow struct {
 	Fetched   int64 // bytes, over all the replicas of those shards
 	Left      int64 // bytes that those replicas still need
 	StoreLeft int64 // those of them that will come from the store, not from peers
-	// FilesLeft is Left in files, of which one may count in part. The planned leaders need LedLeft and LedFilesLeft.
-	FilesLeft, LedLeft, LedFilesLeft int64
+	FilesLeft int64 // Left in files, of which one may count in part
 
 	Traffic *api.Traffic
 	// When a node last said that the store throttled it, or that it had to repeat a request.
 	Throttled, Retried time.Time
+	// Sealed is when a shard last finished loading, or else when this leader learnt of the job.
+	Sealed time.Time
 
-	trend trend
-	first first
+	bytes, files schedule.Meter // over all replicas
+	measured     time.Time      // when they were last fed
+	limit        int64          // the job's rate limit then
+	first        first
+}
+
+// Rate returns the bytes a second that the job's replicas have loaded over the last span, and false if that is not known.
+func (f Flow) Rate(span time.Duration) (float64, bool) { return f.bytes.Rate(span) }
+
+// FileRate is Rate in files.
+func (f Flow) FileRate(span time.Duration) (float64, bool) { return f.files.Rate(span) }
+
+// measure adds one node's progress. Rates from before a pause or a new limit predict nothing, so they are forgotten.
+func (f *Flow) measure(now time.Time, bytes, files int64, running bool, limit int64) {
+	if running && limit == f.limit && !f.measured.IsZero() {
+		f.bytes.Add(now.Sub(f.measured), bytes)
+		f.files.Add(now.Sub(f.measured), files)
+	} else {
+		f.bytes, f.files = schedule.Meter{}, schedule.Meter{}
+	}
+	f.measured, f.limit = now, limit
 }
 
 // Flow returns a job's totals.
@@ -29,7 +50,7 @@ func (v *View) Flow(job uint64) Flow {
 	if f := v.jobs[job]; f != nil {
 		return *f
 	}
-	return Flow{Traffic: &api.Traffic{}}
+	return Flow{Traffic: &api.Traffic{}, Sealed: v.Now}
 }
 
 func (v *View) flow(job uint64) *Flow {
@@ -58,16 +79,14 @@ func (v *View) count(s *pb.Shard, sign int64) {
 	for _, r := range s.Replicas {
 		n, left := v.nodes[r.Node], v.Left(s, r)
 		f.Left += sign * left
-		files := int64(float64(s.Content.GetFiles()) * float64(left) / float64(max(1, s.StoredBytes)))
-		if f.FilesLeft += sign * files; r.Id == s.Leader {
-			f.LedLeft += sign * left
-			f.LedFilesLeft += sign * files
-			if s.Content.GetPriority() == 0 && left > 1 { // with one byte left, it is only being attached
-				f.first.left, f.first.heard = f.first.left+sign*left, v.Now
-			}
+		f.FilesLeft += sign * filesIn(s, left)
+		if r.Id == s.Leader && s.LoadOrder().Wanted() && left > 1 { // with one byte left, it is only being attached
+			f.first.left, f.first.heard = f.first.left+sign*left, v.Now
 		}
-		if report := v.lastReport(s, r); left > 0 && report.GetFetched() >= s.StoredBytes {
-			n.Piled += sign * s.StoredBytes
+		if left > 0 && sign > 0 {
+			n.load(s.Job).queue.ReplaceOrInsert(s.LoadOrder())
+		} else if left > 0 {
+			n.load(s.Job).queue.Delete(s.LoadOrder())
 		}
 		f.Fetched += sign * max(0, s.StoredBytes-left)
 		f.StoreLeft -= n.StoreLeft(s.Job)
@@ -79,7 +98,6 @@ func (v *View) count(s *pb.Shard, sign int64) {
 }
 
 func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
-	var received int64
 	jobs := make(map[uint64]*pb.JobReport, len(reports))
 	for _, r := range reports {
 		jobs[r.Job] = r
@@ -88,7 +106,6 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 			was = nil // the job was resumed, and the node counts afresh
 		}
 		store, peer := now.GetStoreBytes()-was.GetStoreBytes(), now.GetPeerBytes()-was.GetPeerBytes()
-		received += store + peer
 		f.Traffic.StoreBytes += store
 		f.Traffic.PeerBytes += peer
 		f.Traffic.Requests += now.GetRequests() - was.GetRequests()
@@ -102,24 +119,10 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 			f.Throttled = v.Now
 		}
 		if store+peer > 0 {
-			v.follow(r.Job, f, was == nil)
-			v.followFirst(r.Job, f)
+			f.followFirst()
 		}
 	}
 	v.setJobs(n, jobs)
-	if v.working(n) {
-		var waited time.Duration
-		if n.Waiting() && len(n.waited.samples) > 0 {
-			waited = v.Now.Sub(n.Worked)
-		}
-		n.Worked = v.Now
-		n.waited.add(v.Now, int64(waited))
-		n.meter.add(v.Now, received)
-		n.finished.add(v.Now, n.justLoaded)
-	} else {
-		n.pause()
-	}
-	n.justLoaded = 0
 }
 
 // setJobs replaces a node's reports on jobs, which say what it will copy from peers.
@@ -135,15 +138,6 @@ func (v *View) setJobs(n *Status, jobs map[uint64]*pb.JobReport) {
 
 // StoreLeft returns the bytes of a job that the node has yet to read from the store.
 func (n *Status) StoreLeft(job uint64) int64 { return max(0, n.Left[job]-n.Jobs[job].GetCopyLeft()) }
-
-func (v *View) working(n *Status) bool {
-	for number := range n.Left {
-		if job := v.Job(number); job != nil && !job.Held && n.Jobs[number] != nil {
-			return true
-		}
-	}
-	return false
-}
 
 // Backlog returns the bytes that the node has yet to load, for all jobs.
 func (n *Status) Backlog() (bytes int64) {

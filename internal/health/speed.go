@@ -1,97 +1,153 @@
 package health
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/google/btree"
+
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/schedule"
 )
 
-// Rate returns the node's download rate when it last had work, in bytes a
-// second, and whether that is a measure of the present.
-func (n *Status) Rate() (rate float64, current bool) { return n.meter.rate, n.Live && n.meter.current }
+// load is one node's part in one job. Its progress is the growth of what its replicas say that they have fetched.
+type load struct {
+	queue *btree.BTreeG[pb.LoadOrder] // its unfinished replicas
+	speed schedule.Meter
 
-// RateOver returns a live node's download rate over the last span, and false
-// if it has not had work for that long. The span is at most Memory.
-func (n *Status) RateOver(span time.Duration) (float64, bool) {
-	rate, ok := n.meter.over(span)
-	return rate, ok && n.Live
+	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica.
+	gained, gainedFiles int64
+	finished            bool
+
+	working bool      // it had work at its last report
+	worked  time.Time // when it last reported with work
 }
 
-// Speed is RateOver with credit for the replicas that the node has synced, attached and
-// read back meanwhile, since a node that is busy with those may download nothing.
-func (n *Status) Speed(span time.Duration) (float64, bool) {
-	fetched, ok := n.RateOver(span)
-	loaded, _ := n.finished.over(span)
-	return max(fetched, (fetched+loaded)/2), ok
-}
-
-// Waiting reports whether the node's rate is set by the store or by the peers that it copies from,
-// in every job that it has work for, and so says nothing about it.
-func (n *Status) Waiting() bool {
-	for job := range n.Left {
-		if report := n.Jobs[job]; report != nil && (!report.Waiting || report.Trouble != "") {
-			return false
-		}
+func (n *Status) load(job uint64) *load {
+	if n.loads[job] == nil {
+		n.loads[job] = &load{queue: btree.NewG(16, func(a, b pb.LoadOrder) bool { return a.Compare(b) < 0 })}
 	}
-	return true
+	return n.loads[job]
 }
 
-// Waited returns the share of the last span that the node spent Waiting.
-func (n *Status) Waited(span time.Duration) float64 {
-	perSecond, _ := n.waited.over(span)
-	return perSecond / float64(time.Second)
-}
-
-// usual returns the node's speed over all that is remembered of its last spell of work: at least 1, or 0 if unknown.
-func (n *Status) usual() float64 {
-	if samples := n.meter.samples; len(samples) > 0 {
-		if speed, ok := n.Speed(samples[len(samples)-1].at.Sub(samples[0].at)); ok {
-			return max(speed, 1)
-		}
+// noteProgress counts the difference between two reports on a replica. A first report holds
+// work of unknown age, so it counts only from a node that this leader was already measuring.
+func (v *View) noteProgress(n *Status, s *pb.Shard, was, now *pb.ReplicaReport) {
+	if s.State != pb.Shard_LOADING || was.GetReplica() != now.Replica && !n.measuring {
+		return
 	}
-	return n.formerly
+	l, gained := n.load(s.Job), now.Fetched
+	if was.GetReplica() == now.Replica {
+		gained -= was.Fetched
+	}
+	l.gained, l.gainedFiles = l.gained+gained, l.gainedFiles+filesIn(s, gained)
+	l.finished = l.finished || now.State == pb.ReplicaReport_LOADED && was.GetState() != pb.ReplicaReport_LOADED
 }
 
-func (n *Status) pause() {
-	n.formerly = n.usual()
-	n.meter.pause()
-	n.finished.pause()
-	n.waited.pause()
+// filesIn returns how many of a shard's files so many of its bytes are, on average.
+func filesIn(s *pb.Shard, bytes int64) int64 {
+	return int64(float64(s.Content.GetFiles()) * float64(bytes) / float64(max(1, s.StoredBytes)))
 }
 
-// Speeds returns the usual speed of each usable node, and their median, which
-// stands in for a node not yet measured. All are zero if none has been.
-func (v *View) Speeds() (speeds map[string]float64, median float64) {
-	speeds = map[string]float64{}
-	var known []float64
-	for _, n := range v.Usable() {
-		if speeds[n.Name] = v.nodes[n.Name].usual(); speeds[n.Name] > 0 {
-			known = append(known, speeds[n.Name])
-		}
-	}
-	median = Median(known)
-	for name, speed := range speeds {
-		speeds[name] = cmp.Or(speed, median)
-	}
-	// A node that has been named may have slowed down lately, and lost its work before that could show.
-	for _, job := range v.Running() {
-		for _, name := range job.ExemptNodes {
-			if speeds[name] > 0 && v.nodes[name].usual() > 0 {
-				speeds[name] = min(speeds[name], max(v.nodes[name].meter.rate, 1))
+// measure feeds the meters with a node's progress since its last report.
+func (v *View) measure(n *Status) {
+	interval := v.Now.Sub(n.reported)
+	measuring := n.measuring
+	n.reported, n.measuring = v.Now, v.Now.Sub(n.connected).Seconds() >= schedule.Delay
+	working, progressed, lately := false, false, false
+	for number, l := range n.loads {
+		job := v.Job(number)
+		if job == nil || job.State != pb.JobRecord_RUNNING {
+			if n.Left[number] == 0 {
+				delete(n.loads, number)
 			}
+			continue
+		}
+		active := v.Active(job)
+		if active && measuring && (l.working || l.gained > 0) {
+			l.speed.Add(interval, l.gained)
+			l.worked, working, progressed = v.Now, true, progressed || l.gained > 0 || l.finished
+		}
+		if v.Now.Sub(l.worked) > schedule.Memory {
+			l.speed = schedule.Meter{} // only new work can show what it does now
+		} else {
+			lately = true
+		}
+		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed(), job.RateLimit)
+		l.gained, l.gainedFiles, l.finished, l.working = 0, 0, false, active && n.Left[number] > 0
+	}
+	if progressed || !lately {
+		n.Still = 0
+	} else if working {
+		n.Still += interval
+	}
+}
+
+// Speed returns the bytes a second at which a node has loaded a job over the last span of the
+// time that it had work. It reports false if the node has not lately had enough work to tell.
+func (n *Status) Speed(job uint64, span time.Duration) (speed float64, known bool) {
+	if l := n.loads[job]; l != nil {
+		return l.speed.Rate(span)
+	}
+	return 0, false
+}
+
+// Rate returns the bytes a second that a node is loading now, for all jobs.
+func (n *Status) Rate() (rate float64) {
+	for _, l := range n.loads {
+		if speed, _ := l.speed.Rate(schedule.Recent); l.working && n.Live {
+			rate += speed
+		}
+	}
+	return rate
+}
+
+// Queue yields a node's unfinished replicas of a job, in the order in which it loads them.
+func (n *Status) Queue(job uint64) iter.Seq[pb.LoadOrder] {
+	return func(yield func(pb.LoadOrder) bool) {
+		if l := n.loads[job]; l != nil {
+			l.queue.Ascend(yield)
+		}
+	}
+}
+
+// Speeds returns the speed of each usable node over the last span, for one job, and their median. The median
+// stands in for a node that has not been measured. All are zero if none has been.
+func (v *View) Speeds(job uint64, span time.Duration) (speeds map[string]float64, median float64) {
+	usable := v.Usable()
+	speeds = make(map[string]float64, len(usable))
+	known := make([]float64, 0, len(usable))
+	for _, n := range usable {
+		if speed, ok := v.nodes[n.Name].Speed(job, span); ok {
+			speeds[n.Name], known = speed, append(known, speed)
+		}
+	}
+	if slices.Sort(known); len(known) > 0 {
+		median = known[len(known)/2]
+	}
+	for _, n := range usable {
+		if _, ok := speeds[n.Name]; !ok {
+			speeds[n.Name] = median
 		}
 	}
 	return speeds, median
 }
 
-// Median sorts values and returns the middle one, or zero.
-func Median(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
+// countPartners adds the pairs of nodes that share a shard, or with sign -1 takes them away.
+func (v *View) countPartners(s *pb.Shard, sign int) {
+	for _, r := range s.GetReplicas() {
+		partners := v.nodes[r.Node].partners
+		for _, o := range s.Replicas {
+			if o == r {
+				continue
+			}
+			if partners[o.Node] += sign; partners[o.Node] == 0 {
+				delete(partners, o.Node)
+			}
+		}
 	}
-	slices.Sort(values)
-	return values[len(values)/2]
 }
 
-// Ahead returns the node's work left, in bytes. A replica that is fetched counts as half done.
-func (n *Status) Ahead() float64 { return float64(n.Backlog() + n.Piled/2) }
+// Partners reports whether two nodes share a shard, and so already keep a connection and exchange heartbeats.
+func (v *View) Partners(a, b string) bool { return v.nodes[a].partners[b] > 0 }

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/schedule"
 	"github.com/longshore-db/longshore/internal/space"
 )
 
@@ -51,11 +52,9 @@ type Status struct {
 	Disk        space.Usage
 	// Left holds, by job, the bytes that the node has yet to load.
 	Left map[uint64]int64
-	// Piled is the bytes of the replicas that it has fetched whole, and has yet to attach or read back.
-	Piled int64
-	// Worked is when it last reported while it had something to load.
-	Worked time.Time
-	// Missed is the length of its earlier absences, since it last stayed for Memory. It is reset when it next leaves.
+	// Still is for how long it has had replicas to load, and made no progress on any.
+	Still time.Duration
+	// Missed is the length of its earlier absences, since it last stayed for schedule.Memory. It is reset when it next leaves.
 	Missed time.Duration
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
@@ -66,11 +65,11 @@ type Status struct {
 	diskState  pb.DiskReport_State
 	stuckSince time.Time
 
-	// These count bytes received, bytes of replicas loaded, and nanoseconds spent waiting. They are fed and paused together.
-	meter, finished, waited meter
+	loads    map[uint64]*load // by job
+	partners map[string]int   // by node: the shards that the two share
 
-	justLoaded int64   // bytes that finished has yet to be fed
-	formerly   float64 // its speed before the meters last paused
+	connected, reported time.Time // when its session began, and when it last reported
+	measuring           bool      // it has had time to repeat the reports of its earlier sessions
 }
 
 // New returns the view of a leader that has heard from nobody yet. The owner
@@ -105,6 +104,11 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 		}
 	}
 	v.count(after, 1)
+	v.countPartners(before, -1)
+	v.countPartners(after, 1)
+	if before != nil && before.State == pb.Shard_LOADING && after.GetState() == pb.Shard_SEALED {
+		v.flow(after.Job).Sealed = v.Now
+	}
 	v.indexZones(before, after)
 	if after != nil {
 		v.Touch(after.Id)
@@ -116,7 +120,7 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 // NodeChanged implements catalog.Watcher.
 func (v *View) NodeChanged(node string) {
 	if v.nodes[node] == nil {
-		v.nodes[node] = &Status{since: v.Now.Add(reconnect), Left: map[uint64]int64{}}
+		v.nodes[node] = &Status{since: v.Now.Add(reconnect), Left: map[uint64]int64{}, loads: map[uint64]*load{}, partners: map[string]int{}}
 	}
 	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
 		v.Disconnect(node)
@@ -143,13 +147,13 @@ func (v *View) Connect(node string) {
 		v.setJobs(n, nil)
 	}
 	n.Live = true
-	n.pause()
+	n.connected, n.reported, n.measuring = v.Now, v.Now, false
 }
 
 // Disconnect notes that a node's session has ended. Its reports stop counting.
 func (v *View) Disconnect(node string) {
 	if n := v.nodes[node]; n.Live {
-		if v.Now.Sub(n.since) > Memory {
+		if v.Now.Sub(n.since) > schedule.Memory {
 			n.Missed = 0
 		}
 		n.Live, n.since = false, v.Now
@@ -162,9 +166,7 @@ func (v *View) Take(node string, report *pb.Report) {
 	n := v.nodes[node]
 	for _, r := range report.Replicas {
 		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
-			if was := n.reports[r.Shard]; was != nil && was.State == pb.ReplicaReport_LOADING && r.State == pb.ReplicaReport_LOADED {
-				n.justLoaded += r.Fetched
-			}
+			v.noteProgress(n, v.Shard(r.Shard), n.reports[r.Shard], r)
 			v.setReport(n, r.Shard, r)
 			v.Touch(r.Shard)
 		}
@@ -172,6 +174,7 @@ func (v *View) Take(node string, report *pb.Report) {
 	n.Free = report.FreeBytes
 	v.takeDisk(node, report.Disk)
 	v.discountTraffic(n, report.Jobs)
+	v.measure(n)
 	v.takeJobs(n, report.Jobs)
 }
 
@@ -221,10 +224,10 @@ func (v *View) Away(node string) time.Duration {
 	}
 }
 
-// Steady reports whether a node has been live for as long as it was lately away, or for Memory.
+// Steady reports whether a node has been live for as long as it was lately away, or for schedule.Memory.
 func (v *View) Steady(node string) bool {
 	n := v.nodes[node]
-	return n.present() && v.Now.Sub(n.since) >= min(n.Missed, Memory)
+	return n.present() && v.Now.Sub(n.since) >= min(n.Missed, schedule.Memory)
 }
 
 // Usable returns the live nodes that may take replicas, by name.

@@ -32,11 +32,18 @@ const (
 	// totalsSlack is how far a node's bytes from all jobs may exceed the mean
 	// before this job gives up its own evenness, and so speed, to correct them.
 	totalsSlack = 0.02
-	// tableWeight is for each large table's bytes, since a running job may be asked for any table first.
-	tableWeight = 1
+	// groupWeight is for the bytes of each group of shards.
+	groupWeight = 1
 	// overfullCost outweighs any gain in evenness.
 	overfullCost = 1e9
 )
+
+// Each node should hold an equal part of every group of shards. One kind of group is a large table, since a
+// running job may be asked for any table first. The others are stretches of the load order, with so many replicas for
+// each node, so that equal nodes go through that order side by side and finish one table after another.
+var stretches = [...]int{2, 8}
+
+const groupings = 1 + len(stretches)
 
 // matcher lowers the weighted sum of squares of the nodes' excess loads.
 type matcher struct {
@@ -45,9 +52,9 @@ type matcher struct {
 	excess   []load // by node: what it has less what it should have
 	ledBytes []float64
 	spare    []float64 // by node: the excess of bytes at which its disk is full
-	// tableBytes holds, by shard and then node, the bytes of the shard's table. Pieces of one
-	// table share a slice. It is nil for tables too small to reach half the nodes.
-	tableBytes [][]float64
+	// groups holds, by shard, kind of group and node, the bytes of the shard's group. The shards of one
+	// group share a slice. It is nil if the shard is in no group of that kind.
+	groups [][groupings][]float64
 }
 
 // match reorders teams so that teams[i] suits shards[i], by swapping the teams
@@ -107,37 +114,50 @@ func newMatcher(shards []Shard, teams []team, nodes []Node) *matcher {
 		}
 		m.ledBytes[teams[i][0]] += l[ofBytes]
 	}
-	m.countTables(shards, len(nodes))
+	m.group(shards, len(nodes))
 	return m
 }
 
-func (m *matcher) countTables(shards []Shard, nodes int) {
-	m.tableBytes = make([][]float64, len(shards))
+// group forms the groups of shards: the pieces of each table that is large enough to reach half the nodes,
+// and stretches of the load order.
+func (m *matcher) group(shards []Shard, nodes int) {
+	m.groups = make([][groupings][]float64, len(shards))
+	form := func(grouping, start, end int) {
+		held := make([]float64, nodes)
+		for i := start; i < end; i++ {
+			m.groups[i][grouping] = held
+		}
+	}
 	for start, end := 0, 0; start < len(shards); start = end {
 		for end++; end < len(shards) && shards[end].Piece && shards[end].FirstTable == shards[start].FirstTable; {
 			end++
 		}
 		if pieces := end - start; pieces > 1 && 2*Copies*pieces >= nodes {
-			held := make([]float64, nodes)
-			for i := start; i < end; i++ {
-				m.tableBytes[i] = held
-				m.hold(i, &m.teams[i], 1)
-			}
+			form(0, start, end)
 		}
+	}
+	for i, replicas := range stretches {
+		length := ceilDiv(replicas*nodes, Copies)
+		for start := 0; start < len(shards); start += length {
+			form(i+1, start, min(start+length, len(shards)))
+		}
+	}
+	for i := range shards {
+		m.hold(i, &m.teams[i], 1)
 	}
 }
 
-// hold adds sign times shard i to what a team has of its table.
+// hold adds sign times shard i to what a team has of its groups.
 func (m *matcher) hold(i int, t *team, sign float64) {
-	if held := m.tableBytes[i]; held != nil {
-		for _, node := range t {
-			held[node] += sign * m.loads[i][ofBytes]
+	for _, held := range m.groups[i] {
+		for seat := 0; held != nil && seat < Copies; seat++ {
+			held[t[seat]] += sign * m.loads[i][ofBytes]
 		}
 	}
 }
 
-// tableCost is the change in cost when so many bytes of a table go from one team to another.
-func tableCost(held []float64, bytes float64, from, to *team) (cost float64) {
+// groupCost is the change in cost when so many bytes of a group go from one team to another.
+func groupCost(held []float64, bytes float64, from, to *team) (cost float64) {
 	if held == nil {
 		return 0
 	}
@@ -147,7 +167,7 @@ func tableCost(held []float64, bytes float64, from, to *team) (cost float64) {
 			cost += 2 * bytes * bytes
 		}
 	}
-	return tableWeight * cost
+	return groupWeight * cost
 }
 
 // shares returns the part of the job that each node should get, in units of the
@@ -186,10 +206,12 @@ func (m *matcher) trySwap(i, j int) bool {
 	if d := gain[ofBytes]; a[0] != b[0] {
 		cost += weight[ofBytes] * 2 * d * (m.ledBytes[a[0]] - m.ledBytes[b[0]] + d)
 	}
-	if x, y := m.tableBytes[i], m.tableBytes[j]; x != nil && y != nil && &x[0] == &y[0] {
-		cost += tableCost(x, gain[ofBytes], &b, &a)
-	} else {
-		cost += tableCost(x, m.loads[i][ofBytes], &a, &b) + tableCost(y, m.loads[j][ofBytes], &b, &a)
+	for k, x := range m.groups[i] {
+		if y := m.groups[j][k]; x != nil && y != nil && &x[0] == &y[0] {
+			cost += groupCost(x, gain[ofBytes], &b, &a)
+		} else {
+			cost += groupCost(x, m.loads[i][ofBytes], &a, &b) + groupCost(y, m.loads[j][ofBytes], &b, &a)
+		}
 	}
 	if cost >= 0 {
 		return false

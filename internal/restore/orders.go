@@ -16,7 +16,7 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 		r := job.Request
 		orders = append(orders, &pb.JobOrder{
 			Job: job.Number, Url: r.Url, Digest: job.Digest, Source: r.Source, Policy: r.Policy,
-			Paused: !Active(v, job), RateLimit: job.RateLimit, Emergency: r.Emergency,
+			Paused: !v.Active(job), RateLimit: job.RateLimit, Emergency: r.Emergency, Prefer: job.Prefer,
 			ReadBack: r.Policy.GetVerifyAtEnd() && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
 			// Under a rate limit, a node that waited would waste its part.
 			FirstPending: job.RateLimit == 0 && v.FirstPending(job.Number),

@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/schedule"
 	"github.com/longshore-db/longshore/internal/units"
 )
 
@@ -57,8 +58,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	if p.Reason = pauseReason(v, job, notes); p.Reason != "" {
 		p.State = api.JobPaused
 	} else if p.Phase == "load" {
-		p.Rate, p.SecondsLeft = currentRate(v, job), timeLeft(v, job)
-		p.Bottleneck = bottleneck(v, job)
+		rate, _ := flow.Rate(schedule.Recent)
+		p.Rate, p.SecondsLeft = rate/catalog.Copies, timeLeft(v, job)
+		p.Bottleneck, p.Yielded = bottleneck(v, job), yielded(v, job)
 	}
 	if p.Reason == "" && len(job.Damage) > 0 {
 		p.Reason = "the backup is damaged, and the job will fail once the other tables are restored: " + job.Damage[0]
@@ -72,8 +74,8 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	switch {
 	case job.Held:
 		return fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
-	case Queued(v, job):
-		return fmt.Sprintf("waiting for one of %d running jobs to finish", MaxActive)
+	case v.Queued(job):
+		return fmt.Sprintf("waiting for one of %d running jobs to finish", health.MaxActive)
 	case notes.Trouble != "":
 		return notes.Trouble
 	case len(usable) < catalog.Copies && v.Informed():

@@ -1,88 +1,77 @@
 package restore
 
 import (
+	"math"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/schedule"
 )
 
-const (
-	// Rates are taken over as long as the job has left, but at least leastSpan, and a node's over nodeSpan.
-	leastSpan = 8 * time.Second
-	nodeSpan  = 4 * time.Second
+// spanShare is the share of the time left over which speeds are taken, so that an estimate of hours does not jump about.
+const spanShare = 0.125
 
-	// Replicas count as sharing once peers bring sharingShare of what the store does.
-	sharingShare = 0.5
-	// Followers are trusted to gain on their leaders, but only at catchUp times their present rate.
-	catchUp = 1.25
-	// copyTail is the seconds from the leaders' last byte until their followers have it too.
-	copyTail = 0.5
-	// staleness is the mean age, in seconds, of what a node last said that it had fetched.
-	staleness = 0.25
-	// leastTail is the seconds by which the last node may always end after the others.
-	leastTail = 0.6
-
-	// The store's request rate is the limit once it refuses throttledShare as many as it answers.
-	throttledShare = 0.02
-	// Larger files then raise the bytes a second, but only until some other limit, which is not
-	// known. They are trusted to rise by mostGain.
-	mostGain = 4
-)
-
-// timeLeft returns the seconds that a loading job has left, or -1. It divides what is left of the
-// resource that limits the job by the rate at which the job gets it.
+// timeLeft returns the seconds that a loading job has left, or -1 if that is not known.
 func timeLeft(v *health.View, job *pb.JobRecord) float64 {
 	flow := v.Flow(job.Number)
-	rates, known := v.Rates(job.Number, 0)
-	if !known || !v.Informed() {
+	rate, known := flow.Rate(schedule.Recent)
+	if _, median := v.Speeds(job.Number, schedule.Recent); !known || rate == 0 || median == 0 {
 		return timeLeftAtMeanRate(v, job)
 	}
-	// The further off the end, the longer the past that predicts it, so that hours do not jump about.
-	span := min(float64(flow.Left)/(rates.Store+rates.Peers), pb.Seconds(job.PlannedMs, v.Now.UnixMilli())/2)
-	rates, _ = v.Rates(job.Number, max(leastSpan, time.Duration(span*float64(time.Second))))
-
-	left, files := float64(flow.Left)/(rates.Store+rates.Peers), flow.FilesLeft
-	sharing := rates.Peers > sharingShare*rates.Store && rates.Store > 0
-	if sharing {
-		left, files = max(float64(flow.LedLeft)/rates.Store+copyTail, left/catchUp), flow.LedFilesLeft
+	span := max(schedule.Recent, time.Duration(min(spanShare*float64(flow.Left)/rate, schedule.Memory.Seconds())*float64(time.Second)))
+	// Jobs share the nodes equally, so this one speeds up whenever a smaller one ends.
+	var work, jobs float64
+	for _, o := range v.Running() {
+		if left := v.Flow(o.Number).Left; left > 0 && v.Active(o) {
+			work, jobs = work+float64(min(left, flow.Left)), jobs+1
+		}
 	}
-	switch {
-	case rates.Answered > 0 && rates.Throttled > throttledShare*rates.Answered:
-		return max(float64(files)/rates.Answered+copyTail, left/mostGain)
-	case sharing:
-		return left
+	left := lastFinish(v, job, span)
+	// A store that limits requests gives files at a steady rate, whatever their size.
+	if files, _ := flow.FileRate(span); files > 0 && v.Now.Sub(flow.Throttled) < time.Second {
+		left = float64(flow.FilesLeft)/files + schedule.Delay
 	}
-	return lastNode(v, job, left)
+	if math.IsInf(left, 1) || jobs == 0 {
+		return -1
+	}
+	return left * work / jobs / float64(flow.Left)
 }
 
-// lastNode returns when the last node will end, given when they would as one pool. Work moves to
-// whichever node will finish it soonest, but only in whole shards.
-func lastNode(v *health.View, job *pb.JobRecord, pool float64) float64 {
-	var latest, total, nodes float64
+// lastFinish returns when the last node will end. Nodes that can take each other's work end together, give or
+// take half a shard, unless the balance bound holds the fast ones back.
+func lastFinish(v *health.View, job *pb.JobRecord, span time.Duration) (last float64) {
+	speeds, median := v.Speeds(job.Number, span)
+	shard, most := float64(job.Bytes)/float64(max(1, job.Shards)), balance.MostReplicas(v)
+	extra := func(w *schedule.Worker) float64 { return shard * float64(max(0, most-v.Holding(w.Name).Replicas)) }
+
+	// With as many zones as replicas, work stays in its zone.
+	pools := map[string][]*schedule.Worker{}
+	var all []*schedule.Worker
 	for _, n := range v.Usable() {
-		status := v.Status(n.Name)
-		if rate, known := status.RateOver(nodeSpan); known && rate > 0 && status.Left[job.Number] > 0 {
-			latest, total, nodes = max(latest, float64(status.Left[job.Number])/rate), total+rate, nodes+1
-		}
+		w := &schedule.Worker{Name: n.Name, Speed: speeds[n.Name], Backlog: float64(v.Status(n.Name).Left[job.Number])}
+		pools[n.Zone], all = append(pools[n.Zone], w), append(all, w)
 	}
-	if nodes == 0 {
-		return pool
+	zoned := len(pools) == catalog.Copies
+	if !zoned {
+		pools = map[string][]*schedule.Worker{"": all}
 	}
-	shard := float64(job.Bytes) / float64(job.Shards) / (total / nodes)
-	end := max(pool, min(latest-staleness, pool+max(shard/2, leastTail)))
-	// A slow node keeps what no other would finish sooner, and so may end up to a shard after them.
-	kept := end
-	for _, name := range job.ExemptNodes {
-		status := v.Status(name)
-		if rate, current := status.Rate(); current && rate > 0 {
-			if own := float64(status.Left[job.Number])/rate - staleness; own < end+shard+margin {
-				kept = max(kept, own)
+	for zone, workers := range pools {
+		var orphaned, alone float64
+		for _, name := range v.Absent() {
+			if !zoned || v.Node(name).Zone == zone {
+				orphaned += float64(v.Status(name).Left[job.Number])
 			}
 		}
+		for _, w := range workers {
+			alone = max(alone, w.Finish())
+		}
+		together := schedule.Pool(workers, orphaned, extra)
+		last = max(last, together, min(alone, together+shard/median/2))
 	}
-	return kept
+	return last
 }
 
 // timeLeftAtMeanRate is for a leader that has not measured rates yet. The nodes that it has heard
@@ -97,7 +86,7 @@ func timeLeftAtMeanRate(v *health.View, job *pb.JobRecord) float64 {
 		left = min(left, float64(theirs)*float64(len(heard)+len(v.Absent()))/float64(len(heard)))
 	}
 	done, elapsed := catalog.Copies*float64(job.Bytes)-left, pb.Seconds(job.PlannedMs, v.Now.UnixMilli())
-	if job.BytesSealed == 0 || done <= 0 || elapsed < nodeSpan.Seconds() {
+	if job.BytesSealed == 0 || done <= 0 || elapsed < schedule.Recent.Seconds() {
 		return -1
 	}
 	return left / done * elapsed

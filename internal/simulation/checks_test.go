@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
@@ -17,7 +18,7 @@ func (w *world) checkCatalog() {
 	c := w.catalog
 	var end []byte
 	replicas := map[string]int{}
-	left, piled := map[uint64]int64{}, map[string]int64{}
+	left, queued := map[uint64]int64{}, map[string]int{}
 	for s := range c.ShardsFrom(nil) {
 		if bytes.Compare(s.Start, end) < 0 {
 			w.t.Fatalf("shard %d overlaps the one before it", s.Id)
@@ -29,8 +30,8 @@ func (w *world) checkCatalog() {
 			replicas[r.Node]++
 			if s.State == pb.Shard_LOADING {
 				left[s.Job] += w.view.Left(s, r)
-				if w.view.Left(s, r) == 1 {
-					piled[r.Node] += s.StoredBytes
+				if w.view.Left(s, r) > 0 {
+					queued[r.Node]++
 				}
 			}
 		}
@@ -44,8 +45,12 @@ func (w *world) checkCatalog() {
 		}
 	}
 	for _, name := range w.names {
-		if got := w.view.Status(name).Piled; got < 0 || got > piled[name] {
-			w.t.Fatalf("%s counts %d bytes piled up and has at most %d", name, got, piled[name])
+		got := 0
+		for _, job := range append(c.Jobs(), &pb.JobRecord{}) {
+			got += len(slices.Collect(w.view.Status(name).Queue(job.Number)))
+		}
+		if got != queued[name] {
+			w.t.Fatalf("%s has %d replicas in its queues, and %d to load", name, got, queued[name])
 		}
 	}
 	for _, job := range c.Jobs() {

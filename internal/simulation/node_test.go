@@ -15,8 +15,8 @@ type node struct {
 	up        bool
 	disk      disk
 	trouble   string // with its store
-	waiting   bool   // for the store or its leaders
-	speed     int64  // bytes a step
+	limit     pb.JobReport_Limit
+	speed     int64 // bytes a step
 	received  int64
 	throttled int64 // requests
 	// A node with one core downloads until pileUp replicas are fetched, and then only reads those
@@ -71,7 +71,7 @@ func (w *world) work(n *node) *pb.Report {
 	for _, job := range w.catalog.Running() {
 		report.Jobs = append(report.Jobs, &pb.JobReport{
 			Job: job.Number, Traffic: &api.Traffic{StoreBytes: n.received, Throttled: n.throttled},
-			Trouble: cmp.Or(n.trouble, w.diskTrouble(n, job)), Waiting: n.waiting || job.Held || n.trouble != "", // as under a rate limit, or with shared downloads
+			Trouble: cmp.Or(n.trouble, w.diskTrouble(n, job)), Limit: n.limit,
 		})
 	}
 	report.Disk = w.vitals(n).Disk

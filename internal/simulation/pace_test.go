@@ -89,33 +89,41 @@ func TestAnUnfairStoreNamesNobody(t *testing.T) {
 				}
 			}
 			for _, name := range w.names {
-				w.nodes[name].speed = min(24<<20*max(weights[name], 1)/total, 16<<20)
+				w.nodes[name].speed, w.nodes[name].limit = min(24<<20*max(weights[name], 1)/total, 16<<20), pb.JobReport_STORE
 			}
 			if slow {
-				w.nodes["node-2"].speed = 100 << 10
+				w.nodes["node-2"].speed, w.nodes["node-2"].limit = 100<<10, pb.JobReport_LINK
 			}
 			return job.State != pb.JobRecord_RUNNING
 		})
-		if want := map[bool][]string{true: {"node-2"}}[slow]; !slices.Equal(job.ExemptNodes, want) || !slow && job.Outcome.Balance.ByteSkew > balance.MaxSkew {
+		if want := map[bool][]string{true: {"node-2"}}[slow]; !slices.Equal(job.ExemptNodes, want) || !slow && job.Outcome.Balance.ReplicaSkew > balance.MaxSkew {
 			t.Errorf("slow=%v: named %v, and ended at %v", slow, job.ExemptNodes, job.Outcome.Balance)
 		}
 	}
 }
 
-func TestWorkStaysInItsZoneWhileP5Allows(t *testing.T) {
+// A slow node's work never leaves its zone. That of a node which is dead or stalled does, but only once the rest of the zone is at the bound.
+func TestWorkStaysInItsZoneWhileTheBoundAllows(t *testing.T) {
 	t.Parallel()
-	for nodes, apart := range map[int]bool{24: true, 6: false} {
-		for _, dead := range []bool{false, true} {
+	for _, nodes := range []int{24, 6} {
+		for _, fault := range []string{"slow", "stalled", "dead"} {
 			w := newWorld(t, 3, nodes, 3)
 			job := w.submit("a", slices.Repeat([]int64{20 << 20}, 2*nodes))
-			if w.nodes["node-1"].speed /= 10; dead {
-				w.stop(w.nodes["node-1"])
+			switch n := w.nodes["node-1"]; fault {
+			case "slow":
+				n.speed /= 10
+			case "stalled":
+				n.speed = 0
+			default:
+				w.stop(n)
+			}
+			w.until("every table", func() bool { return job.TablesDone == job.Tables })
+			apart := nodes == 24 || fault == "slow"
+			most := balance.Most(float64(catalog.Copies*w.catalog.ShardCount())/float64(len(w.view.Usable())), 1.25)
+			if doubled, peer := w.doubledUp(), w.catalog.Holding("node-4").Replicas; apart != (doubled == 0) || nodes == 6 && peer < most {
+				t.Errorf("%d nodes, one %s: %d shards are doubled up, and a node of that zone holds %d of %d", nodes, fault, doubled, peer, most)
 			}
 			w.finish(job)
-			most := balance.Most(float64(catalog.Copies*w.catalog.ShardCount())/float64(len(w.view.Usable())), 1.25)
-			if doubled, peer := w.doubledUp(), w.catalog.Holding("node-4").Replicas; apart != (doubled == 0) || !apart && peer < most {
-				t.Errorf("%d nodes, dead=%v: %d shards are doubled up, and a node of that zone holds %d of %d", nodes, dead, doubled, peer, most)
-			}
 		}
 	}
 }
@@ -156,25 +164,16 @@ func TestANodeThatSlowsDownLateGetsNoWorkBack(t *testing.T) {
 }
 
 // Once a store stops throttling, a node that reads alone is slow for some seconds, through no fault of its own.
-func TestAThrottlingStoreDelaysAVerdict(t *testing.T) {
+func TestANodeThatSlowsDownAtTheEndLosesItsWorkAndIsNotNamed(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		throttled bool
-		slowdown  int64
-		want      []string
-	}{{false, 4, []string{"node-1"}}, {true, 4, nil}, {true, 100, []string{"node-1"}}} {
+	for _, slowdown := range []int64{4, 100} {
 		w := newWorld(t, 5, 18, 1)
 		job := w.submit("a", slices.Repeat([]int64{300 << 20}, 6))
 		n := w.nodes["node-1"]
-		w.until("its last seconds of work", func() bool {
-			if c.throttled {
-				n.throttled++
-			}
-			return job.BytesSealed > 0 && w.view.Status("node-1").Backlog() < 8*n.speed
-		})
-		n.speed /= c.slowdown
-		if w.finish(job); !slices.Equal(job.ExemptNodes, c.want) {
-			t.Errorf("%+v: named %v", c, job.ExemptNodes)
+		w.until("its last seconds of work", func() bool { return job.BytesSealed > 0 && w.view.Status("node-1").Backlog() < 8*n.speed })
+		n.speed /= slowdown
+		if steps := w.finish(job); len(job.ExemptNodes) > 0 || steps > 20 { // at its old speed it had 8 steps left
+			t.Errorf("%d times slower: named %v, and took %d more steps", slowdown, job.ExemptNodes, steps)
 		}
 	}
 }

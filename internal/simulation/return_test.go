@@ -72,22 +72,22 @@ func TestWaitingForADeadNodeCostsALongJobLittle(t *testing.T) {
 	t.Log(steps)
 }
 
-// The node is last seen at a standstill, loses all its work, and so has no way to show that it is well again.
-func TestANodeThatRecoversGetsWorkBack(t *testing.T) {
+// A node that stands still loses only the replicas that the others pass meanwhile.
+func TestANodeThatRecoversKeepsItsLaterWork(t *testing.T) {
 	t.Parallel()
-	for _, sharing := range []bool{false, true} {
+	for _, limit := range []pb.JobReport_Limit{pb.JobReport_LINK, pb.JobReport_PEERS} {
 		w, job := longJob(t, 4)
-		n := w.nodes["node-1"]
-		n.speed = 0
-		w.until("it idle", func() bool { return w.view.Status("node-1").Backlog() == 0 })
-		n.speed = 1 << 20
 		for _, other := range w.nodes {
-			other.waiting = sharing
+			other.limit = limit
 		}
-		before := w.catalog.Holding("node-1").Replicas
+		n, planned := w.nodes["node-1"], w.catalog.Holding("node-1").Replicas
+		n.speed = 0
+		w.steps(60)
+		lost := planned - w.catalog.Holding("node-1").Replicas
+		n.speed = 1 << 20
 		w.finish(job)
-		if after := w.catalog.Holding("node-1").Replicas; after < 2*before {
-			t.Errorf("sharing=%v: it went from %d replicas to %d", sharing, before, after)
+		if kept := w.catalog.Holding("node-1").Replicas; lost == 0 || kept < planned*3/4 || len(job.ExemptNodes) > 0 {
+			t.Errorf("%v: of %d replicas it lost %d while it stood still, and ended with %d; named %v", limit, planned, lost, kept, job.ExemptNodes)
 		}
 	}
 }
@@ -99,9 +99,9 @@ func TestTimeSpentWaitingIsNoEvidenceOfSlowness(t *testing.T) {
 	job := w.submit("a", slices.Repeat([]int64{200 << 20}, 6))
 	w.until("most of the job", func() bool { return job.BytesSealed > job.Bytes/2 })
 	n := w.nodes["node-1"]
-	n.speed, n.waiting = 0, true
+	n.speed, n.limit = 0, pb.JobReport_PEERS
 	w.steps(16)
-	n.speed, n.waiting = 1<<20, false
+	n.speed, n.limit = 1<<20, pb.JobReport_LINK
 	w.step()
 	n.speed = 4 << 20
 	if w.finish(job); len(job.ExemptNodes) > 0 {
@@ -136,16 +136,20 @@ func TestANodeThatKeepsCrashingHoldsUpNoTables(t *testing.T) {
 	}
 }
 
-func TestANodeThatHasNotRecoveredLosesItsTrial(t *testing.T) {
+func TestANodeThatNeverRecoversHoldsUpNoTables(t *testing.T) {
 	t.Parallel()
 	w, job := longJob(t, 8)
 	w.nodes["node-1"].speed = 0
-	w.until("it idle", func() bool { return w.view.Status("node-1").Backlog() == 0 })
 	for _, n := range w.nodes {
-		n.waiting = true
+		n.limit = pb.JobReport_PEERS // so only the deadline can move its work before the end
 	}
-	w.until("its trial", func() bool { return w.view.Status("node-1").Backlog() > 0 })
-	w.finish(job)
+	before := job.TablesDone
+	if w.steps(240); job.TablesDone < before+2 { // a table takes its zone 107 steps
+		t.Errorf("the tables went from %d to %d", before, job.TablesDone)
+	}
+	if w.finish(job); !slices.Equal(job.ExemptNodes, []string{"node-1"}) {
+		t.Errorf("named %v", job.ExemptNodes)
+	}
 }
 
 func TestAShardWhoseOnlyCopyIsAwayIsNotLost(t *testing.T) {

@@ -57,7 +57,7 @@ func TestWorkDoesNotGrowWithShards(t *testing.T) {
 			"allocations per tick": testing.AllocsPerRun(20, func() {
 				round := balance.NewRound(w.view)
 				w.balancer.Repair(round)
-				restore.Rescatter(round)
+				restore.Steal(round)
 				restore.Orders(w.view)
 			}),
 		}

@@ -1,0 +1,55 @@
+package schedule
+
+import (
+	"sort"
+	"time"
+)
+
+const (
+	// Memory is the longest span over which a Meter gives a rate.
+	Memory = 30 * time.Second
+	// Recent is the span of the speeds that move work. It covers several reports.
+	Recent = 3 * time.Second
+)
+
+// Meter measures a rate over a sliding window. Its clock runs only for the intervals that it is
+// given, so time in which there was nothing to do does not lower the rate.
+type Meter struct {
+	samples []sample // all but the last are at least a hundredth of Memory apart
+}
+
+type sample struct {
+	at    time.Duration
+	total int64
+}
+
+// Add notes an amount that took an interval, which may be zero.
+func (m *Meter) Add(interval time.Duration, amount int64) {
+	if m.samples == nil {
+		m.samples = []sample{{}}
+	}
+	n := len(m.samples)
+	last := m.samples[n-1]
+	if n > 1 && last.at-m.samples[n-2].at < Memory/100 {
+		m.samples = m.samples[:n-1]
+	}
+	m.samples = append(m.samples, sample{last.at + interval, last.total + amount})
+	for len(m.samples) > 2 && last.at-m.samples[1].at >= Memory {
+		m.samples = m.samples[1:]
+	}
+}
+
+// Rate returns the amount a second over the last span, or over all that has been measured if that
+// is less. It reports false until that is half of Recent.
+func (m *Meter) Rate(span time.Duration) (rate float64, known bool) {
+	if len(m.samples) == 0 {
+		return 0, false
+	}
+	last := m.samples[len(m.samples)-1]
+	i := sort.Search(len(m.samples), func(i int) bool { return last.at-m.samples[i].at < span })
+	from := m.samples[max(0, i-1)]
+	if last.at-from.at < min(span, Recent/2) {
+		return 0, false
+	}
+	return max(0, float64(last.total-from.total)) / (last.at - from.at).Seconds(), true
+}

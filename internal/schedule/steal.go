@@ -1,0 +1,236 @@
+// Package schedule shares work among nodes whose speeds differ and change. It is pure.
+//
+// One rule moves work. Each worker goes through its queue in the same order. A worker that has got
+// ahead of another takes the earliest of that one's tasks that it would finish sooner, and the worker
+// that will finish last is helped first. A worker with nothing left to begin is ahead of all others, so
+// near the end this is ordinary work stealing. Before the end, it keeps a slow worker from
+// delaying every result by a little.
+//
+// No worker is ever judged to be slow, and nothing is moved on a forecast: a task moves only once
+// the taker has passed it.
+package schedule
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Delay is how many seconds may pass between a worker's report and its acting on an order that follows from
+// it. A task that is due within that time counts as begun, and a move must gain at least as much.
+const Delay = 0.5
+
+// speedError is the share by which the measured speeds of equal workers may differ.
+const speedError = 0.1
+
+// Task is one unit of work, in bytes. A task that moves starts again from nothing.
+type Task struct {
+	Order      pb.LoadOrder
+	Size, Left float64
+}
+
+// Worker is one node's part of a job.
+type Worker struct {
+	Name string
+	// Speed is its bytes a second now, and says when its next tasks will be done. Usual is the same
+	// over a longer time, and says when all of them will be.
+	Speed, Usual float64
+	// Queue holds its unfinished tasks in order. The later ones may be left out.
+	Queue []Task
+	// Backlog is the bytes left in all its tasks.
+	Backlog float64
+	// Stalled means that it has made no progress for too long. It may lose any task that others have passed.
+	Stalled bool
+	// Takes means that it may be given tasks.
+	Takes bool
+
+	busy   float64   // bytes left in the tasks that it has begun
+	begun  []bool    // by position in Queue
+	finish []float64 // by position in Queue: the seconds until that task is done
+	next   *Task     // the first task that it has not begun; nil if there is none
+}
+
+// Finish returns the seconds that the worker needs for all its tasks.
+func (w *Worker) Finish() float64 { return seconds(w.Backlog, w.Speed) }
+
+// Idle reports whether the worker has begun all its tasks. It is valid while Moves runs.
+func (w *Worker) Idle() bool { return w.next == nil }
+
+func seconds(bytes, speed float64) float64 {
+	if bytes <= 0 {
+		return 0
+	}
+	return bytes / max(speed, 0) // infinite for a worker that stands still
+}
+
+// Move gives one task to another worker.
+type Move struct {
+	Task     Task
+	From, To *Worker
+}
+
+// Moves yields the moves that the rule calls for, and updates the workers after each. allowed says
+// whether the caller's own constraints permit a move.
+func Moves(workers []*Worker, allowed func(Move) bool) iter.Seq[Move] {
+	return func(yield func(Move) bool) {
+		var givers, takers []*Worker
+		for _, w := range workers {
+			if w.project(); w.mayTake() {
+				takers = append(takers, w)
+			}
+			if len(w.Queue) > 0 {
+				givers = append(givers, w)
+			}
+		}
+		slices.SortStableFunc(givers, lastToFinish)
+		slices.SortStableFunc(takers, furthestAhead)
+		for len(givers) > 0 {
+			from := givers[0]
+			givers = givers[1:]
+			m, found := from.findTaker(takers, allowed)
+			if !found {
+				continue
+			}
+			if !yield(m) {
+				return
+			}
+			takers = slices.DeleteFunc(takers, func(w *Worker) bool { return w == from || w == m.To })
+			m.apply()
+			if len(from.Queue) > 0 {
+				givers = insert(givers, from, lastToFinish)
+			}
+			if m.To.mayTake() {
+				takers = insert(takers, m.To, furthestAhead)
+			}
+		}
+	}
+}
+
+func insert(list []*Worker, w *Worker, compare func(a, b *Worker) int) []*Worker {
+	i, _ := slices.BinarySearchFunc(list, w, compare)
+	return slices.Insert(list, i, w)
+}
+
+func lastToFinish(a, b *Worker) int { return cmp.Compare(b.Finish(), a.Finish()) }
+
+// furthestAhead sorts idle workers first, by when they are free and then by speed, and the others by their next tasks.
+func furthestAhead(a, b *Worker) int {
+	switch {
+	case a.Idle() && b.Idle():
+		return cmp.Or(cmp.Compare(a.Finish(), b.Finish()), cmp.Compare(b.Speed, a.Speed))
+	case a.Idle():
+		return -1
+	case b.Idle():
+		return 1
+	}
+	return b.next.Order.Compare(a.next.Order)
+}
+
+func (w *Worker) mayTake() bool { return w.Takes && !w.Stalled && w.Speed > 0 }
+
+// project works out when the worker will finish each task. It runs the tasks that it has begun
+// side by side, and the others one after another.
+func (w *Worker) project() {
+	w.busy, w.next = 0, nil
+	w.begun, w.finish = make([]bool, len(w.Queue)), make([]float64, len(w.Queue))
+	for i, t := range w.Queue {
+		if w.begun[i] = t.Left < t.Size; w.begun[i] {
+			w.busy += t.Left
+		}
+	}
+	running, ahead := w.busy, w.busy
+	for i, t := range w.Queue {
+		if w.begun[i] {
+			w.finish[i] = seconds(running, w.Speed)
+			continue
+		}
+		if w.begun[i] = ahead < Delay*w.Speed; w.begun[i] {
+			w.busy += t.Left
+		} else if w.next == nil {
+			w.next = &w.Queue[i]
+		}
+		ahead += t.Left
+		w.finish[i] = seconds(ahead, w.Speed)
+	}
+	if w.next == nil && ahead+0.5 < w.Backlog {
+		w.next = &w.Queue[len(w.Queue)-1] // its next task is beyond those listed
+	}
+}
+
+// findTaker returns a move of one of w's tasks to the first of the takers that gains by it.
+func (w *Worker) findTaker(takers []*Worker, allowed func(Move) bool) (Move, bool) {
+	for _, to := range takers {
+		if !to.hasPassed(w.Queue[0]) {
+			break // nor have the takers after it
+		}
+		// Tasks that are begun come last, since moving one wastes what is done of it.
+		for _, begun := range []bool{false, true} {
+			for i, t := range w.Queue {
+				if to == w || !to.hasPassed(t) {
+					break
+				}
+				if m := (Move{t, w, to}); w.begun[i] == begun && w.gains(i, to) && allowed(m) {
+					return m, true
+				}
+			}
+		}
+	}
+	return Move{}, false
+}
+
+func (w *Worker) hasPassed(t Task) bool { return w.Idle() || t.Order.Compare(w.next.Order) < 0 }
+
+// gains reports whether the task at position i of w's queue should go to a taker that has passed it.
+func (w *Worker) gains(i int, to *Worker) bool {
+	if w.Stalled {
+		return true
+	}
+	t := w.Queue[i]
+	done := seconds(to.busy+t.Size, to.Speed) + Delay
+	// A taker's time is free if it has nothing as urgent to do. Only then is it worth repeating work.
+	if free := to.Idle() || t.Order.CompareUrgency(to.next.Order) < 0; !free {
+		// Equal workers pass each other by chance, so work goes only to one that will also end clearly sooner.
+		sooner := (1+speedError)*seconds(to.Backlog+t.Size, to.Usual) < seconds(w.Backlog-t.Size, w.Usual)
+		return !w.begun[i] && done < w.finish[i] && sooner
+	}
+	// A task that is all fetched is being checked, and that would only start again elsewhere.
+	return done < w.finish[i] && t.Left > 1
+}
+
+func (m Move) apply() {
+	from, to, t := m.From, m.To, m.Task
+	from.Queue = slices.DeleteFunc(from.Queue, func(o Task) bool { return o.Order == t.Order })
+	from.Backlog -= t.Left
+	if len(from.Queue) == 0 {
+		from.Backlog = 0 // nothing more of it is known
+	}
+	i, _ := slices.BinarySearchFunc(to.Queue, t, func(a, b Task) int { return a.Order.Compare(b.Order) })
+	to.Queue = slices.Insert(to.Queue, i, Task{t.Order, t.Size, t.Size})
+	to.Backlog += t.Size
+	from.project()
+	to.project()
+}
+
+// Pool returns the seconds until workers that share their tasks have done them all. extra gives the
+// most bytes that each can be given. orphaned is the work of absent nodes, which they must also do.
+func Pool(workers []*Worker, orphaned float64, extra func(*Worker) float64) float64 {
+	type limit struct{ speed, bytes float64 }
+	limits, left, speed := make([]limit, 0, len(workers)), orphaned, 0.0
+	for _, w := range workers {
+		if left += w.Backlog; w.Speed > 0 {
+			limits, speed = append(limits, limit{w.Speed, w.Backlog + extra(w)}), speed+w.Speed
+		}
+	}
+	// Take out the workers that reach their limits before the others end.
+	slices.SortFunc(limits, func(a, b limit) int { return cmp.Compare(a.bytes/a.speed, b.bytes/b.speed) })
+	for i, l := range limits {
+		if l.bytes/l.speed >= left/speed || i == len(limits)-1 {
+			return left / speed
+		}
+		left, speed = left-l.bytes, speed-l.speed
+	}
+	return math.Inf(1)
+}
