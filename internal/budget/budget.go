@@ -28,6 +28,8 @@ const (
 
 	// Clients count as present for clientMemory after a request.
 	clientMemory = 3 * time.Second
+	// After forgetAfter without work, the capacity is measured afresh.
+	forgetAfter = 10 * time.Second
 	// Idle work waits until no other has run for idleGap, but for at most maxIdleWait at a time.
 	idleGap     = time.Second
 	maxIdleWait = 2 * time.Second
@@ -143,8 +145,10 @@ func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 // has one operation in flight, so it needs no window.
 func (b *Budget) Wait(ctx context.Context, n int64) error {
 	b.mu.Lock()
-	b.step.Backlog = b.step.Backlog || classOf(ctx) != Idle
-	b.count(time.Now(), n)
+	if classOf(ctx) != Idle { // a trickle would teach the governor nothing, and keep it from forgetting
+		b.step.Backlog = true
+		b.count(time.Now(), n)
+	}
 	b.mu.Unlock()
 	b.pace(ctx, n)
 	return ctx.Err()
@@ -187,12 +191,13 @@ func (b *Budget) Due(class Class) time.Time {
 	return time.Time{}
 }
 
-// Count notes that n bytes have arrived for work that pays with Reserve.
-func (b *Budget) Count(n int64) {
+// Count notes that n bytes have arrived for work that pays with Reserve. Backlog says that the work would
+// have taken more, and had no other limit.
+func (b *Budget) Count(n int64, backlog bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.step.Bytes += n
-	b.step.Backlog = true
+	b.step.Backlog = b.step.Backlog || backlog
 	b.count(time.Now(), 0)
 }
 
@@ -282,6 +287,9 @@ func (b *Budget) pace(ctx context.Context, n int64) {
 // which at a token bucket is when it is refilled, so they measure whole periods of it.
 func (b *Budget) count(now time.Time, n int64) {
 	if b.step.Time = now.Sub(b.stepBegan); b.step.Time > idleGap+b.step.Overdue { // there was no work
+		if b.step.Time > forgetAfter {
+			b.governor = pace.Governor{}
+		}
 		b.step, b.stepBegan = pace.Load{}, now
 	} else if b.step.Time >= pace.GovernorStep {
 		b.rate = pace.Smooth(b.rate, float64(b.step.Bytes)/b.step.Time.Seconds(), b.step.Time, pace.GovernorStep)

@@ -7,6 +7,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 const (
@@ -50,12 +51,14 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 		l.reported = now
 	}
 	var store, peers int64
+	linkLimits := false
 	for _, j := range l.jobs {
 		if !j.runs() || len(j.fetching) == 0 {
 			continue
 		}
 		s := l.tickJob(j, dt)
 		store, peers = store+s.Store, peers+s.Peers
+		linkLimits = linkLimits || l.limitOf(j, s) == pb.JobReport_LINK && s.Hungry || l.Link.Yielded() > 0
 		l.judgeSources(j, now)
 		for _, d := range j.fetching {
 			if report && d.fetched.Load() != d.replica.reported {
@@ -66,7 +69,7 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 	l.window.Tick(dt, store, !l.slack)
 	l.slack = false
 	l.inflow = pace.Smooth(l.inflow, float64(store+peers)/dt.Seconds(), dt, speedMemory)
-	l.Link.Count(store + peers)
+	l.Link.Count(store+peers, linkLimits)
 	l.hedge(now)
 }
 

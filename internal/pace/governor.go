@@ -24,13 +24,17 @@ const (
 	minShare = 0.93
 
 	// Each second without congestion adds slowGrowth to the rate. Past provenShare of the capacity, that has
-	// evidently risen, and each second adds fastGrowth. So it does from the start if the capacity came out
-	// under doubtfulShare of the recent rate, since it may have been measured during a passing stall.
-	slowGrowth    = 0.002
-	fastGrowth    = 0.4
-	provenShare   = 1.05
-	doubtfulShare = 0.7
-	recentMemory  = 2 * time.Second
+	// evidently risen, and each second adds fastGrowth. So it does from the start if the capacity is doubtful.
+	slowGrowth  = 0.002
+	fastGrowth  = 0.4
+	provenShare = 1.05
+
+	// A capacity may have been measured during a passing stall, or during delay that has another cause. It is
+	// doubtful if its steps differ, or it falls short of the recent rate, by more than agreement.
+	agreement    = 0.75
+	recentMemory = 2 * time.Second
+	// Work that is slower than minCapacity is not what makes clients wait.
+	minCapacity = 2 << 20
 )
 
 // Load is what happened at a disk or a link in one step.
@@ -101,13 +105,14 @@ func (g *Governor) measure(delivered float64) {
 	slices.Sort(g.measured)
 	delivered = g.measured[measuredSteps/2]
 	// A resource that delivers all that the rate allows has not shown its capacity.
-	if g.rate > 0 && delivered > startShare*g.rate {
+	if g.rate > 0 && delivered > startShare*g.rate || delivered < minCapacity {
 		g.backOff()
 		return
 	}
-	// A capacity that is doubted and then found again is believed.
-	doubtful := delivered < doubtfulShare*g.recent && !g.doubtful
-	*g = Governor{capacity: delivered, rate: startShare * delivered, recent: g.recent, doubtful: doubtful, draining: true}
+	doubtful := g.measured[0] < agreement*g.measured[measuredSteps-1] || delivered < agreement*g.recent
+	// A capacity that is found twice in a row is believed.
+	again := min(delivered, g.capacity) > startShare*startShare*max(delivered, g.capacity)
+	*g = Governor{capacity: delivered, rate: startShare * delivered, recent: g.recent, doubtful: doubtful && !again, draining: true}
 }
 
 // backOff ends a congestion that showed no capacity.

@@ -62,6 +62,19 @@ func TestGovernorSoonCorrectsACapacityMeasuredInAStall(t *testing.T) {
 	}
 }
 
+func TestGovernorDoesNotTakeATrickleForTheCapacity(t *testing.T) {
+	for name, steps := range map[string][]float64{"tiny": {5e4, 5e4, 5e4, 5e4}, "uneven": {9e6, 3e6, 8e6, 5e6}} {
+		var g Governor
+		for _, rate := range steps {
+			g.Tick(Load{Time: GovernorStep, Bytes: int64(rate * GovernorStep.Seconds()), Overdue: GovernorStep, Backlog: true})
+		}
+		govern(&g, 100e6, 10*time.Second, nil)
+		if used, _ := govern(&g, 100e6, 10*time.Second, nil); used < 0.9 {
+			t.Errorf("10 s after a %s trickle beside late operations, used %.2f of the capacity", name, used)
+		}
+	}
+}
+
 func TestGovernorSetsNoLimitOnAResourceThatIsNotTheBottleneck(t *testing.T) {
 	var g Governor
 	for range 100 {

@@ -1,0 +1,106 @@
+package budget
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	chunk    = 512 << 10
+	capacity = 50e6
+)
+
+// disk serves operations one at a time, first in and first out, at capacity bytes a second.
+type disk struct {
+	mu    sync.Mutex
+	until time.Time
+}
+
+func (d *disk) do(bytes int64) {
+	d.mu.Lock()
+	if now := time.Now(); d.until.Before(now) {
+		d.until = now
+	}
+	d.until = d.until.Add(time.Duration(float64(bytes) / capacity * float64(time.Second)))
+	until := d.until
+	d.mu.Unlock()
+	time.Sleep(time.Until(until))
+}
+
+// write has 32 writers use a disk for a minute of simulated time, beside a log's syncs. It returns
+// the share of the capacity that they got, and the 90th percentile of the syncs' waits.
+func write(ctx context.Context, b *Budget, clients bool) (used float64, p90 time.Duration) {
+	const length = time.Minute
+	var d disk
+	var writers sync.WaitGroup
+	var mu sync.Mutex
+	end := time.Now().Add(length)
+	for range 32 {
+		writers.Go(func() {
+			for time.Now().Before(end) {
+				done := b.Begin(ctx, chunk)
+				d.do(chunk)
+				done()
+				mu.Lock()
+				used += chunk / capacity / length.Seconds()
+				mu.Unlock()
+			}
+		})
+	}
+	var waits []time.Duration
+	for ; time.Now().Before(end); time.Sleep(37 * time.Millisecond) {
+		if clients {
+			b.NoteClient()
+		}
+		began := time.Now()
+		d.do(4096)
+		b.Observe(began)
+		waits = append(waits, time.Since(began))
+	}
+	writers.Wait()
+	slices.Sort(waits)
+	return used, waits[len(waits)*9/10]
+}
+
+func TestTheDiskStaysBusyAndItsQueueShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		class   Class
+		clients bool
+		used    float64
+		wait    time.Duration
+	}{
+		"with no clients":   {Normal, false, 0.99, 60 * time.Millisecond},
+		"beside clients":    {Normal, true, 0.9, 15 * time.Millisecond},
+		"ahead of a client": {Urgent, true, 0.99, 60 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var b Budget
+			used, wait := write(WithClass(t.Context(), c.class), &b, c.clients)
+			if used < c.used || wait > c.wait {
+				t.Errorf("%s, writers used %.2f of the disk and syncs waited %v", name, used, wait)
+			}
+			if yields := b.Yielded() > 0; yields && (!c.clients || c.class == Urgent) {
+				t.Errorf("%s, %.2f is said to be yielded", name, b.Yielded())
+			}
+		})
+	}
+}
+
+func TestIdleWorkStandsBackForOtherWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b Budget
+		waits := func() time.Duration {
+			began := time.Now()
+			_ = b.Wait(WithClass(t.Context(), Idle), chunk)
+			return time.Since(began)
+		}
+		b.Begin(t.Context(), chunk)()
+		if beside, alone := waits(), waits(); beside == 0 || alone != 0 {
+			t.Errorf("idle work waits %v beside a write, and %v alone", beside, alone)
+		}
+	})
+}
