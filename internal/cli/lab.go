@@ -12,7 +12,7 @@ func newLabCommand(env *environment) *cobra.Command {
 	}
 	lab.AddCommand(newLabGenCommand(env))
 	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabChartCommand(env), newLabRelayCommand(env))
-	lab.AddCommand(newLabChaosCommand(env), newLabServeCommand(env))
+	lab.AddCommand(newLabChaosCommand(env), newLabSoakCommand(env), newLabServeCommand(env))
 	lab.AddCommand(newLabFetchCommand(env), newLabCheckCommand(env))
 	return lab
 }
