@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -15,10 +15,14 @@ import (
 	"github.com/longshore-db/longshore/internal/directory"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/restore"
 )
 
 // spareChanges is how many more names than there are tables may change before the list is built afresh.
 const spareChanges = 4096
+
+// openingCost spaces out new forecasts by their length, which keeps them to about 20 kB/s for each node that has a copy.
+const openingCost = 500 * time.Microsecond
 
 // A lister makes the snapshots of the table list from which clients are answered. It holds the lock
 // only to learn what has changed. One goroutine uses it.
@@ -29,41 +33,49 @@ type lister struct {
 	// coordinator's lock, and is nil if the list must be built afresh.
 	changed map[string]struct{}
 
-	marks map[uint64]mark // by shard, as the last snapshot shows them
-	// Marks take a look at every unhealthy shard, so they are renewed in at most a tenth of the time.
-	markAfter time.Time
+	outages map[uint64]outage // by shard, as the last snapshot shows them
+	// Finding outages takes a look at every unhealthy shard, so it is given at most a tenth of the time.
+	outagesAfter  time.Time
+	openingsAfter time.Time // when the copies are next sent the tables' expected times
 }
 
-// A mark is what a table's row shows of one of its shards, beyond the catalog's records.
-type mark struct {
+// An outage is a shard that cannot be read.
+type outage struct {
 	span   keys.Span
-	outage string    // why the shard cannot be read, or ""
-	opens  time.Time // when its tables are expected to open, or zero
+	reason string
 }
 
-// outdates reports whether rows that show old must be made again. A time that has hardly moved is left alone.
-func (m mark) outdates(old mark, now time.Time) bool {
-	return m.outage != old.outage || !bytes.Equal(m.span.End, old.span.End) ||
-		m.opens.IsZero() != old.opens.IsZero() || m.opens.Sub(old.opens).Abs() > max(time.Second, m.opens.Sub(now)/10)
+func (o outage) equal(other outage) bool {
+	return o.reason == other.reason && bytes.Equal(o.span.End, other.span.End)
 }
 
-// markShards returns the marks of the shards that have one.
-func (l *leader) markShards() map[uint64]mark {
-	unlock := l.rlock()
-	v, marks := l.view, map[uint64]mark{}
+func (l *leader) findOutages() map[uint64]outage {
+	defer l.rlock()()
+	v, outages := l.view, map[uint64]outage{}
 	for _, s := range v.Unhealthy() {
 		if s.Published && (v.Unavailable(s) || v.AllUnreadable(s)) {
-			marks[s.Id] = mark{span: s.Span(), outage: fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
+			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
 		}
 	}
-	openings := l.forecast()
+	return outages
+}
+
+// openings returns the forecast by range of tables.
+func (l *leader) openings(now time.Time) *pb.Openings {
+	unlock := l.rlock()
+	forecast := l.forecast()
 	unlock()
-	for id, opening := range openings {
-		if _, down := marks[id]; !down {
-			marks[id] = mark{span: opening.Span, opens: opening.At}
+	o := &pb.Openings{MadeUnixMs: now.UnixMilli()}
+	for _, shard := range slices.SortedFunc(maps.Values(forecast), func(a, b restore.Opening) int { return bytes.Compare(a.Span.Start, b.Span.Start) }) {
+		first, last := shard.Span.Tables()
+		after := shard.At.Sub(now).Milliseconds()
+		if i := len(o.AfterMs) - 1; i >= 0 && first <= o.LastTables[i] { // another piece of one table
+			o.LastTables[i], o.AfterMs[i] = last, max(o.AfterMs[i], after)
+		} else {
+			o.FirstTables, o.LastTables, o.AfterMs = append(o.FirstTables, first), append(o.LastTables, last), append(o.AfterMs, after)
 		}
 	}
-	return marks
+	return o
 }
 
 // fetchListing implements directory.Fetch.
@@ -86,9 +98,9 @@ func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snap
 func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 	now := time.Now()
 	var stale []keys.Span
-	if now.After(ls.markAfter) {
-		stale = ls.remark(l.markShards(), now)
-		ls.markAfter = now.Add(10 * time.Since(now))
+	if now.After(ls.outagesAfter) {
+		stale = ls.setOutages(l.findOutages())
+		ls.outagesAfter = now.Add(10 * time.Since(now))
 	}
 
 	unlock := l.lock()
@@ -112,6 +124,10 @@ func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 		}
 	}
 	unlock()
+	if began := time.Now(); changes.Whole || began.After(ls.openingsAfter) {
+		changes.Openings = l.openings(now)
+		ls.openingsAfter = began.Add(max(10*time.Since(began), time.Duration(len(changes.Openings.AfterMs))*openingCost))
+	}
 	if layout == nil {
 		return changes, nil
 	}
@@ -144,24 +160,16 @@ func (ls *lister) watch(c *catalog.Catalog) {
 	})
 }
 
-// remark takes on the shards' present marks, and returns the spans whose tables must be described again.
-func (ls *lister) remark(marks map[uint64]mark, now time.Time) (stale []keys.Span) {
-	maps.DeleteFunc(ls.marks, func(id uint64, old mark) bool {
-		m, kept := marks[id]
-		if kept && !m.outdates(old, now) {
-			return false
-		}
-		stale = append(stale, old.span)
-		return true
-	})
-	for id, m := range marks {
-		if old, kept := ls.marks[id]; kept {
-			marks[id] = old
-		} else {
-			stale = append(stale, m.span)
+// setOutages takes on the present outages, and returns the spans whose tables must be described again.
+func (ls *lister) setOutages(outages map[uint64]outage) (stale []keys.Span) {
+	for _, pair := range [][2]map[uint64]outage{{ls.outages, outages}, {outages, ls.outages}} {
+		for id, o := range pair[0] {
+			if !o.equal(pair[1][id]) {
+				stale = append(stale, o.span)
+			}
 		}
 	}
-	ls.marks = marks
+	ls.outages = outages
 	return stale
 }
 
@@ -176,11 +184,6 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	switch t.State {
 	case pb.TableRecord_RESTORING:
 		row.State, listed.Job = api.TableRestoring, jobs[t.Job]
-		for m := range ls.marksOf(layout, t) {
-			if !m.opens.IsZero() {
-				listed.OpensUnixMs = max(listed.OpensUnixMs, m.opens.UnixMilli())
-			}
-		}
 	case pb.TableRecord_FAILED:
 		row.State, row.Reason, listed.Job = api.TableFailed, t.Reason, jobs[t.Job]
 	case pb.TableRecord_DROPPING:
@@ -188,26 +191,22 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	case pb.TableRecord_RENAMING:
 		row.State, row.Reason = api.TableUnavailable, "being renamed"
 	default:
-		for m := range ls.marksOf(layout, t) {
-			if m.outage != "" {
-				row.State, row.Reason = api.TableUnavailable, m.outage
-				break
-			}
+		if reason := ls.outageOf(layout, t); reason != "" {
+			row.State, row.Reason = api.TableUnavailable, reason
 		}
 	}
 	return listed
 }
 
-// marksOf yields the marks of a table's shards.
-func (ls *lister) marksOf(layout *catalog.Catalog, t *pb.TableRecord) iter.Seq[mark] {
-	return func(yield func(mark) bool) {
-		if len(ls.marks) == 0 {
-			return
-		}
-		for s := range layout.ShardsIn(keys.TableSpan(t.Id)) {
-			if m, marked := ls.marks[s.Id]; marked && !yield(m) {
-				return
-			}
+// outageOf returns why one of a table's shards cannot be read, or "".
+func (ls *lister) outageOf(layout *catalog.Catalog, t *pb.TableRecord) string {
+	if len(ls.outages) == 0 {
+		return ""
+	}
+	for s := range layout.ShardsIn(keys.TableSpan(t.Id)) {
+		if o, down := ls.outages[s.Id]; down {
+			return o.reason
 		}
 	}
+	return ""
 }

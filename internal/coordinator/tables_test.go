@@ -70,7 +70,7 @@ func TestTheTableListFollowsTheCatalog(t *testing.T) {
 	rows, feed := map[string]string{}, uint64(0)
 	follow := func(want map[string]string, wantChanges int) *pb.TableChanges {
 		t.Helper()
-		l.lister.markAfter = time.Time{}
+		l.lister.outagesAfter = time.Time{}
 		changes, err := l.lister.changes(l.leader, feed)
 		if err != nil {
 			t.Fatal(err)

@@ -31,6 +31,7 @@ type rig struct {
 	pending    []*pb.ListedTable
 	naming     uint64
 	claiming   []string
+	openings   *pb.Openings
 	leaderDown bool
 }
 
@@ -83,7 +84,8 @@ func (r *rig) fetch(_ context.Context, previous *Snapshot) (*Snapshot, error) {
 		return nil, api.NotLeader("")
 	}
 	changes := &pb.TableChanges{Feed: 1, Whole: previous == nil, Tables: r.pending, Naming: r.naming, ClaimedPrefixes: r.claiming}
-	r.pending = nil
+	changes.Openings, changes.NowUnixMs = r.openings, 2000
+	r.pending, r.openings = nil, nil
 	return previous.Next(changes), nil
 }
 
@@ -262,6 +264,25 @@ func TestWaitersShareTheNodesCalls(t *testing.T) {
 	}
 	if calls := r.fetches.Load(); calls > int64(len(outcomes))/4 {
 		t.Errorf("%d waiters made the node call the leader %d times", len(outcomes), calls)
+	}
+}
+
+func TestExpectedTimesReachANodeApartFromTheTables(t *testing.T) {
+	r := newRig(t)
+	r.change(func() {
+		for id, name := range []string{"a", "b", "c", "d"} {
+			r.pending = append(r.pending, &pb.ListedTable{Job: "j", Table: &api.Table{Name: name, Id: uint64(id + 1), State: api.TableRestoring}})
+		}
+	})
+	for made, want := range [][]float64{{4, 4, 0, 0.1}, {5, 5, 0, 0.1}} {
+		r.change(func() {
+			r.openings = &pb.Openings{MadeUnixMs: int64(made+1) * 1000, FirstTables: []uint64{1, 4}, LastTables: []uint64{2, 4}, AfterMs: []int64{5000, 0}}
+		})
+		for i, name := range []string{"a", "b", "c", "d"} {
+			if got := api.FailureOf(r.node.Hidden(t.Context(), name)).GetSecondsLeft(); got != want[i] {
+				t.Errorf("%s has %v s left, want %v", name, got, want[i])
+			}
+		}
 	}
 }
 

@@ -43,9 +43,12 @@ func (f feed) Changes(at *pb.TableChangesRequest, stream grpc.ServerStreamingSer
 	if len(pages) == 0 {
 		pages = append(pages, nil)
 	}
-	for _, page := range pages {
+	for i, page := range pages {
 		message := proto.CloneOf(snapshot.head)
 		message.Whole, message.Tables = !follows, page
+		if i == len(pages)-1 && (!follows || at.Openings != snapshot.openings.GetMadeUnixMs()) {
+			message.Openings = snapshot.openings
+		}
 		if err := stream.Send(message); err != nil {
 			return err
 		}

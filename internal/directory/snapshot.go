@@ -3,6 +3,7 @@ package directory
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -19,8 +20,9 @@ const leastLog = 4096
 // A Snapshot is the list of tables at one moment. It never changes, and is safe for concurrent
 // reading. Only one goroutine at a time may make newer ones from it.
 type Snapshot struct {
-	head   *pb.TableChanges // all but its tables
-	tables *btree.BTreeG[entry]
+	head     *pb.TableChanges // all but its tables and openings
+	openings *pb.Openings     // may be nil
+	tables   *btree.BTreeG[entry]
 	// log holds the latest changes, which end at head.Position. Only a leader keeps it.
 	log []*pb.ListedTable
 	// verdicts is shared with the previous snapshot unless waiters may now find something else.
@@ -39,13 +41,16 @@ func (s *Snapshot) position() *pb.TableChangesRequest {
 	if s == nil {
 		return &pb.TableChangesRequest{}
 	}
-	return &pb.TableChangesRequest{Feed: s.head.Feed, Position: s.head.Position}
+	return &pb.TableChangesRequest{Feed: s.head.Feed, Position: s.head.Position, Openings: s.openings.GetMadeUnixMs()}
 }
 
 // apply returns s with changes, which it keeps. s may be nil if they are whole.
 func (s *Snapshot) apply(changes *pb.TableChanges) *Snapshot {
 	const degree = 32
-	next := &Snapshot{head: changes, verdicts: new(verdicts)}
+	next := &Snapshot{head: changes, openings: changes.Openings, verdicts: new(verdicts)}
+	if next.openings == nil && !changes.Whole {
+		next.openings = s.openings
+	}
 	switch {
 	case changes.Whole:
 		next.tables = btree.NewG(degree, func(a, b entry) bool { return a.name < b.name })
@@ -64,7 +69,7 @@ func (s *Snapshot) apply(changes *pb.TableChanges) *Snapshot {
 			next.tables.ReplaceOrInsert(e)
 		}
 	}
-	changes.Tables = nil
+	changes.Tables, changes.Openings = nil, nil
 	return next
 }
 
@@ -146,10 +151,15 @@ func (s *Snapshot) count(of selection, after string, limit int) (count int) {
 
 // secondsLeft returns how long until a table is expected to open, or 0 if that is not known.
 func (s *Snapshot) secondsLeft(t *pb.ListedTable) float64 {
-	if t.OpensUnixMs == 0 {
+	if t.Table.State != api.TableRestoring {
 		return 0
 	}
-	return SecondsLeft(time.Duration(t.OpensUnixMs-s.head.NowUnixMs) * time.Millisecond)
+	o := s.openings
+	i, _ := slices.BinarySearch(o.GetLastTables(), t.Table.Id)
+	if i == len(o.GetLastTables()) || o.FirstTables[i] > t.Table.Id {
+		return 0
+	}
+	return SecondsLeft(time.Duration(o.MadeUnixMs+o.AfterMs[i]-s.head.NowUnixMs) * time.Millisecond)
 }
 
 // SecondsLeft returns what clients are told of a table that is expected to open after a wait. It is
@@ -158,11 +168,12 @@ func SecondsLeft(wait time.Duration) float64 { return max(0.1, wait.Seconds()) }
 
 // row returns a table as a listing shows it. The caller must not change it.
 func (s *Snapshot) row(t *pb.ListedTable) *api.Table {
-	if t.OpensUnixMs == 0 {
+	left := s.secondsLeft(t)
+	if left == 0 {
 		return t.Table
 	}
 	row := proto.CloneOf(t.Table)
-	row.SecondsLeft = s.secondsLeft(t)
+	row.SecondsLeft = left
 	return row
 }
 

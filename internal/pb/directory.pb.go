@@ -24,9 +24,11 @@ const (
 
 // TableChangesRequest says where the caller's copy stands. It is empty if there is none.
 type TableChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Feed          uint64                 `protobuf:"fixed64,1,opt,name=feed,proto3" json:"feed,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Feed     uint64                 `protobuf:"fixed64,1,opt,name=feed,proto3" json:"feed,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The `made_unix_ms` of its openings.
+	Openings      int64 `protobuf:"varint,3,opt,name=openings,proto3" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *TableChangesRequest) GetPosition() uint64 {
 	return 0
 }
 
+func (x *TableChangesRequest) GetOpenings() int64 {
+	if x != nil {
+		return x.Openings
+	}
+	return 0
+}
+
 type TableChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and new whenever the leader builds its list afresh.
@@ -90,7 +99,9 @@ type TableChanges struct {
 	// The prefixes of the jobs that have yet to write all their tables.
 	ClaimedPrefixes []string `protobuf:"bytes,6,rep,name=claimed_prefixes,json=claimedPrefixes,proto3" json:"claimed_prefixes,omitempty"`
 	// The leader's clock.
-	NowUnixMs     int64 `protobuf:"varint,7,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	NowUnixMs int64 `protobuf:"varint,7,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	// In the last message, if the caller has other ones.
+	Openings      *Openings `protobuf:"bytes,8,opt,name=openings,proto3" json:"openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,13 +185,18 @@ func (x *TableChanges) GetNowUnixMs() int64 {
 	return 0
 }
 
+func (x *TableChanges) GetOpenings() *Openings {
+	if x != nil {
+		return x.Openings
+	}
+	return nil
+}
+
 type ListedTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *api.Table             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The id of the job that has yet to open it.
-	Job string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
-	// When it is expected to open, by the leader's clock. Zero if that is not known.
-	OpensUnixMs   int64 `protobuf:"varint,3,opt,name=opens_unix_ms,json=opensUnixMs,proto3" json:"opens_unix_ms,omitempty"`
+	Job           string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,21 +245,87 @@ func (x *ListedTable) GetJob() string {
 	return ""
 }
 
-func (x *ListedTable) GetOpensUnixMs() int64 {
+// Openings says when tables are expected to open. Estimates change much more often than
+// tables do, and neighbours share one, so they are kept apart from the list.
+type Openings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the leader's clock.
+	MadeUnixMs int64 `protobuf:"varint,1,opt,name=made_unix_ms,json=madeUnixMs,proto3" json:"made_unix_ms,omitempty"`
+	// Ranges of table ids, in rising order, and how long after that moment each opens.
+	FirstTables   []uint64 `protobuf:"varint,2,rep,packed,name=first_tables,json=firstTables,proto3" json:"first_tables,omitempty"`
+	LastTables    []uint64 `protobuf:"varint,3,rep,packed,name=last_tables,json=lastTables,proto3" json:"last_tables,omitempty"`
+	AfterMs       []int64  `protobuf:"varint,4,rep,packed,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Openings) Reset() {
+	*x = Openings{}
+	mi := &file_internal_pb_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Openings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Openings) ProtoMessage() {}
+
+func (x *Openings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_directory_proto_msgTypes[3]
 	if x != nil {
-		return x.OpensUnixMs
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Openings.ProtoReflect.Descriptor instead.
+func (*Openings) Descriptor() ([]byte, []int) {
+	return file_internal_pb_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Openings) GetMadeUnixMs() int64 {
+	if x != nil {
+		return x.MadeUnixMs
 	}
 	return 0
+}
+
+func (x *Openings) GetFirstTables() []uint64 {
+	if x != nil {
+		return x.FirstTables
+	}
+	return nil
+}
+
+func (x *Openings) GetLastTables() []uint64 {
+	if x != nil {
+		return x.LastTables
+	}
+	return nil
+}
+
+func (x *Openings) GetAfterMs() []int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return nil
 }
 
 var File_internal_pb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_pb_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/pb/directory.proto\x12\x12longshore.internal\x1a\fapi/kv.proto\"E\n" +
+	"\x1binternal/pb/directory.proto\x12\x12longshore.internal\x1a\fapi/kv.proto\"a\n" +
 	"\x13TableChangesRequest\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf0\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +
+	"\bopenings\x18\x03 \x01(\x03R\bopenings\"\xaa\x02\n" +
 	"\fTableChanges\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -251,11 +333,18 @@ const file_internal_pb_directory_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x03(\v2\x1f.longshore.internal.ListedTableR\x06tables\x12\x16\n" +
 	"\x06naming\x18\x05 \x01(\x04R\x06naming\x12)\n" +
 	"\x10claimed_prefixes\x18\x06 \x03(\tR\x0fclaimedPrefixes\x12\x1e\n" +
-	"\vnow_unix_ms\x18\a \x01(\x03R\tnowUnixMs\"n\n" +
+	"\vnow_unix_ms\x18\a \x01(\x03R\tnowUnixMs\x128\n" +
+	"\bopenings\x18\b \x01(\v2\x1c.longshore.internal.OpeningsR\bopenings\"J\n" +
 	"\vListedTable\x12)\n" +
 	"\x05table\x18\x01 \x01(\v2\x13.longshore.v1.TableR\x05table\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\tR\x03job\x12\"\n" +
-	"\ropens_unix_ms\x18\x03 \x01(\x03R\vopensUnixMs2c\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\"\x8b\x01\n" +
+	"\bOpenings\x12 \n" +
+	"\fmade_unix_ms\x18\x01 \x01(\x03R\n" +
+	"madeUnixMs\x12!\n" +
+	"\ffirst_tables\x18\x02 \x03(\x04R\vfirstTables\x12\x1f\n" +
+	"\vlast_tables\x18\x03 \x03(\x04R\n" +
+	"lastTables\x12\x19\n" +
+	"\bafter_ms\x18\x04 \x03(\x03R\aafterMs2c\n" +
 	"\tTableFeed\x12V\n" +
 	"\aChanges\x12'.longshore.internal.TableChangesRequest\x1a .longshore.internal.TableChanges0\x01B/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
@@ -271,23 +360,25 @@ func file_internal_pb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_pb_directory_proto_rawDescData
 }
 
-var file_internal_pb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_pb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_pb_directory_proto_goTypes = []any{
 	(*TableChangesRequest)(nil), // 0: longshore.internal.TableChangesRequest
 	(*TableChanges)(nil),        // 1: longshore.internal.TableChanges
 	(*ListedTable)(nil),         // 2: longshore.internal.ListedTable
-	(*api.Table)(nil),           // 3: longshore.v1.Table
+	(*Openings)(nil),            // 3: longshore.internal.Openings
+	(*api.Table)(nil),           // 4: longshore.v1.Table
 }
 var file_internal_pb_directory_proto_depIdxs = []int32{
 	2, // 0: longshore.internal.TableChanges.tables:type_name -> longshore.internal.ListedTable
-	3, // 1: longshore.internal.ListedTable.table:type_name -> longshore.v1.Table
-	0, // 2: longshore.internal.TableFeed.Changes:input_type -> longshore.internal.TableChangesRequest
-	1, // 3: longshore.internal.TableFeed.Changes:output_type -> longshore.internal.TableChanges
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: longshore.internal.TableChanges.openings:type_name -> longshore.internal.Openings
+	4, // 2: longshore.internal.ListedTable.table:type_name -> longshore.v1.Table
+	0, // 3: longshore.internal.TableFeed.Changes:input_type -> longshore.internal.TableChangesRequest
+	1, // 4: longshore.internal.TableFeed.Changes:output_type -> longshore.internal.TableChanges
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_directory_proto_init() }
@@ -301,7 +392,7 @@ func file_internal_pb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_directory_proto_rawDesc), len(file_internal_pb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
