@@ -60,10 +60,12 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 ## Tools and tests
 
 - [Fault tests](chaos.md)
+- [Fault tests for trouble that lasts](lasting-faults.md)
 - [The classic baseline](classic-baseline.md)
 - [Where the command line was slower than the Go client](client-speed.md)
 - [An independent check of the promises](independent-check.md)
 - [Link caps for the benchmarks](link-caps.md)
+- [Benchmarks for machines that differ, and disks that queue](unequal-benchmarks.md)
 - [Knowing which local processes are ours](local-processes.md)
 - [Other systems' bugs, tried on Longshore](other-systems-bugs.md)
 - [A newcomer's review](review.md)

@@ -1,0 +1,52 @@
+# Fault tests for trouble that lasts
+
+773a026 passed hundreds of seeds of `lab chaos`, and yet one broken path could stop a restore for good, a restore could fill a disk, and rot
+went unnoticed. Every fault there healed within 7 s, and every deadline began only after the healing. Whatever merely waits for a fault to end passed.
+
+## Choices
+
+**A trial beside the seed's faults, not more kinds among them.** Adding kinds to the list would change the faults of every seed that the tests keep. It
+would not help either: while four faults overlap, no promise bounds an outage. So a trial has its own stream of choices and two parts. Beside the other faults, it
+tests safety and that jobs end. Alone on a settled cluster, it can demand that every shard serves within 15 s.
+
+**Small and frozen disks are in the lab's file system,** not mounts, so they need no root and combine with power cuts. A real small file system would not do: the record of
+synced data holds a hard link to every file, so deletes would free nothing. Most of a small disk is imaginary data of other programs. That keeps the margins at tens of megabytes, above
+what logs and flushes take, with only 30 MB restored on each node.
+
+**The bound of 90% is checked with the clients stopped,** because their writes may rightly take a disk to 95%.
+
+**Zones are checked all the time only in their own trial.** Among other faults, an absent node may force a shard to double up. Every run checks that this is undone at the end.
+
+**Lost large packets** stall a connection at its first write of over 1,200 bytes. That is what TCP does, and it lets open heartbeat streams go on while new TLS handshakes fail.
+
+## 773a026 fails every trial
+
+It was built with the new file system for the two trials that need it.
+
+| Trial | Failed | How |
+|---|---|---|
+| `small disks` | 1 of 1 | A disk at 93% |
+| `frozen disk` | 1 of 1 | The restore stood at 3 of 12 tables |
+| `rot` | 2 of 2 | The file was still there after 2 minutes |
+| `zone outage` | 2 of 4 | Shards did not serve for 15 s |
+| `broken path` | 3 of 3 | A refused restore, a move that never ended, and shards left unmerged |
+| `large packets` | 2 of 3 | The job paused for lack of nodes |
+| `forgotten connections` | 1 of 1 | Shards did not serve for 15 s |
+| `swapped addresses` | 1 of 1 | A table was still unavailable 60 s after the healing |
+
+None of those runs came near the bound on memory: the largest process had 147 MB. So that check guards against growth, but has not been shown to catch the fault in
+773a026 after a stalled disk, which needs thousands of reads in one shard.
+
+At first `rot` passed on 773a026. A node measures a shard for some seconds after it is written to, and that read found the damage. The trial now waits 12 s first.
+
+## What they found
+
+Of the first 128 seeds on the code that was meant to pass, four at a time on machines of eight cores, 13 failed. A seed's own choice of trial changes when one is added, so name it with `--trial`.
+
+| Seeds | Cause |
+|---|---|
+| 100114 (`broken path`), 100301 (`small disks`), 100500 (`large packets`), 100506 (`forgotten connections`), 100709 (`rot`) | A 3 s restore beside clients took over a minute. Delay from busy processors made a node take a trickle for the capacity of its link or disk, and the rate then grew by 0.2% a second. One node ran at 45 kB/s until the clients stopped, and then loaded six shards in 0.7 s |
+| 100113, 100610 (`broken path`) | A restore was refused because one node could not reach the store. A majority is now enough |
+| 100507 (`large packets`) | A node that could not reach the store could not copy a shard from its peers either, because they had loaded it and then restarted. 100602 and 100607 paused with the same message, but their logs were lost |
+| 100201 (`forgotten connections`) | A replica went on reading a snapshot from a forgotten connection for 60 s, and refused the sender's new tries meanwhile. A new snapshot now ends the old one |
+| 100712, 100808 | The test was wrong: under `--source store`, a job rightly waits for a node's path to the store |
