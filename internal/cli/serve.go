@@ -54,7 +54,8 @@ func newServeRoleCommand(env *environment, role, short string, run runner) *cobr
 		Long: short + `.
 
 --cluster names a folder from "longshore cert issue --role node". Store credentials come from the
-standard AWS settings. Logs go to stderr as JSON, and SIGTERM stops the process.`,
+standard AWS settings. Logs go to stderr as JSON, and SIGTERM stops the process, which
+first hands its leaderships to others.`,
 		Example: "  longshore serve " + role + " --cluster /etc/longshore --data /var/lib/longshore --advertise host.example:7400 --zone a",
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error { return f.complete() },
@@ -114,7 +115,7 @@ func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (er
 	if f.outboundIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: f.outboundIP}
 	}
-	config.Dial, config.FS = dialer.DialContext, vfs.Default
+	config.Dial, config.FS, config.CleanStop = dialer.DialContext, vfs.Default, true
 	config.Log = slog.New(slog.NewJSONHandler(env.stderr, &slog.HandlerOptions{Level: f.logLevel})).With("process", config.Name)
 	slog.SetDefault(config.Log)
 

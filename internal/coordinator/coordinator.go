@@ -65,7 +65,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	pb.RegisterTableFeedServer(server, c.tables.Feed())
 	server.Metrics().MustRegister(collector{c})
 
-	ctx, stop := context.WithCancel(ctx)
+	asked := ctx.Done()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		defer stop()
@@ -77,6 +78,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	tasks.Go(func() { c.offerWitnesses(ctx) })
 	var broken error
 	select {
+	case <-asked:
+		config.BeforeStop(process.HandOverLimit, c.quorum.StepAside)
 	case <-ctx.Done():
 	case <-c.quorum.Broken():
 		broken = process.ErrLogCorrupt

@@ -11,7 +11,7 @@ import (
 func Run(ctx context.Context, cfg process.Config) error { return process.Run(ctx, cfg, serve) }
 
 func serve(ctx context.Context, cfg process.Config) error {
-	n, err := open(ctx, cfg)
+	n, err := open(context.WithoutCancel(ctx), cfg)
 	if err != nil {
 		return err
 	}
@@ -23,6 +23,8 @@ func serve(ctx context.Context, cfg process.Config) error {
 	n.tasks.Go(n.awaitRepair)
 	select {
 	case <-ctx.Done():
+		cfg.BeforeStop(process.HandOverLimit, n.host.StepAside)
+		cfg.BeforeStop(process.DrainLimit, n.server.Drain)
 		return nil
 	case <-n.engine.Broken():
 		return process.ErrLogCorrupt

@@ -23,5 +23,8 @@ type Config struct {
 	Dial      func(ctx context.Context, network, address string) (net.Conn, error) // makes every outgoing connection
 	FS        vfs.FS                                                               // does all disk I/O
 	Log       *slog.Logger
+	// CleanStop has the process hand its work over when its context ends. Without it the process
+	// stops at once, which tests use for a crash.
+	CleanStop bool
 	CacheSize int64 // of a node's block cache, in bytes; 0 for the default
 }

@@ -138,6 +138,9 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 	return nil
 }
 
+// StepAside hands the leadership over, if this coordinator has it, and takes it no more. It is called before Close.
+func (q *Quorum) StepAside(ctx context.Context) { q.host.StepAside(ctx) }
+
 // Close stops the replica and closes the disk. State is not called after it returns.
 func (q *Quorum) Close() error { return q.close() }
 

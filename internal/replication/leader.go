@@ -37,6 +37,8 @@ type leadership struct {
 	successor      uint64
 	handOver       alarm
 	failedHandOver bool
+	// yielding is whether to hand over at once, to any member, because the host is stopping.
+	yielding bool
 }
 
 type follower struct {
@@ -156,7 +158,7 @@ func (r *replica) needsNudge() bool {
 			continue
 		}
 		f := r.leadership.of(s.Id)
-		needed := roster.Settled != roster.Gen || s.Id == r.preferredWithRoom()
+		needed := roster.Settled != roster.Gen || s.Id == r.preferredWithRoom() || r.leadership.yielding
 		if f.Match < r.log.last().index || f.commit < r.log.hard.commit || needed && !r.health(s.Id).caughtUp {
 			return true
 		}
@@ -216,7 +218,7 @@ func (r *replica) handOver() {
 		}
 		return
 	}
-	next := successor(r.roster(), r.preferredWithRoom(), r.id, r.health)
+	next := r.nextLeader()
 	if next == raft.None || l.moving {
 		l.handOver = alarm{}
 		return
@@ -225,7 +227,7 @@ func (r *replica) handOver() {
 	if l.failedHandOver {
 		pause = handOverRepeat
 	}
-	if r.rings(&l.handOver, func() time.Duration { return r.host.span(pause) }) {
+	if l.yielding || r.rings(&l.handOver, func() time.Duration { return r.host.span(pause) }) {
 		l.successor, l.handOver.due = next, r.host.env.now().Add(r.host.span(handOverLimit))
 		r.node.TransferLeader(next)
 	}

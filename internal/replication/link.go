@@ -131,6 +131,7 @@ func (p *peer) frame(data []byte) *wire.Frame {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	frame := &wire.Frame{WantsBeats: len(p.watchers) > 0, Deaf: !p.silence.heard(), Stalled: p.host.stalled.Load(), Full: p.host.full.Load(), Data: data}
+	frame.Stopping = p.host.stopping.Load()
 	if p.lost && p.connectedLocked() && p.queued < bulkQueue {
 		frame.Lost, p.lost = true, false
 		p.judgeLocked(true, false)
@@ -154,6 +155,7 @@ func (s linkServer) Link(stream grpc.ClientStreamingServer[wire.Frame, wire.Link
 		return status.Errorf(codes.FailedPrecondition, "this is %s, which takes no link from %q to %q", h.config.Name, frame.From, frame.To)
 	}
 	in := incoming{peer: h.peer(frame.From, nil)}
+	defer in.end()
 	for err == nil {
 		if err = in.take(frame); err != nil {
 			return status.Error(codes.Aborted, err.Error())

@@ -32,11 +32,12 @@ const (
 // both hosts are told to resync once the peer is live. That is why an idle group needs
 // no timer.
 type peer struct {
-	host *Host
-	node string
-	live atomic.Bool
-	full atomic.Bool
-	wake parallel.Signal
+	host     *Host
+	node     string
+	live     atomic.Bool
+	full     atomic.Bool
+	stopping atomic.Bool
+	wake     parallel.Signal
 
 	ctx    context.Context // ends when the peer is forgotten
 	cancel context.CancelFunc
@@ -171,6 +172,7 @@ func (p *peer) heard(frame *wire.Frame, lost, restarted bool) {
 	p.silence.end(restarted)
 	p.wantsBeats, p.deaf, p.stalled = frame.WantsBeats, frame.Deaf, frame.Stalled
 	p.setFullLocked(frame.Full)
+	p.stopping.Store(frame.Stopping)
 	p.judgeLocked(lost || frame.Lost, restarted)
 }
 

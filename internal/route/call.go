@@ -149,6 +149,7 @@ func (c *call) tryReplicas(ctx context.Context) error {
 		c.stale = c.stale || reason == api.Reason_REASON_WRONG_NODE
 		if hint := api.FailureOf(err).GetLeader(); hint != "" {
 			queue = slices.Insert(queue, 0, hint)
+			c.router.pool.Reconnect(hint) // it may have just restarted
 		}
 	}
 	return errAgain

@@ -74,6 +74,8 @@ type admittedMethod struct {
 }
 
 func (m *admittedMethod) serve(impl any, ctx context.Context, receive func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+	m.server.serving.Add(1)
+	defer m.server.serving.Add(-1)
 	from, b := callerOf(ctx), m.server.fromClients
 	if from.role == trust.Node {
 		b = m.server.fromNodes

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -66,6 +67,7 @@ type Server struct {
 	refused  prometheus.Counter
 	crowded  prometheus.Counter
 	slots    slots
+	serving  atomic.Int64 // KV calls in progress
 	// Requests that nodes forward have a budget of their own. In a shared one, forwarders could
 	// take all of it and wait for each other.
 	fromClients, fromNodes *budget
