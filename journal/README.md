@@ -37,6 +37,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Full, frozen and damaged disks](full-disks.md)
 - [Holes in a database](holes.md)
 - [Finding and repairing damage that nobody reads](damage-at-rest.md)
+- [One list of problems for `status`, metrics and alerts](status.md)
 - [Idle groups](idle-groups.md)
 - [Replication, read against the Raft library and Pebble](audit-raft.md)
 - [How coordinators found their group and rejoin it](coordinator-membership.md)

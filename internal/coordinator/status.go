@@ -53,7 +53,7 @@ func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job)
 		switch backup := job.Backup != nil; {
 		case job.State == pb.JobRecord_RUNNING:
 			running = append(running, l.describe(job))
-		case job.State == pb.JobRecord_FAILED && !(backup && backedUp):
+		case job.State == pb.JobRecord_FAILED && (!backup || !backedUp):
 			failed = append(failed, l.describe(job))
 		case job.State == pb.JobRecord_SUCCEEDED && backup && lastBackup == nil:
 			backedUp = true
