@@ -51,6 +51,7 @@ Scenarios:` + catalogue.String(),
 	flags.DurationVar(&options.Timeout, "timeout", 0, "give the restore up after this long (default: 15 floors and 10m)")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
 	flags.StringVar(&options.Program, "program", "", "the longshore `program` that the cluster runs, such as an older release (default: this one)")
+	flags.StringVar(&options.Input, "input", "", "JSON Lines `file` of pairs, as for import, for the scenarios under real/")
 	flags.BoolVar(&options.DryRun, "with-dry-run", false, "make a dry run first, and compare its expected time with the real one")
 	flags.BoolVar(&options.Keep, "keep", false, "leave the data and logs behind")
 	flags.StringVar(&options.Profiles, "profile", "", "save CPU and heap profiles of a node and the leading coordinator in this `folder`")
@@ -103,7 +104,7 @@ func describeBench(r bench.Result) string {
 		fmt.Fprintf(&text, "Named as slow or absent: %s\n", strings.Join(r.Named, ", "))
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Figures)) {
-		fmt.Fprintf(&text, "\n  %-28s%s", name, figure(r.Figures[name]))
+		fmt.Fprintf(&text, "\n  %-35s%s", name, figure(r.Figures[name]))
 	}
 	text.WriteString("\n")
 	for _, goal := range r.Goals {

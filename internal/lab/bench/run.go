@@ -35,6 +35,7 @@ type Options struct {
 	Timeout  time.Duration // for the restore; zero chooses one
 	Dir      string        // where to keep data; empty is the temporary folder
 	Program  string        // the longshore program that the cluster runs; empty is this executable
+	Input    string        // a file of pairs as import reads them, for the scenarios on real data
 	Keep     bool          // leave the data and logs behind
 	DryRun   bool          // make a dry run first, and compare its expected time with the real one
 	Profiles string        // a folder for CPU and heap profiles of the restore; empty is none
@@ -73,6 +74,7 @@ type run struct {
 	scenario Scenario
 	options  Options
 	backup   rig.Backup
+	real     realData
 	victims  []string // the nodes, in the order in which faults choose them
 	exempt   []string // nodes that the scenario has slowed or stopped
 	usage    usage
@@ -88,6 +90,9 @@ type run struct {
 func Run(ctx context.Context, s Scenario, o Options) (_ Result, err error) {
 	if err := o.Check(); err != nil {
 		return Result{}, err
+	}
+	if (s.Input == Generated) != (o.Input == "") {
+		return Result{}, errors.New("--input is needed by the scenarios under real/, and by no others")
 	}
 	s = s.Scaled(o.Scale)
 	s.Data.Seed, s.Store.Seed = o.Seed, o.Seed
@@ -111,6 +116,9 @@ func (r *run) start() (err error) {
 		Binary: o.Program, Nodes: s.Nodes, Zones: s.Zones, Links: s.NodeRate > 0, Queues: s.Queues, VolumeSize: s.volumeSize(),
 		Store: s.Store, Backups: []gen.Config{s.Data},
 	}
+	if s.Input != Generated {
+		config.Backups, config.HTTPS = nil, true
+	}
 	if s.InRAM {
 		config.Parent = ramDir
 	}
@@ -124,7 +132,9 @@ func (r *run) start() (err error) {
 		if _, err := exec.LookPath(taskset); err != nil {
 			return fmt.Errorf("%s pins its nodes to cores, and needs %s from util-linux: %w", s.Name, taskset, err)
 		}
-		config.Launch = r.pinNode
+		if config.Launch = r.pinNode; s.ShareCores {
+			config.Launch = r.shareCores
+		}
 	}
 	if s.DiskRate > 0 {
 		config.Launch = r.slowDisk
@@ -134,6 +144,12 @@ func (r *run) start() (err error) {
 	}
 	if o.Keep {
 		o.Logf("The data and logs stay in %s.", r.Dir)
+	}
+	if s.Input != Generated {
+		b, err := r.makeRealBackup()
+		if r.Backups = append(r.Backups, b); err != nil {
+			return errors.Join(err, r.Close())
+		}
 	}
 	r.backup = r.Backups[0]
 	r.Tables, r.Files, r.Bytes = r.backup.Tables, r.backup.Files, r.backup.StoredBytes
@@ -212,7 +228,12 @@ func (r *run) measure(request *api.RestoreRequest) error {
 		return err
 	}
 	r.options.Logf("Reading every key back.")
-	r.note(r.ReadBack(r.ctx, r.backup, ""))
+	if s.Input == Generated {
+		r.note(r.ReadBack(r.ctx, r.backup, ""))
+	} else {
+		r.set(cpuPerLogicalGB, r.CPUSecondsPerGB*replicas*float64(r.Bytes)/float64(r.backup.Totals.Bytes))
+		r.note(r.checkReal())
+	}
 	if !r.degraded {
 		r.note(r.VerifyReplicas(r.ctx, r.backup, ""))
 	}

@@ -31,10 +31,12 @@ type Scenario struct {
 	DiskRate int64       // each node's writes, capped inside its process, which needs no root
 	Volume   volume.Caps // each node's disk, capped in the kernel
 	Data     gen.Config
+	Input    Input
 	Store    emulator.Config
 	Events   []Event // in order of time
 
 	Cores      int  // that each node is pinned to; zero is no pinning
+	ShareCores bool // all processes are pinned to the same Cores
 	InRAM      bool // keep all data in /dev/shm
 	StoreInRAM bool // keep only the store's data there
 	TinyShards bool // make a shard of every file, giving up P4

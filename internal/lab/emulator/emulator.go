@@ -5,6 +5,7 @@
 package emulator
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -28,6 +29,9 @@ type Config struct {
 	Requests      int64         // a second; any more get 503 SlowDown
 	Faults        Faults
 	Seed          uint64
+
+	// TLS, if set, makes the server speak HTTPS.
+	TLS *tls.Config `json:"-"`
 
 	// Meter is set, with links.Share, by servers in several processes that stand for one store.
 	Meter *Meter `json:"-"`
@@ -101,7 +105,10 @@ func (s *Server) SetCaps(bandwidth, requests int64) {
 
 // Serve answers the connections of l until either is closed, and then returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	if err := s.http.Serve(links.WrapListener(l, s.pace)); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
+	if l = links.WrapListener(l, s.pace); s.config.TLS != nil {
+		l = tls.NewListener(l, s.config.TLS)
+	}
+	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	return nil

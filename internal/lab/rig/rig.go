@@ -37,6 +37,7 @@ const (
 	packFile    = "backups.pack"
 	networkFile = "network"
 	meterFile   = "meter"
+	bundleFile  = "store.pem"
 	storeFile   = "store.json"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	Nodes, Zones int
 	Backups      []gen.Config
 	Store        emulator.Config
+	// HTTPS makes the store speak it, in a rig without Links or relay processes.
+	HTTPS bool
 	// Links sends all traffic through Rig.Network, uncapped at first. It needs Linux.
 	Links bool
 	// Queues gives those links first-in, first-out queues.
@@ -195,6 +198,9 @@ func (r *Rig) place(p *local.Process) error {
 
 func (r *Rig) launch(p local.Process, command *exec.Cmd) {
 	command.Env = append(command.Env, emulator.Environ()...)
+	if r.config.HTTPS {
+		command.Env = append(command.Env, "AWS_CA_BUNDLE="+filepath.Join(r.Dir, bundleFile))
+	}
 	if r.Network != nil {
 		command.Args = append(command.Args, "--outbound-ip", r.hosts[p.Name].IP.String())
 	}

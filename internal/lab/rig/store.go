@@ -72,6 +72,11 @@ func (r *Rig) startStore(context.Context) (err error) {
 	} else {
 		r.setEndpoint(listener.Addr().String())
 	}
+	if c.HTTPS {
+		if c.Store.TLS, err = emulator.SelfSigned(listener.Addr().(*net.TCPAddr).IP, filepath.Join(r.Dir, bundleFile)); err != nil {
+			return errors.Join(err, listener.Close())
+		}
+	}
 	c.Store.Meter = r.Meter
 	var stop func() error
 	if r.Store, stop, err = serveStore(r.Dir, r.pack, c.Store, listener); err == nil {
@@ -81,9 +86,11 @@ func (r *Rig) startStore(context.Context) (err error) {
 }
 
 func (r *Rig) setEndpoint(address string) {
-	r.endpoint = address
+	if r.endpoint = "http://" + address; r.config.HTTPS {
+		r.endpoint = "https://" + address
+	}
 	for i := range r.Backups {
-		r.Backups[i].URL = "s3://" + bucketName(i) + "?endpoint=http://" + address
+		r.Backups[i].URL = "s3://" + bucketName(i) + "?endpoint=" + r.endpoint
 	}
 }
 

@@ -26,7 +26,7 @@ func (o objects) Open(bucket, key string) (emulator.Object, error) {
 
 // UploadURL returns a place in the rig's store for a new backup.
 func (r *Rig) UploadURL(name string) string {
-	return "s3://" + uploadsBucket + "/" + name + "?endpoint=http://" + r.endpoint
+	return "s3://" + uploadsBucket + "/" + name + "?endpoint=" + r.endpoint
 }
 
 // UploadDir returns the directory that holds the objects under UploadURL(name).
