@@ -21,7 +21,7 @@
 // Group.Propose and Group.Read work on the leader only. A *NotLeaderError, ErrBusy
 // or ErrBadCommand means that the command was certainly not applied; ErrUnknown
 // means that it may be, now or later. After Read returns, the machine holds
-// every write acknowledged before Read was called.
+// every write acknowledged before Read was called. Read waits for no disk (confirm.go).
 //
 // # Machines
 //

@@ -27,13 +27,14 @@ type Group struct {
 	removal sync.Mutex // held from claim until the keys are deleted
 	removed bool
 
-	mu       sync.Mutex
-	started  bool
-	draining bool
-	mail     mail
-	read     *read // the batch that new reads join
-	status   Status
-	summary  logSummary
+	mu         sync.Mutex
+	started    bool
+	draining   bool
+	mail       mail
+	read       *read // the batch that new reads join
+	confirming confirmations
+	status     Status
+	summary    logSummary
 }
 
 // A logSummary is what a replica tells those that recover. It is published before any
@@ -138,18 +139,27 @@ func (g *Group) joinRead() (*read, error) {
 		return nil, err
 	}
 	g.mu.Lock()
-	defer g.mu.Unlock()
 	if g.read == nil {
 		g.read = &read{done: make(chan struct{})}
-		g.wakeLocked()
 	}
-	return g.read, nil
+	batch := g.read
+	g.mu.Unlock()
+	g.advanceReads()
+	return batch, nil
 }
 
-// takeRead closes the batch of reads to newcomers and returns it, or nil.
+// takeRead returns a batch of reads that the replica is to confirm through Raft, or nil.
 func (g *Group) takeRead() *read {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if len(g.confirming.handedOver) > 0 {
+		batch := g.confirming.handedOver[0]
+		g.confirming.handedOver = g.confirming.handedOver[1:]
+		return batch
+	}
+	if g.confirmsDirectlyLocked() && len(g.confirming.rounds) > 0 { // the end of one starts the next
+		return nil
+	}
 	batch := g.read
 	g.read = nil
 	return batch

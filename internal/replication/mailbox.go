@@ -38,6 +38,14 @@ func (g *Group) resync(node string, restarted bool) {
 // receive reports whether the replica has been started. Without room it drops the
 // letter: a leader sends entries again by itself, and other losses cause a resync.
 func (g *Group) receive(l letter) bool {
+	switch l.Kind {
+	case wire.Envelope_CONFIRM:
+		g.answerConfirm(l)
+		return true
+	case wire.Envelope_CONFIRMED:
+		g.countConfirmed(l)
+		return true
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.started {

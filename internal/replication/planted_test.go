@@ -28,6 +28,7 @@ var plantedBugs = []plantedBug{
 		"reads not confirmed", "requests.go", "r.node.ReadIndex(bigEndian.AppendUint64(nil, batch.number))",
 		"batch.index = r.log.applied; r.finishReads(nil)",
 	},
+	{"a member confirms reads for any leader", "confirm.go", "if g.status.Phase == Running && g.status.Term == l.Term && g.status.Leader.ID == l.From {", "if true {"},
 
 	{"promises need no witnesses", "gate.go", "p.index >= index && s.Id != forgetful", "p.index >= index"},
 	{"votes need no witnesses", "gate.go", "r.gate.of(e.From).add(1, e.Stamp)", "r.gate.of(e.From).add(1, nil)"},

@@ -63,12 +63,14 @@ func (r *replica) flush() bool {
 		r.log.hard = hard
 	}
 	r.publish()
+	r.g.noteProgress(r.log.hard.commit, r.log.applied)
 	unreachable := r.sendAll(ready.Messages)
 	clear(ready.Messages) // frees their entries
 	r.log.reading.release()
 	for _, entry := range ready.CommittedEntries {
 		r.apply(entry)
 	}
+	r.g.noteProgress(r.log.hard.commit, r.log.applied)
 	r.node.Advance(ready)
 	for _, id := range unreachable {
 		r.node.ReportUnreachable(id)

@@ -162,10 +162,11 @@ func (r *replica) startReads() {
 		return
 	}
 	// The library lets a sole voter read before it has committed in its own term.
-	if !r.leading() || len(q.reads) >= maxReadBatches {
-		return
-	}
-	if batch := r.g.takeRead(); batch != nil {
+	for r.leading() && len(q.reads) < maxReadBatches {
+		batch := r.g.takeRead()
+		if batch == nil {
+			return
+		}
 		q.lastRead++
 		batch.number = q.lastRead
 		q.reads = append(q.reads, batch)
@@ -201,7 +202,8 @@ func (r *replica) finishReads(confirmed []raft.ReadState) {
 }
 
 func (r *replica) failReads() {
-	if batch := r.g.takeRead(); batch != nil {
+	r.g.abandonConfirmations()
+	for batch := r.g.takeRead(); batch != nil; batch = r.g.takeRead() {
 		r.requests.reads = append(r.requests.reads, batch)
 	}
 	for _, batch := range r.requests.reads {

@@ -39,6 +39,10 @@ const (
 	Envelope_CERTIFY Envelope_Kind = 30
 	// The sending host's stamps are witnessed up to `stamp`.
 	Envelope_CERTIFIED Envelope_Kind = 31
+	// Asks whether the receiver still follows the sender in `term`. `run` and `match` name the question.
+	Envelope_CONFIRM Envelope_Kind = 40
+	// Repeats a CONFIRM's `run` and `match`, and its `term` only if the answer is yes.
+	Envelope_CONFIRMED Envelope_Kind = 41
 )
 
 // Enum value maps for Envelope_Kind.
@@ -52,6 +56,8 @@ var (
 		5:  "ANSWER",
 		30: "CERTIFY",
 		31: "CERTIFIED",
+		40: "CONFIRM",
+		41: "CONFIRMED",
 	}
 	Envelope_Kind_value = map[string]int32{
 		"RAFT":      0,
@@ -62,6 +68,8 @@ var (
 		"ANSWER":    5,
 		"CERTIFY":   30,
 		"CERTIFIED": 31,
+		"CONFIRM":   40,
+		"CONFIRMED": 41,
 	}
 )
 
@@ -1240,7 +1248,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
-	"\bstopping\x18\x1e \x01(\bR\bstopping\"\xf7\x04\n" +
+	"\bstopping\x18\x1e \x01(\bR\bstopping\"\x94\x05\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1261,7 +1269,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"commitTerm\x12\x18\n" +
 	"\aemptied\x18\x1f \x01(\bR\aemptied\x124\n" +
 	"\x05stamp\x18  \x01(\v2\x1e.longshore.internal.raft.StampR\x05stamp\x12\x1c\n" +
-	"\tcandidate\x18! \x01(\x06R\tcandidate\"d\n" +
+	"\tcandidate\x18! \x01(\x06R\tcandidate\"\x80\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\n" +
@@ -1273,7 +1281,9 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"\x06ANSWER\x10\x05\x12\v\n" +
 	"\aCERTIFY\x10\x1e\x12\r\n" +
-	"\tCERTIFIED\x10\x1f\"\x8d\x01\n" +
+	"\tCERTIFIED\x10\x1f\x12\v\n" +
+	"\aCONFIRM\x10(\x12\r\n" +
+	"\tCONFIRMED\x10)\"\x8d\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
