@@ -54,3 +54,21 @@ One machine, with packets dropped by nftables, one run each. Before, none of the
 | Two nodes lose each other, and a third is drained | The drain ends; 6 s with the set-up and a wait of 4 s |
 | The first of two name servers is silent | The cluster starts and restores in 27 s |
 | Every connection is forgotten | Writes go on after 4 s, not 20 |
+
+Twelve machines of two cores in three zones, with an MTU of 1,500. Each read the backup from an emulator of its own, so only the traffic
+between members crossed the network. The backup was 302 MB, with `--source peers`. In the runs with readers, one machine in each zone read every ready table three times a second.
+
+| Network | Readers | Restore | Longest wait for any table |
+|---|---|---|---|
+| Whole | No | 1.9, 2.0, 2.2, 1.9 s | |
+| Zones a and b cut from each other 4 s into a restore limited to 20.1 s | Yes | 20.6 s, nothing moved | 3.7 s in zone b, 3.4 s in a, 0.45 s in c |
+| Still cut | Yes | 6.8, 6.4, 6.9 s | Within the figures above. None of 146,589 reads failed |
+| Still cut | No | 3.0, 2.7, 2.7 s | |
+| 3% of every machine's packets lost | Yes | 5.6, 5.8 s; 10 MB in 0.45 to 0.89 s (8 runs) | 0.75 s. None of 17,623 reads failed |
+| The same loss, first release | No | 1.8, 2.1 s; 10 MB in 0.51 to 1.6 s (8 runs) | |
+
+Relaying cost about 0.8 s in 2. The runs with readers are slower whatever the fault, and made seven times as many store requests; no run
+had readers and a whole network, so the two rows with loss cannot be compared. With the zones cut, the first release counted all of zone b as down.
+
+Tiny restores had been seen to take up to 94 s with 3% loss. That did not recur, with either version. On one machine, with 3% of all packets
+dropped, the store's too, 48 restores of 10 MB took 1.0 to 3.6 s, and eight with the first release 1.0 to 3.4 s. So its cause is not known.

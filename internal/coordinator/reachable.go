@@ -116,7 +116,7 @@ func (l *leader) checkReachable(ctx context.Context, h *pb.Hello, known bool) er
 // checkAmongNodes fails if none of several other nodes can connect to h's, or it can connect to none
 // of them. One that can is enough, as it can relay for the rest.
 func (l *leader) checkAmongNodes(ctx context.Context, h *pb.Hello) error {
-	others := l.chooseTesters(h)
+	others := chooseTesters(l.liveNodesBut(h.Name), h.Zone)
 	var checks errgroup.Group
 	checks.Go(func() error {
 		return l.reachesAny(ctx, others, "no other node can connect to %s", h, func(other string) (from, to string) { return other, h.Address })
@@ -159,21 +159,29 @@ func (l *leader) reachesAny(ctx context.Context, others []*pb.Hello, words strin
 	return fmt.Errorf("%s (%s; tried %s); check the firewall and the routes of %s", fmt.Sprintf(words, h.Name), cause, units.Some(tried), h.Address)
 }
 
-// chooseTesters returns some live nodes other than h's, spread over the zones.
-func (l *leader) chooseTesters(h *pb.Hello) []*pb.Hello {
-	var others []*pb.Hello
-	unlock := l.rlock()
+// liveNodesBut returns the hellos of all the live nodes but one.
+func (l *leader) liveNodesBut(node string) (others []*pb.Hello) {
+	defer l.rlock()()
 	for name, s := range l.sessions {
-		if name != h.Name {
+		if name != node {
 			others = append(others, s.hello)
 		}
 	}
-	unlock()
+	return others
+}
+
+// chooseTesters returns some of the others, spread over the zones, to test a node in the given zone.
+// Where there are two other zones it leaves that one out, so that the nodes of a zone that is cut
+// off from both cannot pass by reaching each other.
+func chooseTesters(others []*pb.Hello, zone string) []*pb.Hello {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	turn, inZone := map[*pb.Hello]int{}, map[string]int{}
 	for _, other := range others {
 		turn[other] = inZone[other.Zone]
 		inZone[other.Zone]++
+	}
+	if delete(inZone, zone); len(inZone) >= 2 {
+		others = slices.DeleteFunc(others, func(other *pb.Hello) bool { return other.Zone == zone })
 	}
 	slices.SortStableFunc(others, func(a, b *pb.Hello) int { return turn[a] - turn[b] })
 	return others[:min(len(others), testers)]

@@ -21,13 +21,16 @@ const (
 
 	// mostStrangers bounds the memory of handshakes where descriptors are plenty.
 	mostStrangers = 4096
+	// memoryPerConnection does the same for each role. A connection's buffers take about a fifth of it.
+	memoryPerConnection = 512 << 10
 )
 
-var errTooManyConnections = errors.New("it has too many connections; close idle ones, or raise its limit on open files")
+var errTooManyConnections = errors.New("it has too many connections; close idle ones, or raise its limits on open files and memory")
 
 // slots counts a server's incoming connections against the process's limit on descriptors.
 type slots struct {
 	descriptors func() int // read each time, as the limit of a running process can be changed
+	memory      int64
 
 	mu        sync.Mutex
 	strangers list.List // of *accepted, oldest first
@@ -70,7 +73,7 @@ func (c *accepted) promote(role trust.Role) error {
 	if role == trust.Operator {
 		share = operatorShare
 	}
-	most := s.descriptors() / share
+	most := min(s.descriptors()/share, int(s.memory/memoryPerConnection))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c.stranger == nil {

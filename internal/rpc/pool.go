@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/longshore-db/longshore/internal/limits"
 	"github.com/longshore-db/longshore/internal/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -21,6 +22,8 @@ const (
 	idleTimeout = time.Minute
 	// idlePerPeer keeps a burst of parallel file copies from paying for new handshakes.
 	idlePerPeer = 32
+	// idleShare keeps all idle connections to one in so many of the process's descriptors.
+	idleShare = 16
 )
 
 // DialFunc opens a connection, as net.Dialer.DialContext does.
@@ -63,6 +66,7 @@ func NewPool(folder *trust.Folder, dial DialFunc) *Pool {
 			conn, _, err := p.link(addr).connect(ctx, rpcpb.Opening_HTTP)
 			return conn, err
 		},
+		MaxIdleConns:        max(limits.Descriptors()/idleShare, 1),
 		MaxIdleConnsPerHost: idlePerPeer,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,

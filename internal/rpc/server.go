@@ -86,8 +86,8 @@ type Server struct {
 func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s := &Server{tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.slots.descriptors = limits.Descriptors
-	s.fromClients, s.fromNodes = newBudget(limits.Memory()), newBudget(limits.Memory())
+	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()
+	s.fromClients, s.fromNodes = newBudget(s.slots.memory), newBudget(s.slots.memory)
 	// curl and Prometheus offer both protocols and want the handlers; gRPC clients offer only h2.
 	s.tls.NextProtos = []string{protocolOpening, protocolHTTP, protocolGRPC}
 
