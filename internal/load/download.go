@@ -32,6 +32,7 @@ type download struct {
 	left     int     // files that are neither checked nor damaged
 	requests int     // in flight
 	started  bool
+	over     bool           // it has left its job's list, and its peers' events no longer matter
 	ended    chan struct{}  // closed when left reaches zero
 	writers  sync.WaitGroup // goroutines that may write to the pack
 	fetched  atomic.Int64
@@ -114,6 +115,7 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 		if transfers.Err() != nil {
 			o.job.failures = streak{} // they may all have been this download's
 		}
+		d.over = true
 		o.job.fetching = slices.DeleteFunc(o.job.fetching, func(other *download) bool { return other == d })
 	})
 	if transfers.Err() != nil {

@@ -20,9 +20,6 @@ const (
 	// noJob has the shards of created tables, which are empty.
 	noJob = 0
 
-	// waitingShare of the time spent waiting for others shows that the node has speed to spare.
-	waitingShare = 0.3
-
 	// Failures with no success between them are trouble after troubleAfter. From the
 	// outageFailures-th on, the job only sends a request every outageGap.
 	troubleAfter   = 2 * time.Second
@@ -62,7 +59,6 @@ type job struct {
 	hungry bool          // it has a request for the store, and waits for budget
 	idle   time.Duration // since it last read the store
 	limits limitShares
-	waited float64 // the recent share of time in which this node was not the limit
 	// Recent bytes a second. usualSpeed is storeSpeed when the job last read the store.
 	storeSpeed, usualSpeed, copySpeed float64
 	ticked                            struct{ store, peers int64 } // the counters at the last tick
@@ -107,11 +103,14 @@ func (l *Loader) JobReports() []*pb.JobReport {
 	var reports []*pb.JobReport
 	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
-			reports = append(reports, &pb.JobReport{Job: id, Trouble: j.trouble(time.Now()), Waiting: j.waits(), Yielded: l.yielded(j), StoreError: j.storeError(time.Now()),
-				Limit: j.limit(), CopyLeft: l.copyLeft(j), Traffic: &api.Traffic{
+			now := time.Now()
+			reports = append(reports, &pb.JobReport{
+				Job: id, Trouble: j.trouble(now), StoreError: j.storeError(now), Limit: j.limit(), Yielded: l.yielded(j), CopyLeft: l.copyLeft(j),
+				Traffic: &api.Traffic{
 					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
 					Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
-				}})
+				},
+			})
 		}
 	}
 	return reports
@@ -143,13 +142,7 @@ func (l *Loader) reconcileJob(j *job) {
 
 func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
 
-// waits reports whether something other than this node has lately held the job up.
-func (j *job) waits() bool {
-	return !j.runs() || j.waited > waitingShare && (len(j.fetching) > 0 || !j.ending())
-}
-
-// ending reports whether the job is down to its last shards. Before then, a node that has nothing to ask
-// for is held up by the coordinator's lists. Now it has asked for everything, and the pace is its own.
+// ending reports whether the job is down to its last shards.
 func (j *job) ending() bool { return len(j.queue) <= lastShards }
 
 // sort puts the job's work in loading order, which is the same on every node.

@@ -195,6 +195,9 @@ func (l *Loader) watchPeer(d *download, node string) {
 	d.peers = append(d.peers, p)
 	d.cold.Store(false)
 	url := d.peerURL(l.Address(node), watchPath)
+	if d.job.failing(p.began) {
+		url += "&failing"
+	}
 	l.spawn(func() {
 		err := l.receiveEvents(d, p, url)
 		p.since.Store(0)
@@ -258,7 +261,7 @@ func (l *Loader) receiveEvents(d *download, p *peer, url string) error {
 		}
 		data, _ := in.Peek(in.Buffered() / size * size)
 		l.locked(func() {
-			for i := 0; i < len(data) && err == nil && p.ctx.Err() == nil; i += size {
+			for i := 0; i < len(data) && err == nil && p.ctx.Err() == nil && !d.over; i += size {
 				err = d.apply(p, event(binary.BigEndian.Uint32(data[i:])))
 			}
 			l.poke()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/objstore"
@@ -47,6 +48,26 @@ func TestANodeThatCannotReadTheStoreCopiesEvenTheShardsThatItLeads(t *testing.T)
 			})
 		}
 	}
+}
+
+func TestARestartedPeerStillSuppliesANodeThatCannotReadTheStore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.grace = 500 * time.Millisecond
+	s := w.shard(1, 2, 3, 5)
+	peer := w.node(2)
+	peer.load(s)
+	peer.outcome(s)
+	peer.stop()
+	peer = w.nodeOn(2, peer.fs)
+	peer.load(s)
+	refused := w.node(1)
+	refused.open = func(context.Context, string, objstore.Options) (objstore.Store, error) {
+		return nil, objstore.ErrDenied
+	}
+	refused.loadAs(&pb.JobOrder{Job: testJob}, s)
+	refused.seal(s)
+	peer.seal(s)
 }
 
 func TestASharingNodeReadsForALeaderThatHasNotBegun(t *testing.T) {

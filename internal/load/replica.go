@@ -25,6 +25,9 @@ type replica struct {
 	dropped bool
 	taken   bool
 	suspect bool // the engine failed to read the lease
+	// needed says that a peer which cannot read the store wants the files of this loaded replica. After a
+	// restart they are only in the engine, so they are downloaded once more for that peer.
+	needed bool
 
 	// What exists. The worker changes these with the Loader locked, and reads them without.
 	download *download
@@ -74,7 +77,7 @@ func (r *replica) readsBack() bool {
 
 // pending reports whether the replica has loading left to do.
 func (r *replica) pending() bool {
-	return r.active() && r.damage == nil && (!r.loaded() || r.readsBack() && r.record.ReadBack == nil)
+	return r.active() && r.damage == nil && (!r.loaded() || r.needed || r.readsBack() && r.record.ReadBack == nil)
 }
 
 // staleLease reports whether the lease holds something that is not wanted.

@@ -20,7 +20,8 @@ import (
 // A shard's replicas make two kinds of request to each other. Both name the shard, its epoch and its
 // digest in the query.
 //
-//   - A watch is answered with a stream of events, which ends when no more will come.
+//   - A watch is answered with a stream of events, which ends when no more will come. The query says
+//     whether the watcher cannot read the store.
 //   - A read lists ranges of checked files in its body, each as three varints: the file's position,
 //     the start and the end. The answer is their bytes, one range after another.
 const (
@@ -70,6 +71,7 @@ func (d *download) announce(kind event, f *file) {
 type peerQuery struct {
 	shard, epoch uint64
 	digest       []byte
+	failing      bool
 }
 
 func (d *download) peerURL(address, path string) string {
@@ -84,6 +86,7 @@ func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q.shard, errs[0] = strconv.ParseUint(query.Get("shard"), 10, 64)
 	q.epoch, errs[1] = strconv.ParseUint(query.Get("epoch"), 10, 64)
 	q.digest, errs[2] = hex.DecodeString(query.Get("digest"))
+	q.failing = query.Has("failing")
 	if err := errors.Join(errs[:]...); err != nil {
 		http.Error(w, "bad request from a peer: "+err.Error(), http.StatusBadRequest)
 		return
@@ -161,8 +164,12 @@ func (l *Loader) collect(w *watcher) (events []event, changed <-chan struct{}, m
 		status = eventFailing
 	}
 	d := l.downloadFor(w.peerQuery)
+	if w.failing && r.download == nil && r.loaded() && r.epoch() == w.epoch && !r.needed {
+		r.needed = true
+		l.reconcile(r)
+	}
 	if d == nil || w.download != nil && w.download != d {
-		return []event{status}, nil, w.download == nil && r.epoch() == w.epoch && r.pending() && !r.loaded()
+		return []event{status}, nil, w.download == nil && r.epoch() == w.epoch && r.pending() && (!r.loaded() || r.needed)
 	}
 	w.download = d
 	d.cold.Store(false)

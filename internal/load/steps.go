@@ -90,6 +90,9 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 			return l.doubt(ctx, r, err)
 		}
 	}
+	if err := l.resupply(ctx, r, o, c); err != nil {
+		return err
+	}
 	rec := &record{Shard: r.shardID, Replica: r.id, Epoch: c.epoch, Span: r.span, Stored: c.size, Digest: c.digest}
 	var reads bool
 	// No SHA-256 covers a rewritten file, so each replica reads its own back.
@@ -109,6 +112,17 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 		l.report(r)
 	})
 	return nil
+}
+
+// resupply downloads the files of a loaded replica again, if a peer needs them.
+func (l *Loader) resupply(ctx context.Context, r *replica, o order, c *content) (err error) {
+	var needed bool
+	if l.locked(func() { needed = r.needed }); needed {
+		if _, err = l.fetch(ctx, r, o, c); err == nil {
+			l.locked(func() { r.needed = false })
+		}
+	}
+	return err
 }
 
 func (l *Loader) attach(ctx context.Context, r *replica, o order, d *download) error {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -111,21 +110,11 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
 		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
 	}
-	j.waited = pace.Smooth(j.waited, l.waiting(j, s), dt, speedMemory/2)
 	shared := j.chooser.Sharing()
 	if j.chooser.Tick(s); j.chooser.Sharing() != shared && j.order.Source == api.Source_SOURCE_AUTO {
 		l.Log.Info("changed whether replicas share downloads", "job", j.id, "sharing", !shared, "throttled", s.Throttled)
 	}
 	return s
-}
-
-// waiting returns 1 if the store or the leaders hold a job up now, and 0 if this node's link or disk may.
-func (l *Loader) waiting(j *job, s pace.Sample) float64 {
-	storeLimits := s.Throttled || j.order.RateLimit > 0 || j.mode().Copies() || j.mode() == pace.Measuring && j.chooser.Sharing()
-	if s.Backlog || (s.Hungry || j.ending() && len(l.requests) > 0) && !storeLimits || slices.ContainsFunc(j.fetching, func(d *download) bool { return !l.mayStart(d) }) {
-		return 0
-	}
-	return 1
 }
 
 // hedge gives up on requests that have stopped moving. Their rest is asked for at once on another

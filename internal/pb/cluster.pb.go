@@ -945,9 +945,6 @@ type JobReport struct {
 	Traffic *api.Traffic `protobuf:"bytes,2,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Lasting trouble that stops this node's work, in words; empty if none.
 	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	// The node has lately been held up by the store or by its shards' leaders,
-	// not by its own link or disk, so its rate says nothing about its speed.
-	Waiting bool `protobuf:"varint,20,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Under a rate limit: how many of the bytes left the node expects to copy
 	// from peers. They need no part of the limit.
 	CopyLeft int64 `protobuf:"varint,21,opt,name=copy_left,json=copyLeft,proto3" json:"copy_left,omitempty"`
@@ -1009,13 +1006,6 @@ func (x *JobReport) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
-}
-
-func (x *JobReport) GetWaiting() bool {
-	if x != nil {
-		return x.Waiting
-	}
-	return false
 }
 
 func (x *JobReport) GetCopyLeft() int64 {
@@ -2214,12 +2204,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06middle\x18\x03 \x01(\fR\x06middle\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xee\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xda\x02\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
-	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x18\n" +
-	"\awaiting\x18\x14 \x01(\bR\awaiting\x12\x1b\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x1b\n" +
 	"\tcopy_left\x18\x15 \x01(\x03R\bcopyLeft\x12\x18\n" +
 	"\ayielded\x182 \x01(\x01R\ayielded\x129\n" +
 	"\x05limit\x183 \x01(\x0e2#.longshore.internal.JobReport.LimitR\x05limit\x12\x1f\n" +
@@ -2232,7 +2221,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06\"\xb3\x03\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xb3\x03\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
