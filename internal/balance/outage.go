@@ -28,20 +28,20 @@ func (b *Balancer) awaitZones(v *health.View) {
 }
 
 // awaited reports whether an absent node keeps its replicas of published shards, however long it has been away.
-func (b *Balancer) awaited(n *pb.NodeRecord) bool {
+func (b *Balancer) awaited(v *health.View, n *pb.NodeRecord) bool {
 	_, awaited := b.awaitedZones[n.Zone]
-	return awaited
+	return awaited || v.Maintenance(n.Name) > 0
 }
 
 // awaitsNodes reports whether nodes are away that may soon return. A zone then looks smaller than
 // it is, so no replica that works is doubled up for lack of a place in it.
 func (r *Round) awaitsNodes() bool {
 	v := r.View
-	return slices.ContainsFunc(v.Absent(), func(node string) bool { return v.Away(node) <= Patience }) ||
+	return slices.ContainsFunc(v.Absent(), func(node string) bool { return v.Away(node) <= Patience || v.Maintenance(node) > 0 }) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(v.ZoneOutages())), func(length time.Duration) bool { return length < ZonePatience })
 }
 
-// Obstacle says why a job that has nothing else to do cannot end until a zone returns or disks have more room,
+// Obstacle says why a job that has nothing else to do cannot end until nodes return or disks have more room,
 // and what an operator can do. It is empty if neither is so.
 func Obstacle(v *health.View, job *pb.JobRecord) string {
 	nodes := map[string]bool{}
@@ -58,26 +58,30 @@ func Obstacle(v *health.View, job *pb.JobRecord) string {
 		}
 		return reason
 	}
+	if v.Flow(job.Number).Loading > 0 {
+		return ""
+	}
 	outages := v.ZoneOutages()
-	for _, zone := range slices.Sorted(maps.Keys(outages)) {
-		if left := ZonePatience - outages[zone]; left > 0 && v.Flow(job.Number).Loading == 0 && holdsPartOf(v, zone, job) {
+	for _, node := range v.Absent() {
+		zone := v.Node(node).Zone
+		length, out := outages[zone]
+		switch left := v.Maintenance(node); {
+		case left > 0 && holdsPartOf(v, node, job):
+			return fmt.Sprintf("%s is away for maintenance, and tables serve without it; the job goes on when it returns, or in %s when its replicas are replaced "+
+				"(to replace them now, run `longshore node maintain %[1]s --end`)", node, left.Round(time.Second))
+		case out && length < ZonePatience && holdsPartOf(v, node, job):
 			return fmt.Sprintf("zone %s is away, and tables serve without it; the job goes on when it returns, or in %s when its replicas are replaced "+
-				"(if it will not return, run `longshore node remove` for its nodes)", zone, left.Round(time.Minute))
+				"(if it will not return, run `longshore node remove` for its nodes)", zone, (ZonePatience - length).Round(time.Minute))
 		}
 	}
 	return ""
 }
 
-// holdsPartOf reports whether an absent node of a zone has a replica of one of a job's published shards.
-func holdsPartOf(v *health.View, zone string, job *pb.JobRecord) bool {
-	for _, node := range v.Absent() {
-		if v.Node(node).Zone != zone {
-			continue
-		}
-		for id := range v.Holding(node).Shards {
-			if s := v.Shard(id); s.Published && Owns(job, s) {
-				return true
-			}
+// holdsPartOf reports whether a node has a replica of one of a job's published shards.
+func holdsPartOf(v *health.View, node string, job *pb.JobRecord) bool {
+	for id := range v.Holding(node).Shards {
+		if s := v.Shard(id); s.Published && Owns(job, s) {
+			return true
 		}
 	}
 	return false

@@ -3,6 +3,7 @@ package balance
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ func (b *Balancer) replaceUnfit(r *Round) {
 	v := r.View
 	suspects := maps.Clone(b.ailing)
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience && !b.awaited(n) || v.Away(n.Name) > JobPatience && v.Waiting() {
+		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > Patience && !b.awaited(v, n) || v.Away(n.Name) > JobPatience && v.Waiting() {
 			maps.Copy(suspects, v.Holding(n.Name).Shards)
 		}
 	}
@@ -121,7 +122,7 @@ func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p pat
 	if v.Ruined(s, replica) || replica.Abandoned || n.State == pb.NodeRecord_DRAINING {
 		return true
 	}
-	return v.Away(n.Name) > p.with(s, v.Status(n.Name).Missed) && (!s.Published || !b.awaited(n))
+	return v.Away(n.Name) > p.with(s, v.Status(n.Name).Missed) && (!s.Published || !b.awaited(v, n))
 }
 
 // replace moves a replica if the shard can fill a new one. If it cannot and
@@ -139,6 +140,10 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		if speed := r.speeds[t.Name]; speed > 0 {
 			given := t.Bytes - v.Holding(t.Name).Bytes // in this round
 			return float64(v.Status(t.Name).Backlog()+given+int64(t.Filling+1)*s.StoredBytes) / speed
+		}
+		// Each node is given more as it finishes copies, so a slow one holds up no other.
+		if s.State == pb.Shard_SEALED && t.Filling >= maxFilling {
+			return math.MaxFloat64
 		}
 		return float64(t.Replicas)
 	})

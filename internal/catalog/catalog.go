@@ -145,6 +145,11 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return nil
 	case *pb.Command_Register:
 		return c.register(k.Register)
+	case *pb.Command_Maintain:
+		return c.maintain(k.Maintain)
+	case *pb.Command_LimitRepair:
+		c.header.RepairLimit = k.LimitRepair
+		return nil
 	case *pb.Command_SetNodeState:
 		return c.setNodeState(k.SetNodeState)
 

@@ -52,12 +52,12 @@ func (c *Catalog) Vanished(r *pb.Replica) bool {
 // register records a new run of a node. Its earlier reports can no longer seal a shard.
 func (c *Catalog) register(n *pb.NodeRecord) error {
 	old := c.nodes[n.Name]
-	n.State = old.GetState()
+	n.State, n.MaintenanceUntilMs = old.GetState(), old.GetMaintenanceUntilMs()
 	if n.State == pb.NodeRecord_GONE {
 		if old.Disk == n.Disk {
 			return fmt.Errorf("%s was removed from the cluster; empty its data folder to add it again", n.Name)
 		}
-		n.State = pb.NodeRecord_ACTIVE
+		n.State, n.MaintenanceUntilMs = pb.NodeRecord_ACTIVE, 0
 	}
 	c.putNode(n)
 	if old == nil {

@@ -15,7 +15,7 @@ import (
 func newNodeCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "node",
-		Short:   "Retire a node or coordinator",
+		Short:   "Retire a node or coordinator, or announce maintenance",
 		Example: "  longshore node drain node-7\n  longshore node remove node-7",
 	}
 	command.AddCommand(&cobra.Command{
@@ -30,7 +30,7 @@ func newNodeCommand(env *environment) *cobra.Command {
 		Example: "  longshore node remove node-7",
 		Args:    cobra.ExactArgs(1),
 		RunE:    env.changesNode(api.ChangeNodeRequest_ACTION_REMOVE, "removed"),
-	})
+	}, newNodeMaintainCommand(env))
 	return command
 }
 

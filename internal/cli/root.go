@@ -60,6 +60,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		newTableCommand(env),
 		newVerifyCommand(env),
 		newNodeCommand(env),
+		newRepairCommand(env),
 		newRecoverCommand(env),
 		newInitCommand(env),
 		newCertCommand(env),

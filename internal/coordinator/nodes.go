@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -35,6 +36,9 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 			StoredBytes: l.view.StoredBytes(n.Name), PlannedBytes: h.Bytes,
 		}
 		node.Rate = status.Rate()
+		if left := l.view.Maintenance(n.Name); left > 0 {
+			node.MaintenanceUntilUnixMs, node.Note = n.MaintenanceUntilMs, fmt.Sprintf("under maintenance for another %s", left.Round(time.Second))
+		}
 		for _, job := range status.Jobs {
 			if status.Live && job.Trouble != "" {
 				node.Note = job.Trouble
@@ -60,6 +64,9 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if r.Action == api.ChangeNodeRequest_ACTION_MAINTAIN {
+		return l.maintain(ctx, r)
+	}
 	remove := r.Action == api.ChangeNodeRequest_ACTION_REMOVE
 	if !l.isNode(r.Name) {
 		if err = errors.New("only a node can be drained; `longshore nodes` lists them"); remove {
@@ -70,13 +77,7 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 		}
 		return &api.ChangeNodeResponse{}, unknownName(r.Name, err)
 	}
-	r.Token = tokenOrNew(r.Token)
-	_, err = once(ctx, l, r.Token, func() (any, error) {
-		return nil, l.changeOnce(r.Token, func() ([]*pb.Command, error) {
-			return []*pb.Command{nodeStateCommand(r.Name, pb.NodeRecord_DRAINING)}, nil
-		})
-	})
-	if err != nil {
+	if err = l.commitOnce(ctx, r.Token, nodeStateCommand(r.Name, pb.NodeRecord_DRAINING)); err != nil {
 		return nil, err
 	}
 	unlock := l.rlock()

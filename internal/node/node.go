@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/budget"
 	"github.com/longshore-db/longshore/internal/engine"
@@ -29,25 +31,26 @@ import (
 
 // A node is one opening of a data directory.
 type node struct {
-	cfg     process.Config
-	log     *slog.Logger
-	ctx     context.Context // ends when the node closes
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup
-	opened  chan struct{} // closed once open has returned
-	engine  *engine.Engine
-	server  *rpc.Server
-	pool    *rpc.Pool
-	host    *replication.Host
-	link    budget.Budget // of the network link; the engine has the disk's
-	loader  *load.Loader
-	uploads *upload.Server
-	names   *names.Cache
-	outbox  *session.Outbox
-	work    *workers
-	metrics *metrics
-	scales  scales
-	loads   sync.Mutex // keeps a stale Drop from following a newer Want to the loader
+	cfg         process.Config
+	log         *slog.Logger
+	ctx         context.Context // ends when the node closes
+	stop        context.CancelFunc
+	tasks       sync.WaitGroup
+	opened      chan struct{} // closed once open has returned
+	engine      *engine.Engine
+	server      *rpc.Server
+	pool        *rpc.Pool
+	host        *replication.Host
+	link        budget.Budget // of the network link; the engine has the disk's
+	loader      *load.Loader
+	uploads     *upload.Server
+	names       *names.Cache
+	outbox      *session.Outbox
+	work        *workers
+	metrics     *metrics
+	scales      scales
+	repairLimit *rate.Limiter
+	loads       sync.Mutex // keeps a stale Drop from following a newer Want to the loader
 
 	mu       sync.RWMutex
 	cluster  uint64 // the catalog that this disk follows, or 0
@@ -59,7 +62,7 @@ type node struct {
 func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n := &node{
 		cfg: cfg, log: cfg.Log, opened: make(chan struct{}), outbox: session.NewOutbox(),
-		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(),
+		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(), repairLimit: rate.NewLimiter(rate.Inf, copyChunk),
 	}
 	n.ctx, n.stop = context.WithCancel(ctx)
 	n.work = newWorkers(n.reconcile)

@@ -142,6 +142,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	n.wantLoads(batch.Shards)
 	n.followJobs(batch, first)
 	n.followWitnesses(batch.Witnesses)
+	n.followRepairLimit(batch.RepairLimit)
 	n.uploads.Keep(batch.Revision, batch.Cuts)
 	slices.Sort(touched)
 	for _, id := range slices.Compact(touched) {

@@ -18,7 +18,7 @@ func (r *replica) Capture() (replication.Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	return image{view}, nil
+	return image{view, r.n}, nil
 }
 
 func (r *replica) view() (*engine.View, error) {
@@ -30,9 +30,14 @@ func (r *replica) view() (*engine.View, error) {
 	return r.lease.View()
 }
 
-type image struct{ *engine.View }
+type image struct {
+	*engine.View
+	n *node
+}
 
-func (i image) Send(ctx context.Context, w io.Writer) error { return i.Stream(ctx, w) }
+func (i image) Send(ctx context.Context, w io.Writer) error {
+	return i.Stream(ctx, outgoingCopy{ctx, i.n, w})
+}
 
 // Stage implements replication.Machine. A snapshot waits while its span overlaps
 // a local replica that may still be alive.
@@ -44,7 +49,7 @@ func (r *replica) Stage(ctx context.Context, stored []byte, body io.Reader) (rep
 	if _, err := r.inTheWay(state.Span, state); err != nil {
 		return nil, err
 	}
-	data, err := r.n.engine.Stage(ctx, body, r.snapshotLimit())
+	data, err := r.n.engine.Stage(ctx, incomingCopy{ctx, r.n, body}, r.snapshotLimit())
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,16 @@ var nodeChecks = []check{{
 	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
 	find: eachNode(func(f Facts, name string) (string, bool) {
 		away := f.Away(name)
-		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live
+		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live && f.Maintenance(name) == 0
+	}),
+}, {
+	kind:      "node_maintenance",
+	title:     "Nodes under maintenance",
+	next:      "Their replicas are not replaced while they are away. When one is back, run `longshore node maintain NAME --end`.",
+	automatic: true,
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		left := f.Maintenance(name)
+		return "for another " + left.Round(time.Second).String(), left > 0
 	}),
 }, {
 	kind:  "zone_away",

@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// A write that meets a crash has an unknown outcome. In a clean stop, none may fail at all.
+func TestARollingRestartFailsNoRequest(t *testing.T) {
+	const writers = 16
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	o.up(6, "--zones", "3")
+	o.restore(s.url)
+	tables, client, cluster := s.names(), o.client(), o.processes()
+
+	ctx, stop := context.WithCancel(o.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	waits := make([][]time.Duration, writers)
+	for w := range writers {
+		running.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				table, key := tables[(w+i)%len(tables)], fmt.Appendf(nil, "%x-%d", i*2654435761%4096, w)
+				began, want := time.Now(), fmt.Sprint(i)
+				err := client.Put(o.ctx, table, key, []byte(want))
+				waits[w] = append(waits[w], time.Since(began))
+				if got, readErr := client.Get(o.ctx, table, key); err != nil || readErr != nil || string(got) != want {
+					t.Errorf("the put gave %v, and the get %q for %q, with %v", err, got, want, readErr)
+				}
+				time.Sleep(30*time.Millisecond - time.Since(began))
+			}
+		})
+	}
+	for _, p := range cluster.Processes() {
+		node := strings.HasPrefix(p.Name, "node")
+		if node {
+			o.run("node", "maintain", p.Name, "--for", "10m")
+		}
+		o.must(cluster.Stop(o.ctx, p.Name))
+		if node {
+			o.awaitProblems("node_maintenance", "shard_short_of_copy").exits(0)
+		}
+		o.up(6, "--zones", "3")
+		if node {
+			o.run("node", "maintain", p.Name, "--end")
+		}
+		o.awaitProblems()
+	}
+	o.awaitShape()
+	stop()
+	running.Wait()
+	all := slices.Sorted(slices.Values(slices.Concat(waits...)))
+	t.Logf("%d puts; the median took %s, and the longest %s", len(all), all[len(all)/2], all[len(all)-5:])
+}
+
+func TestMaintenanceWaitsUntilANodeIsSafeToStop(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.run("table", "create", "t")
+	o.fail("node", "maintain", "node-9").says("no node")
+	o.fail("node", "maintain", "node-1", "--for", "999h").says("drain")
+	o.run("node", "maintain", "node-1")
+	o.run("nodes").shows("under maintenance")
+	second := o.start("node", "maintain", "node-2")
+	o.eventually(func() error {
+		return unless(strings.Contains(second.stderr.String(), "Do not stop"), "it says %s", &second.stderr)
+	})
+	o.run("node", "maintain", "node-1", "--end")
+	second.exits(0).says("node-1")
+}
+
+func TestRepairKeepsToItsLimit(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	o.up(4)
+	o.restore(s.url)
+	o.run("repair", "limit").shows("no limit")
+	o.run("repair", "limit", "1kB/s").shows("1.00 kB/s")
+	o.start("repair", "limit", "fast").exits(2)
+	o.run("repair", "limit").shows("1.00 kB/s")
+	drain := o.start("node", "drain", "node-1")
+	// The command says how far it is every few seconds, and without the limit would end sooner than that.
+	o.eventually(func() error {
+		return unless(strings.Count(drain.stderr.String(), "still holds") >= 2 || !drain.running(), "it says %s", &drain.stderr)
+	})
+	if !drain.running() {
+		t.Fatalf("megabytes moved at 1 kB/s: %s", drain)
+	}
+	o.run("repair", "limit", "0")
+	drain.exits(0)
+	o.checkData(s.contents)
+}

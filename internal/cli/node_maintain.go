@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/units"
+)
+
+func newNodeMaintainCommand(env *environment) *cobra.Command {
+	length, end := time.Hour, false
+	command := &cobra.Command{
+		Use:   "maintain NAME",
+		Short: "Announce that a node will be away for a while, and wait until it is safe to stop",
+		Long: `Announce that a node will be away for a while, so that its replicas are not replaced meanwhile.
+
+The command returns once each of the node's shards has two other running replicas, on nodes that are not
+under maintenance. If the node is still away when the time is up, its replicas are replaced at once.`,
+		Example: "  longshore node maintain node-7 --for 2h\n  longshore node maintain node-7 --end",
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) error {
+			if length < time.Second {
+				return usagef("--for must be at least 1s; --end ends a node's maintenance")
+			}
+			return nil
+		},
+	}
+	command.Flags().DurationVar(&length, "for", length, "how long from now the node may be away")
+	command.Flags().BoolVar(&end, "end", false, "end the maintenance now")
+	command.MarkFlagsMutuallyExclusive("for", "end")
+	command.RunE = env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
+		name := printable(args[0])
+		request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_MAINTAIN, Name: args[0], Token: rand.Uint64()}
+		if !end {
+			request.MaintenanceMs = length.Milliseconds()
+		}
+		reply, err := change(ctx, a, a.ChangeNode, request, "`longshore nodes` shows the maintenance of "+name)
+		for said := (time.Time{}); err == nil && reply.ShardsAtRisk > 0; {
+			if time.Since(said) > pollTimeout {
+				env.logf("Do not stop %s yet: %s would stop serving. Waiting for %s to run, and for any maintenance there to end.",
+					name, counted(reply.ShardsAtRisk, "shard"), printable(units.Some(reply.WaitingFor)))
+				said = time.Now()
+			}
+			parallel.Sleep(ctx, retryPause)
+			if reply, err = a.ChangeNode(ctx, request); err != nil {
+				return fmt.Errorf("%s is not yet safe to stop: %w", name, err)
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case end:
+			return env.result(object{{"name", args[0]}, {"state", api.NodeActive}}, "%s is not under maintenance.", name)
+		}
+		return env.result(object{{"name", args[0]}, {"state", "maintenance"}},
+			"%s is safe to stop. When it is back, run `longshore node maintain %[1]s --end`.", name)
+	})
+	return command
+}

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// longestMaintenance bounds how long shards can be left short of a copy by one command.
+const longestMaintenance = 7 * 24 * time.Hour
+
+// maintain announces or ends a node's maintenance, and says whether the node can be stopped yet.
+func (l *leader) maintain(ctx context.Context, r *api.ChangeNodeRequest) (*api.ChangeNodeResponse, error) {
+	if r.MaintenanceMs < 0 || r.MaintenanceMs > longestMaintenance.Milliseconds() {
+		return nil, invalid(errors.New("maintenance can last up to 168h; drain a node that will be away for longer"))
+	}
+	maintain := &pb.Maintain{Name: r.Name}
+	if r.MaintenanceMs > 0 {
+		maintain.UntilMs = time.Now().UnixMilli() + r.MaintenanceMs
+	}
+	if err := l.commitOnce(ctx, r.Token, &pb.Command{Kind: &pb.Command_Maintain{Maintain: maintain}}); err != nil {
+		return nil, err
+	}
+	response := &api.ChangeNodeResponse{}
+	if r.MaintenanceMs == 0 {
+		return response, nil
+	}
+	if err := l.informed(ctx); err != nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	if l.view.Maintenance(r.Name) == 0 {
+		return nil, refusal(errors.New("the maintenance is over, and the node was not seen to be safe to stop; announce it again"))
+	}
+	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(r.Name)
+	return response, nil
+}
+
+// LimitRepair implements api.AdminServer.
+func (c *coordinator) LimitRepair(ctx context.Context, r *api.LimitRepairRequest) (*api.LimitRepairResponse, error) {
+	if r.GetRateLimit() < 0 {
+		return nil, invalid(errors.New("a rate cannot be negative"))
+	}
+	l, err := c.confirmed(ctx)
+	if err == nil && r.RateLimit != nil {
+		err = l.commitOnce(ctx, r.Token, &pb.Command{Kind: &pb.Command_LimitRepair{LimitRepair: *r.RateLimit}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	return &api.LimitRepairResponse{RateLimit: l.view.RepairLimit()}, nil
+}
+
+// commitOnce is once for an operator's command that is a single catalog command.
+func (l *leader) commitOnce(ctx context.Context, token uint64, command *pb.Command) error {
+	token = tokenOrNew(token)
+	_, err := once(ctx, l, token, func() (any, error) {
+		return nil, l.changeOnce(token, func() ([]*pb.Command, error) { return []*pb.Command{command}, nil })
+	})
+	return err
+}

@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/space"
+)
+
+func (w *world) maintain(node string, length time.Duration) {
+	w.must(&pb.Command{Kind: &pb.Command_Maintain{Maintain: &pb.Maintain{Name: node, UntilMs: w.now.Add(length).UnixMilli()}}})
+}
+
+func TestMaintenanceKeepsReplicasUntilItsEnd(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 1)
+	w.finish(w.submit("a", []int64{40 << 20}))
+	w.rest()
+	n, held := w.nodes["node-1"], w.catalog.Holding("node-1").Replicas
+	w.maintain("node-1", 3*balance.Patience)
+	if shards, _ := w.view.AtRiskWithout("node-1"); shards > 0 {
+		t.Errorf("%d shards are at risk in a whole cluster", shards)
+	}
+	if shards, others := w.view.AtRiskWithout("node-3"); shards == 0 || !slices.Equal(others, []string{"node-1"}) {
+		t.Errorf("without a second node, %d shards are at risk, for lack of %v", shards, others)
+	}
+	w.stop(n)
+	w.start(n) // neither a restart nor a new leader ends it
+	w.stop(n)
+	w.elect()
+	if w.pass(2*balance.Patience, space.Loads); w.catalog.Holding("node-1").Replicas != held {
+		t.Fatal("replicas were replaced during the maintenance")
+	}
+	if w.pass(balance.Patience+30*time.Second, space.Loads); len(w.catalog.Holding("node-1").Shards) > 0 {
+		t.Error("replicas were kept after the maintenance")
+	}
+}
+
+func TestASlowReceiverDoesNotHoldUpARepair(t *testing.T) {
+	t.Parallel()
+	steps := map[bool]int{}
+	for _, slow := range []bool{false, true} {
+		w := newWorld(t, 1, 10, 1)
+		w.finish(w.submit("a", slices.Repeat([]int64{1 << 20}, 3)))
+		w.tinyShards = true
+		w.finish(w.submit("b", []int64{600 << 20}))
+		w.slowCopies = true
+		for _, n := range w.nodes {
+			n.speed = 1 << 20
+		}
+		if slow {
+			w.nodes["node-2"].speed /= 4
+		}
+		w.drain("node-1")
+		steps[slow] = w.until("the drain", func() bool { return len(w.catalog.Holding("node-1").Shards) == 0 })
+	}
+	if t.Log(steps); steps[true] > 2*steps[false] {
+		t.Errorf("steps with and without a receiver at a quarter of the speed: %v", steps)
+	}
+}
