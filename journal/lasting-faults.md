@@ -50,3 +50,6 @@ Of the first 128 seeds on the code that was meant to pass, four at a time on mac
 | 100507 (`large packets`) | A node that could not reach the store could not copy a shard from its peers either, because they had loaded it and then restarted. 100602 and 100607 paused with the same message, but their logs were lost |
 | 100201 (`forgotten connections`) | A replica went on reading a snapshot from a forgotten connection for 60 s, and refused the sender's new tries meanwhile. A new snapshot now ends the old one |
 | 100712, 100808 | The test was wrong: under `--source store`, a job rightly waits for a node's path to the store |
+
+Later, seed 101007 (`rot`) found that the background check rested nine times as long as a pass had taken, including the time in which it had yielded to a restore.
+A pass of 14.7 s over 30 MB thus put the next one off for 132 s, and a restore of four hours would have added a day and a half. The rest now follows the bytes that were read.

@@ -23,7 +23,8 @@ const (
 	scrubRate = 10e6 // bytes a second
 	// scrubLeastRead is what a smaller read counts as, which bounds the operations a second on small files.
 	scrubLeastRead = 32 << 10
-	// After a pass, the scrubber rests scrubRestFactor times as long as it took, and at least scrubLeastRest.
+	// After a pass, the scrubber rests scrubRestFactor times as long as its reads take at scrubRate, and at least
+	// scrubLeastRest. Time spent yielding to other work does not count, or a restore would put the next pass off.
 	scrubRestFactor = 9
 	scrubLeastRest  = time.Minute
 )
@@ -35,6 +36,7 @@ var scrubKey = []byte("nscrub")
 type scrubber struct {
 	engine  *engine.Engine
 	limiter *rate.Limiter
+	paced   int64 // bytes that the present pass has been charged
 	read    prometheus.Counter
 	passes  prometheus.Counter
 }
@@ -52,10 +54,12 @@ func newScrubber(n *node) *scrubber {
 func (n *node) scrub(s *scrubber) {
 	for rest := time.Duration(0); parallel.Sleep(n.ctx, rest); {
 		began := time.Now()
+		s.paced = 0
 		if err := s.pass(n.ctx); err != nil && n.ctx.Err() == nil {
 			n.log.Warn("the background check could not read some files", "error", err)
 		}
-		rest = max(scrubLeastRest, scrubRestFactor*time.Since(began))
+		rest = max(scrubLeastRest, scrubRestFactor*time.Duration(float64(s.paced)/scrubRate*float64(time.Second)))
+		n.log.Debug("a background check has ended", "seconds", time.Since(began).Seconds(), "rest_seconds", rest.Seconds())
 	}
 }
 
@@ -88,6 +92,7 @@ func (s *scrubber) pass(ctx context.Context) error {
 
 func (s *scrubber) pace(ctx context.Context, bytes int) error {
 	s.read.Add(float64(bytes))
+	s.paced += int64(max(bytes, scrubLeastRead))
 	for left := max(bytes, scrubLeastRead); left > 0; left -= s.limiter.Burst() {
 		if err := s.limiter.WaitN(ctx, min(left, s.limiter.Burst())); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package chaos_test
 
 import (
+	"cmp"
 	"flag"
 	"slices"
 	"testing"
@@ -9,6 +10,9 @@ import (
 )
 
 var allTrials = flag.Bool("trials", false, "run a seed of every trial, which takes minutes")
+
+// failedOnce holds a seed for each trial that has found a bug. journal/lasting-faults.md says which.
+var failedOnce = map[string]uint64{"rot": 101007, "forgotten connections": 100201, "small disks": 100301}
 
 // TestTrials runs one trial of the network and one of disks, or with -trials all of them.
 func TestTrials(t *testing.T) {
@@ -19,7 +23,7 @@ func TestTrials(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			mustPass(t, chaos.Options{Seed: 1, Trial: name})
+			mustPass(t, chaos.Options{Seed: cmp.Or(failedOnce[name], 1), Trial: name})
 		})
 	}
 }
