@@ -37,7 +37,9 @@ func TestANewSnapshotEndsOneThatHasStalled(t *testing.T) {
 	}
 	stalled := receive()
 	c.eventually("the first snapshot is being received", staging)
-	<-receive()
+	if <-receive() == nil {
+		t.Fatal("a snapshot with no body was accepted")
+	}
 	c.eventually("it has ended", func() bool { return len(stalled) > 0 && !staging() })
 	receive()
 	c.eventually("the sender's next try is being received", staging)

@@ -129,7 +129,7 @@ func (r *run) makeRealBackup() (b rig.Backup, err error) {
 		return b, err
 	}
 	b.Summary = opened.Summary
-	r.set("stored_over_logical", float64(b.StoredBytes)/float64(b.Totals.Bytes))
+	r.set("stored_over_logical", float64(b.StoredBytes)/float64(b.Bytes))
 	return b, nil
 }
 

@@ -71,7 +71,7 @@ func (r *run) raceRocksDB() error {
 	}
 	took := time.Since(start).Seconds()
 	r.set("rocksdb_seconds", took)
-	r.set("rocksdb_"+cpuPerLogicalGB, time.Duration(cpu.Load()).Seconds()*gb/float64(r.backup.Totals.Bytes))
+	r.set("rocksdb_"+cpuPerLogicalGB, time.Duration(cpu.Load()).Seconds()*gb/float64(r.backup.Bytes))
 	r.set(rocksDBRatio, r.Seconds/took)
 	return errors.Join(err, os.RemoveAll(dir))
 }

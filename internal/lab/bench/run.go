@@ -231,7 +231,7 @@ func (r *run) measure(request *api.RestoreRequest) error {
 	if s.Input == Generated {
 		r.note(r.ReadBack(r.ctx, r.backup, ""))
 	} else {
-		r.set(cpuPerLogicalGB, r.CPUSecondsPerGB*replicas*float64(r.Bytes)/float64(r.backup.Totals.Bytes))
+		r.set(cpuPerLogicalGB, r.CPUSecondsPerGB*replicas*float64(r.Bytes)/float64(r.backup.Bytes))
 		r.note(r.checkReal())
 	}
 	if !r.degraded {
