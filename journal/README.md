@@ -16,6 +16,9 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [CPU per byte with no caps](cpu-per-byte.md)
 - [How much a node has in flight](download-pacing.md)
 - [Direct, shared or adaptive downloads](shared-downloads.md)
+- [A source for each file](file-sources.md)
+- [Keeping the disk's queue short](disk-queue.md)
+- [Proving damage, and checking a store before a restore](proving-damage.md)
 - [Nodes that only looked slow](false-slow-nodes.md)
 - [Nodes that go away and come back](absent-nodes.md)
 - [First tables, rate limits and jobs side by side](steering.md)

@@ -12,7 +12,7 @@ a 30 ms store with no caps.
 
 ## What runs now
 
-Each part is a state machine in `internal/load/pace`.
+Each part is a state machine in `internal/pace`. The rules for clients and the disk have since been [replaced](disk-queue.md).
 
 | Part | Rule |
 |---|---|

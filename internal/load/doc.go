@@ -11,12 +11,13 @@
 //  5. write a durable record (record.go), then report
 //
 // One scheduler (schedule.go, tick.go) sends every job's requests within one budget, which the
-// controllers of package pace set. When the store is the limit, only a shard's planned leader reads
-// it, and the other replicas copy from the leader (copy.go, serve.go).
+// controllers of package pace set, and within the node's budgets for its disk and link (yield.go).
+// When the store is the limit, a shard's replicas divide its files among them (peers.go) and copy
+// them from each other (copy.go, serve.go).
 //
 // At the seal the node takes the replica's lease ([Loader.Take]) and starts its group.
 //
-// A load ends in one of two ways: loaded, or with damage, which blames the backup. Anything else
+// A load ends in one of two ways: loaded, or with damage, which blames the backup (damage.go). Anything else
 // is retried for ever, and shown as the job's trouble while it lasts.
 //
 // One mutex guards all bookkeeping. No I/O happens under it.

@@ -1,0 +1,54 @@
+# A source for each file
+
+## The problem
+
+[Shared downloads](shared-downloads.md) had one shape: a shard's planned leader read the store, and the other two copied from it. So
+every shard depended on its leader's path. With one zone at a tenth of the others' bandwidth to the store, a restore took 3.45 times
+the floor, although the other zones had every byte. One node that could not reach the store had the job refused, or held it up for ever.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Have the coordinator move leaders off badly connected nodes | Not built. It needs a verdict on each path, and a catalog write for each shard |
+| Add rules: a thin node also copies its own shards; an idle follower leaves a slow leader | Not built. The second had been tried, and read whole shards twice (1.08 copies) because the leader never learned of it |
+| Let the leader hand out files to its followers | Not built. It still stops when the leader is away or behind |
+| **Replicas tell each other which files they are reading and which they have** | Chosen |
+
+A sharing node watches the other two replicas of its next ten shards. It copies a file that either has, leaves one that either is
+reading, and reads any other from the store: its own shards first, then the others'. Nothing is agreed, so two may begin the same file
+within one round trip. They start a third of a shard apart to make that rare, and whoever finishes first supplies the other.
+
+Three small rules complete it. A peer's claim is ignored if it reads the store at under a quarter of this node's speed, or not at all. A
+request to the store that is half a second old is given up once a peer has its file. And under a rate limit or `--source peers`, a node reads
+for a leader only in those two cases, since the limit is divided by the shards that each node leads.
+
+Whether to share is still each node's own trial, because sharing sends two thirds of the bytes between zones. A node that the store
+fails shares at once. A node that gets under a fifth of its bytes from the store repeats the trial only once a minute, since the trial stops its copies.
+
+## Results
+
+Single runs of `lab bench ROW --scale 0.2`, on a shared 32-core machine with a load average of 50 to 85.
+
+| Row | Time over floor | Copies read from the store |
+|---|---|---|
+| `thin-path/zone` | 1.05 | 2.08 |
+| `thin-path/node` | 1.08 | 2.48 |
+| `store-bound` | 1.02 | 1.01 |
+| `request-bound` | 1.06 | 1.05 |
+| `even` | 1.03 | 2.96 |
+
+## What failed on the way
+
+- **A new replica read the store before its peers had answered.** A hundred tiny files arrived faster than a TLS handshake. A node now gives its
+  peers 200 ms to answer.
+- **A peer that had restarted could supply nothing.** Its files were attached, or rewritten, and it no longer knew where each lay. A fault run
+  with one node cut from the store paused for good. Storing the places would not cover rewritten shards, so such a peer downloads the shard once more, only
+  for a watcher that says it cannot read the store.
+- **The submit still asked every node.** It waited 42 s for the cut one and then refused the job. Now a majority is enough.
+
+## Bursts of refusals
+
+A store that refused everything for 4 s drove the request rate to 2 a second, and the rate needed 12 s to return, because it grows with
+answers. A run of 16 refusals that lasts a second now counts as an outage and not as a limit: the rate stops falling, and three
+acceptances in a row put it back where it was. Nodes go on sharing downloads for some 20 s afterwards, which costs traffic between nodes but no time.
