@@ -232,7 +232,7 @@ func TestDamagedLocalFiles(t *testing.T) {
 		{"node-1", "packs/*", scribble},
 		{"node-2", "packs/*", remove},
 		{"node-3", "packs/*", cutInHalf},
-		{"node-1", "data/*.sst", scribble},
+		{"node-3", "data/*.sst", scribble}, // its repair has rewritten the files that clients had written to
 		{"node-2", "data/MANIFEST-*", cutInHalf},
 		{"node-3", "log/*.log", remove},
 		{"coordinator-1", "log/*", scribble},

@@ -100,9 +100,6 @@ func (d *Disk) CheckLog(ctx context.Context, pace Pace) error {
 func checkBlocks(ctx context.Context, db *pebble.DB, options sstable.ReaderOptions, file StoredFile, pace Pace) (err error) {
 	objects, kind, number := db.ObjProvider(), file.object.FileType, file.object.DiskFileNum
 	defer func() {
-		if cause := recover(); cause != nil { // Pebble panics on some malformed tables
-			err = fmt.Errorf("it is malformed: %v", cause)
-		}
 		if _, deleted := objects.Lookup(kind, number); deleted != nil && !errors.Is(err, ctx.Err()) {
 			err = nil
 		}
@@ -112,7 +109,17 @@ func checkBlocks(ctx context.Context, db *pebble.DB, options sstable.ReaderOptio
 		return err
 	}
 	// Pebble reads the blocks with a context of its own.
-	ahead := newScanReader(pacedReader{readable, func(bytes int) error { return pace(ctx, bytes) }})
+	return validateBlocks(ctx, pacedReader{readable, func(bytes int) error { return pace(ctx, bytes) }}, options)
+}
+
+// validateBlocks compares each block of a table with its checksum, and closes the file.
+func validateBlocks(ctx context.Context, file objstorage.Readable, options sstable.ReaderOptions) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // Pebble panics on some malformed tables
+			err = fmt.Errorf("it is malformed: %v", cause)
+		}
+	}()
+	ahead := newScanReader(file)
 	reader, err := sstable.NewReader(ctx, ahead, options)
 	if err != nil {
 		return errors.Join(err, ahead.Close())

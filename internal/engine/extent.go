@@ -51,6 +51,7 @@ func (r extentReader) ReadAt(_ context.Context, p []byte, offset int64) error {
 		if err == nil || errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
+		r.store.readFailures.Add(1)
 		return fmt.Errorf("read %s: %w", r.store.path(r.pack), err)
 	}
 	return nil

@@ -27,7 +27,9 @@ type Lease struct {
 	span atomic.Pointer[keys.Span]
 	// untouched means that the span holds nothing, not even after a power loss.
 	untouched atomic.Bool
-	recent    recentWrites
+	// changes counts the operations that may have changed the span or replaced its contents.
+	changes atomic.Int64
+	recent  recentWrites
 
 	reporting sync.Mutex // taken before mu
 	reported  time.Time  // when the owner was last told of damage
@@ -53,6 +55,7 @@ func (l *Lease) exclusively(change func() error) error {
 	if l.released {
 		return ErrReleased
 	}
+	l.changes.Add(1)
 	return change()
 }
 

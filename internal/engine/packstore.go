@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,7 +32,9 @@ type packStore struct {
 	budget   *budget.Budget
 	dirSyncs batcher[struct{}]
 	creating sync.Mutex
-	mostIdle int // descriptors that stay open with no reader
+
+	readFailures atomic.Int64 // counts the reads of attached files that have failed
+	mostIdle     int          // descriptors that stay open with no reader
 
 	mu     sync.Mutex
 	shared *packFile // where the next small pack goes, if anywhere yet

@@ -17,13 +17,16 @@ import (
 )
 
 // A view travels as frames: a kind, a length, a payload, and the CRC-32C of all the frames so
-// far. The span comes first, then each table's bytes and its end, then the end of the stream.
+// far. The span comes first, then the attached files (snapshot_files.go), then each table's bytes
+// and its end, then the end of the stream.
 const (
 	frameSpanStart byte = iota + 1
 	frameSpanEnd
 	frameTableBytes
 	frameTableEnd
 	frameEnd
+	frameFile
+	frameFileBytes
 
 	frameHeader  = 5
 	maxPayload   = 256 << 10
@@ -32,15 +35,26 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Stream writes the view to w as compressed tables, for Stage.
+// Stream writes the view to w, for Stage: unchanged attached files as they are, and the pairs between them as new tables.
 func (v *View) Stream(ctx context.Context, w io.Writer) error {
 	out := &frameWriter{w: bufio.NewWriterSize(w, streamBuffer)}
 	if err := errors.Join(out.frame(frameSpanStart, v.span.Start), out.frame(frameSpanEnd, v.span.End)); err != nil {
 		return err
 	}
-	tables := tableCutter{options: v.engine.rewriteOptions(v.span), create: func() (objstorage.Writable, error) { return out, nil }}
-	if err := errors.Join(v.Each(ctx, v.span, tables.add), tables.finish()); err != nil {
+	files := v.unchangedFiles(ctx)
+	if err := v.sendFiles(ctx, out, files); err != nil {
 		return err
+	}
+	gaps := []keys.Span{v.span}
+	for i, file := range files {
+		gaps[i].End = file.StartKey
+		gaps = append(gaps, keys.Span{Start: successor(file.EndKey), End: v.span.End})
+	}
+	tables := tableCutter{options: v.engine.rewriteOptions(v.span), create: func() (objstorage.Writable, error) { return out, nil }}
+	for _, gap := range gaps { // no table may reach over a file, since all go to one level
+		if err := errors.Join(v.Each(ctx, gap, tables.add), tables.finish()); err != nil {
+			return err
+		}
 	}
 	if err := out.frame(frameEnd, nil); err != nil {
 		return err
@@ -52,6 +66,7 @@ func (v *View) Stream(ctx context.Context, w io.Writer) error {
 // a restart, and is not safe for concurrent use.
 type Staged struct {
 	staging staging
+	files   stagedFiles
 	span    keys.Span
 	spent   bool
 }
@@ -93,8 +108,12 @@ func (s *Staged) receive(ctx context.Context, in *frameReader, limit space.Limit
 			err = table.Write(payload)
 		case kind == frameTableEnd && table != nil:
 			err, table = table.Finish(), nil
+		case kind == frameFile:
+			err = s.files.describe(payload)
+		case kind == frameFileBytes:
+			err = s.files.write(e, payload, limit)
 		case kind == frameEnd && table == nil && !isEmpty(s.span):
-			return nil
+			return s.files.finish(e, s.span)
 		default:
 			err = fmt.Errorf("unexpected frame of kind %d", kind)
 		}
@@ -112,6 +131,7 @@ func (s *Staged) Span() keys.Span { return s.span }
 func (s *Staged) Discard() {
 	s.spent = true
 	s.staging.discard()
+	s.files.discard()
 }
 
 // Install atomically replaces the lease's span and contents with staged's, which it uses up. The
@@ -131,7 +151,7 @@ func (l *Lease) Install(staged *Staged) error {
 			return fmt.Errorf("install a snapshot of %x: %w", staged.span, err)
 		}
 		l.untouched.Store(false)
-		if err := l.engine.ingestOver(both, staged.staging.paths, nil); err != nil {
+		if err := l.engine.ingestOver(both, staged.staging.paths, staged.files.attach(l.engine)); err != nil {
 			return errors.Join(fmt.Errorf("install a snapshot of %x: %w", staged.span, err), l.resize(old))
 		}
 		staged.Discard()

@@ -18,6 +18,10 @@ import (
 type View struct {
 	engine *Engine
 	span   keys.Span
+	// lease, which may be nil, is where the view came from, and changes its count of them at the time.
+	lease   *Lease
+	changes int64
+
 	mu     sync.Mutex
 	origin *pebble.Iterator // only ever cloned; nil once closed
 }
@@ -27,7 +31,9 @@ func (l *Lease) View() (view *View, err error) {
 	err = l.shared(func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		view, err = l.engine.newView(l.Span())
+		if view, err = l.engine.newView(l.Span()); err == nil {
+			view.lease, view.changes = l, l.changes.Load()
+		}
 		return err
 	})
 	return view, err

@@ -135,7 +135,7 @@ func newDownload(c *content) *download {
 	d := &download{content: c, pack: &pack{}, files: make([]file, len(c.entries)), left: len(c.entries), ended: make(chan struct{})}
 	var offset int64
 	for i, e := range c.entries {
-		d.files[i] = file{entry: e, index: i, offset: offset, beginsPart: d.pack.add(e.Size)}
+		d.files[i] = file{entry: e, index: i, offset: offset, beginsPart: d.pack.parts.Add(e.Size)}
 		offset += e.Size
 	}
 	return d

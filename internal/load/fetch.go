@@ -146,7 +146,7 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 // it wrote. It holds one buffer, so a slow disk slows the sender.
 func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64, error) {
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
-	if d.cold.Load() && p.to-p.from == p.file.Size && p.file.Size >= partSize {
+	if d.cold.Load() && p.to-p.from == p.file.Size && p.file.Size >= engine.PartSize {
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
 		buffer, err := engine.NewColdBuffer()
 		if err != nil {

@@ -9,26 +9,13 @@ import (
 	"github.com/longshore-db/longshore/internal/space"
 )
 
-// partSize is the size at which a part of a pack takes no further file, and at which a file gets a
-// part to itself. Large files can thus be written side by side, and small ones share their syncs.
-const partSize = 16 << 20
-
 // pack is a download's place on the disk, which is made when the first bytes are about to be fetched.
 type pack struct {
-	parts []int64 // their sizes
+	parts engine.Parts
 	mu    sync.Mutex
 	file  *engine.Pack // does not change once open has succeeded
 	// troubled says that the disk refused the pack or a write to it, and has taken none since.
 	troubled atomic.Bool
-}
-
-// add makes room for the next file, and reports whether that begins a part.
-func (p *pack) add(size int64) (begins bool) {
-	if begins = len(p.parts) == 0 || max(size, p.parts[len(p.parts)-1]) >= partSize; begins {
-		p.parts = append(p.parts, 0)
-	}
-	p.parts[len(p.parts)-1] += size
-	return begins
 }
 
 // openPack makes a download's pack, unless it has one, and gives it the job's present class.

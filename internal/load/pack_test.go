@@ -1,14 +1,15 @@
 package load
 
 import (
-	"slices"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/engine"
 )
 
 func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 2, 3, partSize*3/10/1000) // four files fill a part, and two a section
+	s := w.shard(1, 2, 3, engine.PartSize*3/10/1000) // four files fill a part, and two a section
 	leader, follower := w.node(1), w.node(2)
 	leader.share(s)
 	if got := leader.outcome(s).ReadBack.GetKeys(); got != uint64(2*len(w.pairs[100])) {
@@ -25,20 +26,10 @@ func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 	}
 }
 
-func TestALargeFileHasAPartToItself(t *testing.T) {
-	var p pack
-	for _, size := range []int64{1, partSize, 1, 2, partSize + 1} {
-		p.add(size)
-	}
-	if want := []int64{1, partSize, 3, partSize + 1}; !slices.Equal(p.parts, want) {
-		t.Errorf("the parts are %v, want %v", p.parts, want)
-	}
-}
-
 func TestAFollowerLoadsALargeFileCold(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 1, 1, partSize*11/10/1000)
+	s := w.shard(1, 1, 1, engine.PartSize*11/10/1000)
 	leader, follower := w.node(1), w.node(2)
 	leader.share(s)
 	leader.outcome(s)

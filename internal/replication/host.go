@@ -23,7 +23,9 @@ import (
 const (
 	defaultBeat = 500 * time.Millisecond
 
-	snapshotSlots = 4 // snapshots sent at once, and received at once
+	// snapshotSlots is how many snapshots are sent at once, and received at once. It is as many as the
+	// coordinator orders for one node, so that none is refused and has to be captured again.
+	snapshotSlots = 8
 )
 
 // Config is what a Host needs from its owner.
