@@ -26,6 +26,7 @@ const (
 type contact struct {
 	name, address string
 	listed        string // its address among the candidates, which Relocate may have corrected
+	claimed       string // an address from Relocate, to try after a call has failed
 	calling       bool
 	due           int64 // the beat of the next call
 	// Whether any call has ended, whether the last one succeeded, and the beat at which one last did.
@@ -40,8 +41,8 @@ type contact struct {
 func (h *Host) Relocate(name, address string) {
 	s := &h.stamps
 	s.update(func() {
-		if c := s.contacts[name]; c != nil && !c.answering {
-			c.address = address
+		if c := s.contacts[name]; c != nil {
+			c.claimed = address
 		}
 	})
 }
@@ -174,6 +175,9 @@ func (s *stamps) callLocked() {
 		}
 		if proven {
 			request.ProvenTo = c.reply.GetRun()
+		}
+		if !c.answering && c.claimed != "" {
+			c.address, c.claimed = c.claimed, ""
 		}
 		c.calling = true
 		h.env.note(c.address, request, func(reply *wire.NoteReply, err error) {

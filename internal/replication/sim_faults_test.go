@@ -16,7 +16,7 @@ func (w *world) play() {
 	w.clients.issue()
 	w.runFor(w.upTo(2 * time.Second))
 	for range 2 {
-		pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.installSpell, w.absentSpell)()
+		pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.splitSpell, w.installSpell, w.absentSpell)()
 		w.awaitWhole()
 	}
 	w.clients.finish()
@@ -84,6 +84,7 @@ func (w *world) harmlessFaults() []func() {
 		onAny(func(p *simProcess) { p.writesLeft = 1 + w.random.IntN(12) }, "will crash in a write"),
 		onAny(func(p *simProcess) { p.full = true }, "has a full disk"),
 		onAny(crashInInstall, "will crash in an install"),
+		onAny(stopCleanly, "is asked to stop"),
 		onAny(resetConnections, "loses its connections"),
 		func() { w.move(w.anyRecord()) },
 		func() { w.orderSplit(w.anyRecord()) },
@@ -129,6 +130,29 @@ func (w *world) forgetfulSpell() {
 	w.maybe(0.3, func() { w.strike(4, append(w.harmlessFaults(), func() { w.rollBack(victim) })) })
 }
 
+// splitSpell rolls a disk back to before a split, so that it starts the new group a second time. The only
+// other member that holds that group's writes crashes at that moment.
+func (w *world) splitSpell() {
+	r := w.catalog.records[1]
+	members := w.shuffledMembers(r)
+	victim, behind, holder := members[0], members[1], members[2]
+	w.copyDisk(victim)
+	w.orderSplit(r)
+	w.runFor(w.upTo(4 * time.Second))
+	w.isolate(behind)
+	w.runFor(w.upTo(8 * time.Second))
+	w.rollBack(victim)
+	w.restart(holder)
+	clear(w.cuts)
+	w.separate(holder, behind)
+	w.boot(victim)
+	for end := w.clock + 8*time.Second; w.clock < end && victim.process != nil && victim.process.spawns == 0; {
+		w.runFor(w.shape.latency)
+	}
+	w.crash(holder)
+	w.runFor(w.upTo(10 * time.Second))
+}
+
 // installSpell makes a member crash while it catches up by a snapshot, and then loses another's disk.
 func (w *world) installSpell() {
 	r := w.anyRecord()
@@ -144,145 +168,4 @@ func (w *world) installSpell() {
 	w.maybe(0.7, func() { w.restart(members[1]) })
 	w.maybe(0.7, func() { pick(w, w.rollBack, w.replaceDisk)(members[2]) })
 	w.pause()
-}
-
-func stopClock(p *simProcess)      { p.clockStopped = true }
-func crashInInstall(p *simProcess) { p.crashInInstall = true }
-
-func resetConnections(p *simProcess) {
-	for _, l := range p.links {
-		if l.connection != nil {
-			l.connection.reset()
-		}
-	}
-}
-
-func (w *world) afflict(n *simNode, what string, fault func(*simProcess)) {
-	if n.process != nil {
-		w.logf("%s %s", n.name, what)
-		fault(n.process)
-	}
-}
-
-func (w *world) anyRecord() *simRecord { return pick(w, w.catalog.records...) }
-
-func (w *world) shuffledMembers(r *simRecord) (nodes []*simNode) {
-	for _, i := range w.random.Perm(len(r.want.Members)) {
-		nodes = append(nodes, w.node(r.want.Members[i].Node))
-	}
-	return nodes
-}
-
-func (w *world) move(r *simRecord) { w.moveMember(r, w.shuffledMembers(r)[0]) }
-
-// moveMember moves a node's member to another node of its zone, and returns that node or nil.
-func (w *world) moveMember(r *simRecord, from *simNode) *simNode {
-	free := slices.DeleteFunc(slices.Clone(w.nodes), func(n *simNode) bool {
-		return n.zone != from.zone || slices.ContainsFunc(slices.Concat(r.want.Members, r.want.Leaving), func(m Member) bool { return m.Node == n.name })
-	})
-	i := slices.IndexFunc(r.want.Members, func(m Member) bool { return m.Node == from.name })
-	if len(free) == 0 || i < 0 {
-		return nil
-	}
-	to := pick(w, free...)
-	w.replace(r, r.want.Members[i].ID, to.name)
-	return to
-}
-
-func (w *world) preferLeader(r *simRecord) {
-	r.edit(func(want *Want) { want.Leader = pick(w, want.Members...).ID })
-}
-
-func (w *world) cut(from, to *simNode) {
-	w.logf("%s cannot reach %s", from.name, to.name)
-	w.cuts[[2]*simNode{from, to}] = true
-}
-
-func (w *world) separate(a, b *simNode) {
-	w.cut(a, b)
-	w.cut(b, a)
-}
-
-func (w *world) isolate(n *simNode) {
-	for _, other := range w.nodes {
-		w.separate(n, other)
-	}
-}
-
-func (w *world) heal() {
-	w.logf("the faults end")
-	clear(w.cuts)
-	for _, n := range w.nodes {
-		if n.process != nil {
-			n.process.mend()
-		}
-	}
-}
-
-// healAll also calls off the crashes that are planned.
-func (w *world) healAll() {
-	w.heal()
-	for _, n := range w.nodes {
-		if p := n.process; p != nil {
-			p.writesLeft, p.crashInInstall = 0, false
-		}
-	}
-}
-
-func (w *world) bootAll() {
-	for _, n := range w.nodes {
-		w.boot(n)
-	}
-}
-
-func (w *world) restart(n *simNode) {
-	w.crash(n)
-	w.boot(n)
-}
-
-func (w *world) powerCut() {
-	for _, n := range w.nodes {
-		w.crash(n)
-	}
-	w.bootAll()
-}
-
-func (w *world) copyDisk(n *simNode) {
-	if n.process != nil {
-		w.logf("%s has its disk copied", n.name)
-		n.images = append(n.images, n.process.image())
-	}
-}
-
-// rollBack stops a node and gives it an empty disk or a copy, usually the newest. That copy may be
-// from a history which an earlier rollback has abandoned.
-func (w *world) rollBack(n *simNode) {
-	w.crash(n)
-	w.counts.rollbacks++
-	image := len(n.images) - 1
-	if w.chance(0.3) {
-		image = w.random.IntN(len(n.images)+1) - 1
-	}
-	w.logf("%s is rolled back to copy %d", n.name, image)
-	if n.disk, n.old = (simImage{}), true; image >= 0 {
-		n.disk = n.images[image]
-	}
-}
-
-func (w *world) copyDisks() {
-	for _, n := range w.nodes {
-		w.copyDisk(n)
-	}
-}
-
-// replaceDisk gives a node an empty disk, and its members new ids, as the real catalog does.
-func (w *world) replaceDisk(n *simNode) {
-	w.crash(n)
-	w.logf("%s gets a new disk", n.name)
-	n.disk, n.old = simImage{}, true
-	for _, r := range w.catalog.records {
-		if i := slices.IndexFunc(r.want.Members, func(m Member) bool { return m.Node == n.name }); i >= 0 {
-			w.replace(r, r.want.Members[i].ID, n.name)
-		}
-	}
 }

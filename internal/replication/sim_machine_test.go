@@ -100,6 +100,7 @@ func (m *simMachine) Apply(index uint64, command []byte) (any, *Effect, error) {
 		child.store()
 		effect := m.effect(left.state(), func(g *Group) {
 			m.p.adopt(child, g)
+			m.p.spawns++
 			w.recordSplit(m.group, index, child.group, right)
 		})
 		effect.Spawn = &Spawn{Group: child.group, State: right.state(), Machine: child}
