@@ -16,7 +16,7 @@ func (r *replica) apply(entry *raftpb.Entry) {
 	switch {
 	case isConfig(entry):
 		r.applyMove(entry)
-	case len(entry.Data) > 0:
+	case len(entry.Data) > 0 && !r.logOnly():
 		result = r.applyCommand(entry)
 	}
 	r.log.applied = entry.GetIndex()
@@ -78,6 +78,9 @@ func (r *replica) applyEffect(at position, effect *Effect) {
 	}
 	if effect.Absorb == r.log.group && effect.Absorb != 0 || effect.Spawn != nil && effect.Spawn.Group == r.log.group {
 		must(errors.New("a group cannot absorb or spawn itself"))
+	}
+	if effect.Spawn != nil && r.log.record.RosterIndex > at.index {
+		must(errors.New("it got its data after a split, and no longer knows the members of that time"))
 	}
 	r.syncData()
 

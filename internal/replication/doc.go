@@ -42,6 +42,14 @@
 // the owner forget the leaving members and Destroy their replicas, which are not
 // told of their removal. The owner replaces a Broken replica under a new id.
 //
+// # Members that hold only the log
+//
+// A first member may be founded before it has its data. It stores entries and votes
+// in full, but serves nothing and sends no snapshot. It may hold the only copy of
+// a write, so it can be elected; it then hands over as soon as another member has
+// its log. Group.Fill gives it its data. Until then it keeps its whole log, and the
+// owner must not split the group. No owner founds such members yet.
+//
 // # Old disks
 //
 // A disk may have been rolled back while its process was down, taking votes and

@@ -99,6 +99,9 @@ func (r *replica) forgetLeader() {
 // campaignDelay spaces the live voters out, so that they seldom split a vote. The
 // preferred leader goes first, and the order of the rest differs between groups.
 func (r *replica) campaignDelay() time.Duration {
+	if r.logOnly() {
+		return r.host.span(firstCampaign + logOnlyDelay)
+	}
 	if r.eager {
 		return 0
 	}

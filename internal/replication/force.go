@@ -45,7 +45,7 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 
 // whole reports whether the log belongs to a member that has data.
 func (l *raftLog) whole() bool {
-	return l.record.Installing == nil && l.record.Applied <= l.last().index && findSeat(l.record.Roster.GetSeats(), l.replica) != nil
+	return l.record.Installing == nil && !l.record.LogOnly && l.record.Applied <= l.last().index && findSeat(l.record.Roster.GetSeats(), l.replica) != nil
 }
 
 // makeSoleMember rewrites a whole log's record, which the caller stores.

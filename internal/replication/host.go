@@ -141,7 +141,7 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 		h.groups[l.group] = append(h.groups[l.group], newGroup(h, l))
 		h.stored = append(h.stored, Stored{
 			Group: l.group, Replica: l.replica, State: l.record.State,
-			Empty: l.empty(), Broken: l.record.Broken != "", Installing: l.record.Installing,
+			Empty: l.empty(), LogOnly: l.record.LogOnly, Broken: l.record.Broken != "", Installing: l.record.Installing,
 		})
 	}
 	return h, nil
@@ -184,6 +184,7 @@ func (h *Host) Found(f Founding) (*Group, error) {
 	l.found(&wire.Roster{
 		Seats: seatsFor(f.Members, asFounder), Gen: f.Gen, Wanted: seatsFor(f.Members, asLearner), Settled: f.Gen,
 	}, f.State)
+	l.record.LogOnly = f.LogOnly
 	return h.create(l, launch{machine: f.Machine, fresh: f.Fresh, campaign: f.Campaign})
 }
 

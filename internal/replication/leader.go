@@ -37,7 +37,7 @@ type leadership struct {
 	successor      uint64
 	handOver       alarm
 	failedHandOver bool
-	// yielding is whether to hand over at once, to any member, because the host is stopping.
+	// yielding is whether to hand over at once, to any member, because the host is stopping or it has no data.
 	yielding bool
 }
 
@@ -50,6 +50,8 @@ type follower struct {
 	commit uint64
 	// absent is whether its host last said that it is missing, recovering or broken.
 	absent bool
+	// logOnly is whether it last said that it has no data.
+	logOnly bool
 	// skipped is whether replication to it has stopped because its disk is full.
 	skipped bool
 	// heartbeatAnswer stands for all its answers to heartbeats in this round.
@@ -89,7 +91,7 @@ func (r *replica) stepHeartbeatAnswers() {
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &leadership{followers: map[uint64]*follower{}}
+	r.leadership = &leadership{followers: map[uint64]*follower{}, yielding: r.logOnly()}
 	r.electAlarm, r.requests.giveUp, r.eager = alarm{}, alarm{}, false
 }
 
@@ -200,7 +202,7 @@ func (r *replica) neededByLiveMembers() uint64 {
 // reconfigure proposes the next move once no other is unapplied: leading rules out those of
 // earlier terms, and moving those of this one.
 func (r *replica) reconfigure() {
-	if l := r.leadership; !l.moving && l.successor == raft.None {
+	if l := r.leadership; !l.moving && l.successor == raft.None && !r.logOnly() {
 		if m, ok := nextMove(r.roster(), r.want, r.id, r.health); ok {
 			// A full log drops the proposal; it is made again as entries commit.
 			l.moving = r.node.ProposeConfChange(m.confChange()) == nil

@@ -182,7 +182,7 @@ func (l *raftLog) FirstIndex() (uint64, error) { return l.record.BaseIndex + 1, 
 
 // Snapshot implements raft.Storage. It describes the machine as it is now, and has no data.
 func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
-	if l.applied < l.record.RosterIndex {
+	if l.applied < l.record.RosterIndex || l.record.LogOnly {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{

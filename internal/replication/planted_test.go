@@ -39,6 +39,10 @@ var plantedBugs = []plantedBug{
 	{"a witness does not store stamps", "witness.go", "h.store(key, next)", "h.store(key, &wire.WitnessRecord{Complete: true})"},
 	{"absent members are never excused", "recovery.go", "if heard && slices", "if heard && false && slices"},
 	{"an emptied member does not tell what is committed", "commit.go", "needed := e.Emptied", "needed := false"},
+
+	{"a member without data sends snapshots", "log.go", " || l.record.LogOnly {", " {"},
+	{"a member without data never stands", "election.go", "case voter && r.standing == trusted:", "case voter && r.standing == trusted && !r.logOnly():"},
+	{"a filled member skips its log", "logonly.go", "= false, r.log.record.Applied", "= false, r.log.applied"},
 }
 
 func (b plantedBug) source(t *testing.T) string {

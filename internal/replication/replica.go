@@ -116,21 +116,6 @@ func (r *replica) logger() *slog.Logger {
 	return r.host.config.Log.With("group", r.log.group, "replica", r.id)
 }
 
-// firstStatus is the Status until start has run. It is called before any round.
-func (r *replica) firstStatus(how launch) Status {
-	status := Status{Phase: Recovering, Gen: r.roster().GetGen(), Settled: r.roster().GetSettled()}
-	status.Voters, status.Learners = votersAndLearners(r.roster())
-	switch {
-	case r.log.record.Broken != "":
-		status.Phase, status.Err = Broken, errors.New(r.log.record.Broken)
-	case !isVoter(r.seat(r.id)):
-		status.Phase = Joining
-	case how.fresh:
-		status.Phase = Running
-	}
-	return status
-}
-
 func (r *replica) start(how launch) {
 	if r.standing == halted {
 		return
@@ -262,35 +247,6 @@ func (r *replica) preferred() uint64 {
 		return raft.None
 	}
 	return r.want.Leader
-}
-
-func (r *replica) summary() logSummary {
-	w := logSummary{term: r.log.hard.term, end: r.log.last(), roster: r.roster()}
-	if !isVoter(r.seat(r.id)) {
-		// A learner cannot be elected, so its uncommitted tail would be a floor that
-		// nobody might reach. Whoever sent that tail answers for it.
-		w.end = r.log.at(max(min(r.log.hard.commit, w.end.index), r.log.record.BaseIndex))
-	}
-	w.end = later(w.end, r.log.floor())
-	return w
-}
-
-func (r *replica) publish() {
-	status := Status{
-		Phase: Running, Leader: r.member(r.leader), Leading: r.leading(), Term: r.log.hard.term, Applied: r.log.applied,
-		Voters: r.voters, Learners: r.learners, Gen: r.roster().GetGen(), Settled: r.settled(),
-	}
-	switch {
-	case r.stopped:
-		status.Phase = Stopped
-	case r.broken != nil:
-		status.Phase, status.Err = Broken, r.broken
-	case r.recovery != nil:
-		status.Phase, status.WaitingFor = Recovering, r.verdict.waitingFor()
-	case !isVoter(r.seat(r.id)):
-		status.Phase = Joining
-	}
-	r.g.publish(status, r.summary())
 }
 
 func (r *replica) member(id uint64) Member { return Member{ID: id, Node: r.nodes[id]} }

@@ -61,7 +61,7 @@ func (r *replica) notLeader() error {
 func (r *replica) startProposals() {
 	for q := &r.requests; len(q.queued) > 0; q.queued = q.queued[1:] {
 		switch p := q.queued[0]; {
-		case r.leadership == nil || r.leadership.successor != raft.None:
+		case r.leadership == nil || r.leadership.successor != raft.None || r.logOnly():
 			r.finish(p, nil, r.notLeader())
 		default:
 			if err := r.accept(p); err != nil {
@@ -157,7 +157,7 @@ func (r *replica) failRequests(cause error) {
 
 func (r *replica) startReads() {
 	q := &r.requests
-	if r.leadership == nil {
+	if r.leadership == nil || r.logOnly() {
 		r.failReads()
 		return
 	}

@@ -60,6 +60,7 @@ func (w *world) absentSpell() {
 	}
 	w.healAll()
 	w.bootAll()
+	w.hurryFills(servesWithin * 2 / 3) // needed only if the other member with data has been emptied
 	if !w.clients.serveAll(servesWithin) {
 		w.failf("some key does not serve without %s%s", away.name, w.describe())
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // catalogGroup is the group whose machine is a Checkpointer.
@@ -19,10 +20,13 @@ type simCatalog struct {
 }
 
 type simRecord struct {
-	group    uint64
-	want     *Want // replaced, never changed
-	keys     keyRange
-	settled  bool
+	group   uint64
+	want    *Want // replaced, never changed
+	keys    keyRange
+	settled bool
+	// unfilled is the member that holds only the log, or 0. It gets its data from fillAt on.
+	unfilled uint64
+	fillAt   time.Duration
 	founding *Founding  // until it has been split or merged
 	order    []byte     // a command that the leader is to commit
 	into     *simRecord // the left neighbour that it is being merged into
@@ -62,10 +66,20 @@ func (w *world) found(keys keyRange) {
 		r.want.Zones[n.name] = n.zone
 	}
 	c.records = append(c.records, r)
+	if r.group != catalogGroup && w.chance(0.3) {
+		r.unfilled, r.fillAt = 3, w.upTo(time.Minute)
+	}
 	r.founding = &Founding{Group: r.group, Gen: 1, Members: members, State: keys.state()}
 	for _, member := range members {
 		p := w.node(member.Node).process
-		p.execute(func() { p.found(*r.founding, member.ID, true) })
+		p.execute(func() { p.found(r, member.ID, true) })
+	}
+}
+
+// hurryFills has every member that holds only the log get its data within d.
+func (w *world) hurryFills(d time.Duration) {
+	for _, r := range w.catalog.records {
+		r.fillAt = min(r.fillAt, w.clock+d)
 	}
 }
 
@@ -94,7 +108,7 @@ func (w *world) replace(r *simRecord, replica uint64, node string) {
 }
 
 func (w *world) orderSplit(r *simRecord) {
-	if c := &w.catalog; r.settled && !r.busy && r.keys.hi-r.keys.lo > 1 {
+	if c := &w.catalog; r.settled && !r.busy && r.unfilled == 0 && r.keys.hi-r.keys.lo > 1 {
 		c.lastGroup++
 		c.lastOrder++
 		r.busy, r.order = true, []byte{simSplit, c.lastOrder, (r.keys.lo + r.keys.hi) / 2, c.lastGroup}
@@ -104,7 +118,7 @@ func (w *world) orderSplit(r *simRecord) {
 
 func (w *world) orderMerge(left *simRecord) {
 	for _, r := range w.catalog.records {
-		if r.keys.lo == left.keys.hi && r.group != catalogGroup && !r.busy && !left.busy {
+		if r.keys.lo == left.keys.hi && r.group != catalogGroup && !r.busy && !left.busy && r.unfilled+left.unfilled == 0 {
 			left.busy, r.busy, r.into, r.order = true, true, left, []byte{simFreeze}
 			w.logf("group %d is to absorb %d", left.group, r.group)
 		}
@@ -144,11 +158,11 @@ func (w *world) whole() bool {
 		var leader *simMachine
 		for _, member := range r.want.Members {
 			m := w.machineOf(r, member)
-			if m == nil || r.busy || !r.settled {
+			if m == nil || r.busy || !r.settled || r.unfilled != 0 && w.clock >= r.fillAt {
 				return false
 			}
 			status := m.handle.Status()
-			if status.Phase != Running || status.Settled != r.want.Gen || status.Leader.ID == 0 || m.keys != r.keys {
+			if status.Phase != Running || status.Settled != r.want.Gen || status.Leader.ID == 0 || status.LogOnly && r.unfilled == 0 || m.keys != r.keys {
 				return false
 			}
 			if status.Leading {

@@ -141,6 +141,7 @@ func (c *simClients) serveAll(limit time.Duration) bool {
 func (c *simClients) finish() {
 	w := c.w
 	c.stopped = true
+	w.hurryFills(0)
 	for key := range byte(simKeys) {
 		c.start(key, false)
 	}

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"slices"
+	"strings"
 )
 
 // This file does for a simulated process what a node does with the catalog's records.
@@ -97,8 +98,12 @@ func (p *simProcess) succeeded(r *simRecord) bool {
 	return slices.ContainsFunc(r.want.Members, func(m Member) bool { return m.Node == p.name })
 }
 
-func (p *simProcess) found(f Founding, replica uint64, fresh bool) {
+func (p *simProcess) found(r *simRecord, replica uint64, fresh bool) {
+	f := *r.founding
 	m := &simMachine{name: name{f.Group, replica}, p: p, keys: rangeOf(f.State)}
+	if f.LogOnly = r.unfilled == replica; f.LogOnly {
+		copy(m.values[:], strings.Repeat("?", len(m.values))) // which no client has written
+	}
 	m.store()
 	must(p.host.config.SyncData())
 	f.Replica, f.Machine, f.Fresh, f.Campaign = replica, m.machine(), fresh, replica == 1
@@ -112,7 +117,7 @@ func (p *simProcess) found(f Founding, replica uint64, fresh bool) {
 func (p *simProcess) join(n name, r *simRecord) {
 	taken := slices.ContainsFunc(p.machines, func(o *simMachine) bool { return o.keys.overlaps(r.keys) })
 	if r.founding != nil && hasMember(r.founding.Members, n.replica) && !taken {
-		p.found(*r.founding, n.replica, false)
+		p.found(r, n.replica, false)
 		return
 	}
 	if !p.w.shape.joinEarly && slices.ContainsFunc(p.machines, func(o *simMachine) bool { return o.keys.has(r.keys.lo) }) {
@@ -137,12 +142,16 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 		}
 		w.replace(r, m.replica, p.name)
 	}
+	p.fill(m, r, status)
 	if !status.Leading {
 		return
 	}
 	if status.Settled == r.want.Gen && !r.settled {
 		r.settled = true
 		r.edit(func(want *Want) { want.Leaving = nil })
+		if !hasMember(r.want.Members, r.unfilled) {
+			r.unfilled = 0
+		}
 	}
 	if r.into != nil && m.frozen && r.order != nil {
 		w.catalog.lastOrder++
@@ -150,5 +159,24 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 	}
 	if r.order != nil {
 		_, _ = m.handle.submit(r.order) // tried again at the next beat
+	}
+}
+
+// fill gives a member that holds only the log its data once that is due, and tells the catalog when it has it.
+func (p *simProcess) fill(m *simMachine, r *simRecord, status Status) {
+	switch marked := r.unfilled == m.replica; {
+	case marked && !status.LogOnly && status.Phase == Running:
+		r.unfilled = 0
+	case !status.LogOnly:
+	case !marked:
+		m.handle.Break(errors.New("it has lost the data that it was given"))
+	case p.w.clock >= r.fillAt:
+		m.handle.Fill(func() error {
+			p.w.logf("%s fills %v", p.name, m.name)
+			p.w.counts.fills++
+			m.values = simValues{}
+			m.store()
+			return nil
+		})
 	}
 }

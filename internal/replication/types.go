@@ -48,6 +48,9 @@ type Founding struct {
 	// Fresh promises that this replica has never run, not even before a rollback
 	// of the disk. Without it the replica recovers like a reopened one.
 	Fresh bool
+	// LogOnly starts the replica without its data, which Group.Fill brings later. The
+	// machine must not be a Checkpointer.
+	LogOnly bool
 }
 
 // Stored describes a replica found on disk.
@@ -58,6 +61,8 @@ type Stored struct {
 	State []byte
 	// Empty marks a replica that waits for a snapshot to fill it.
 	Empty bool
+	// LogOnly marks a replica that waits for Group.Fill.
+	LogOnly bool
 	// Broken marks a replica that will reopen Broken.
 	Broken bool
 	// Installing is the State of a snapshot whose Install was cut short, which may
@@ -93,6 +98,8 @@ type Status struct {
 	Leader Member
 	// Leading is whether this replica leads and has applied all earlier terms.
 	Leading bool
+	// LogOnly is whether it waits for Group.Fill. Until then it never shows as the leader.
+	LogOnly bool
 	Term    uint64
 	// Applied is the index of the last applied entry. Changes to it alone are not
 	// announced.

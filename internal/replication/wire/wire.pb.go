@@ -301,7 +301,9 @@ type Envelope struct {
 	// Unset if that disk has no witnesses.
 	Stamp *Stamp `protobuf:"bytes,32,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// With a vote: the run of the candidate that asked for it.
-	Candidate     uint64 `protobuf:"fixed64,33,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	Candidate uint64 `protobuf:"fixed64,33,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// The sender holds the log and no data, so no leadership is handed to it.
+	LogOnly       bool `protobuf:"varint,34,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *Envelope) GetCandidate() uint64 {
 		return x.Candidate
 	}
 	return 0
+}
+
+func (x *Envelope) GetLogOnly() bool {
+	if x != nil {
+		return x.LogOnly
+	}
+	return false
 }
 
 // Answer is what a host knows of a group: all zero if it has no replica.
@@ -682,8 +691,10 @@ type Record struct {
 	// The state of a snapshot that is being installed. Until that is done the replica is empty.
 	Installing []byte `protobuf:"bytes,8,opt,name=installing,proto3,oneof" json:"installing,omitempty"`
 	// The latest snapshot that it has begun to install, which covers what it has acknowledged.
-	FloorIndex    uint64 `protobuf:"varint,9,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
-	FloorTerm     uint64 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex uint64 `protobuf:"varint,9,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	FloorTerm  uint64 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	// The machine has yet to be given the data that the group began with.
+	LogOnly       bool `protobuf:"varint,11,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +797,13 @@ func (x *Record) GetFloorTerm() uint64 {
 		return x.FloorTerm
 	}
 	return 0
+}
+
+func (x *Record) GetLogOnly() bool {
+	if x != nil {
+		return x.LogOnly
+	}
+	return false
 }
 
 // SnapshotHeader starts a snapshot's HTTP body; the machine's image follows.
@@ -1248,7 +1266,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
-	"\bstopping\x18\x1e \x01(\bR\bstopping\"\x94\x05\n" +
+	"\bstopping\x18\x1e \x01(\bR\bstopping\"\xaf\x05\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1269,7 +1287,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"commitTerm\x12\x18\n" +
 	"\aemptied\x18\x1f \x01(\bR\aemptied\x124\n" +
 	"\x05stamp\x18  \x01(\v2\x1e.longshore.internal.raft.StampR\x05stamp\x12\x1c\n" +
-	"\tcandidate\x18! \x01(\x06R\tcandidate\"\x80\x01\n" +
+	"\tcandidate\x18! \x01(\x06R\tcandidate\x12\x19\n" +
+	"\blog_only\x18\" \x01(\bR\alogOnly\"\x80\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\n" +
@@ -1299,7 +1318,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
 	"\bpromoted\x18\x03 \x01(\x06R\bpromoted\x12\x1f\n" +
 	"\vreplaced_by\x18\x04 \x01(\x04R\n" +
-	"replacedBy\"\xdc\x02\n" +
+	"replacedBy\"\xf7\x02\n" +
 	"\x06Record\x127\n" +
 	"\x06roster\x18\x01 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12!\n" +
 	"\froster_index\x18\x02 \x01(\x04R\vrosterIndex\x12\x14\n" +
@@ -1316,7 +1335,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"floorIndex\x12\x1d\n" +
 	"\n" +
 	"floor_term\x18\n" +
-	" \x01(\x04R\tfloorTermB\r\n" +
+	" \x01(\x04R\tfloorTerm\x12\x19\n" +
+	"\blog_only\x18\v \x01(\bR\alogOnlyB\r\n" +
 	"\v_installing\"\xc2\x01\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
