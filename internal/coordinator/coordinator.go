@@ -51,7 +51,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		Config: config, pool: rpc.NewPool(config.Folder, config.Dial),
 		catalog: catalog.New(), applied: make(chan struct{}),
 	}
-	c.tables, c.readers = directory.NewServer(c.fetchListing, directory.OnLeader), make(chan struct{}, mostReaders)
+	c.tables, c.readers = directory.ForLeader(c.fetchListing), make(chan struct{}, mostReaders)
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true}, c.pool)

@@ -143,7 +143,7 @@ func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 			names[t.Name] = struct{}{}
 		}
 	}
-	for name := range names {
+	for _, name := range slices.Sorted(maps.Keys(names)) { // neighbours compress better
 		changes.Tables = append(changes.Tables, ls.describe(layout, jobs, name))
 	}
 	return changes, nil

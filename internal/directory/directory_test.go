@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
@@ -49,6 +50,16 @@ func (s service) ListServers(ctx context.Context, r *api.ListServersRequest) (*a
 	return s.unimplemented.ListServers(ctx, r)
 }
 
+type countedFeed struct {
+	pb.TableFeedClient
+	calls *atomic.Int64
+}
+
+func (f countedFeed) Changes(ctx context.Context, at *pb.TableChangesRequest, options ...grpc.CallOption) (pb.TableFeed_ChangesClient, error) {
+	f.calls.Add(1)
+	return f.TableFeedClient.Changes(ctx, at, options...)
+}
+
 func newRig(t *testing.T) *rig {
 	t.Parallel()
 	r, folders := &rig{T: t, naming: 1}, trusttest.Folders(t)
@@ -68,11 +79,8 @@ func newRig(t *testing.T) *rig {
 	nodePool, clientPool := rpc.NewPool(folders.Node, nil), rpc.NewPool(folders.Client, nil)
 	t.Cleanup(nodePool.Close)
 	t.Cleanup(clientPool.Close)
-	update := Copy(pb.NewTableFeedClient(nodePool.Conn(serve(NewServer(r.fetch, OnLeader)))))
-	r.node = NewServer(func(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
-		r.fetches.Add(1)
-		return update(ctx, previous)
-	}, OnLeader)
+	r.node = ForNode(countedFeed{pb.NewTableFeedClient(nodePool.Conn(serve(ForLeader(r.fetch)))), &r.fetches})
+	r.node.full.spacing, r.node.brief.spacing = leaderSpacing, leaderSpacing
 	r.atNode = api.NewDirectoryClient(clientPool.Conn(serve(r.node)))
 	return r
 }
@@ -192,7 +200,7 @@ func TestARenameHidesNoTableFromAListing(t *testing.T) {
 		r.set("", "z")
 		r.set(api.TableReady, "a")
 		r.change(func() { r.naming++ })
-		if err := r.node.Hidden(t.Context(), "a"); err != nil {
+		if _, err := r.node.full.fresh(t.Context()); err != nil {
 			t.Error(err)
 		}
 	}))
@@ -283,6 +291,28 @@ func TestExpectedTimesReachANodeApartFromTheTables(t *testing.T) {
 				t.Errorf("%s has %v s left, want %v", name, got, want[i])
 			}
 		}
+	}
+}
+
+func TestOnlyABriefCopyLacksTheFigures(t *testing.T) {
+	var tables []*pb.ListedTable
+	for id, name := range numbered(packTables) {
+		tables = append(tables, &pb.ListedTable{Job: "j", Table: &api.Table{Name: name, Id: uint64(id), State: api.TableFailed, Reason: "r", Checksum: rand.Uint64() | 1}})
+	}
+	for brief, mostBytes := range map[bool]int{true: 6, false: 20} {
+		packed, err := pack(tables, brief)
+		got, unpackErr := unpack(packed)
+		if err != nil || unpackErr != nil || len(got) != len(tables) || len(packed) > mostBytes*len(tables) {
+			t.Fatalf("brief is %v: %d tables in %d bytes, %v, %v", brief, len(got), len(packed), err, unpackErr)
+		}
+		want := proto.CloneOf(tables[7])
+		if brief {
+			want.Table.Checksum = 0
+		}
+		if !proto.Equal(got[7], want) {
+			t.Errorf("got %v, want %v", got[7], want)
+		}
+		t.Logf("brief is %v: %.1f bytes a table", brief, float64(len(packed))/packTables)
 	}
 }
 

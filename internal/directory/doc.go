@@ -4,7 +4,7 @@
 // The answers come from a [Snapshot], an immutable list of all tables that is read with no lock.
 // The leader makes each snapshot from the one before and the catalog's changes. A node that is asked
 // keeps a copy, which it brings up to date with one call for all the questions that have gathered
-// ([Copy]). So the leader's work follows the number of nodes and of changes, and not of clients.
+// ([ForNode]). So the leader's work follows the number of nodes and of changes, and not of clients.
 //
 // Every answer comes from a snapshot that was fetched after its question arrived. That keeps a node
 // from saying "being restored" of a table that has been reported.

@@ -27,7 +27,7 @@ type feed struct {
 }
 
 func (f feed) Changes(at *pb.TableChangesRequest, stream grpc.ServerStreamingServer[pb.TableChanges]) error {
-	snapshot, err := f.server.source.fresh(stream.Context())
+	snapshot, err := f.server.full.fresh(stream.Context())
 	if err != nil {
 		return err
 	}
@@ -39,13 +39,16 @@ func (f feed) Changes(at *pb.TableChangesRequest, stream grpc.ServerStreamingSer
 		tables = make([]*pb.ListedTable, 0, snapshot.tables.Len())
 		snapshot.tables.Ascend(func(e entry) bool { tables = append(tables, e.ListedTable); return true })
 	}
-	pages := slices.Collect(slices.Chunk(tables, pageTables))
+	pages := slices.Collect(slices.Chunk(tables, packTables))
 	if len(pages) == 0 {
 		pages = append(pages, nil)
 	}
 	for i, page := range pages {
 		message := proto.CloneOf(snapshot.head)
-		message.Whole, message.Tables = !follows, page
+		message.Whole = !follows
+		if message.PackedTables, err = pack(page, at.Brief); err != nil {
+			return err
+		}
 		if i == len(pages)-1 && (!follows || at.Openings != snapshot.openings.GetMadeUnixMs()) {
 			message.Openings = snapshot.openings
 		}
@@ -56,29 +59,47 @@ func (f feed) Changes(at *pb.TableChangesRequest, stream grpc.ServerStreamingSer
 	return nil
 }
 
-// Copy returns a node's Fetch, which asks the leader for what has changed.
-func Copy(leader pb.TableFeedClient) Fetch {
+// copyFrom returns a node's Fetch, which asks the leader for what has changed.
+func copyFrom(leader pb.TableFeedClient, brief bool) Fetch {
 	return func(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		// Only the first message has a deadline: a whole list may take long on a slow link.
-		timeout := time.AfterFunc(copyPatience, func() { cancel(context.DeadlineExceeded) })
-		defer timeout.Stop()
-		var changes *pb.TableChanges
-		stream, err := leader.Changes(ctx, previous.position())
-		if err == nil {
-			err = rpc.Receive(stream, func(page *pb.TableChanges) {
-				timeout.Stop()
-				page.Tables = append(changes.GetTables(), page.Tables...)
-				changes = page
-			})
-		}
-		switch {
+		at := previous.position()
+		at.Brief = brief
+		switch changes, err := receiveChanges(ctx, leader, at); {
+		case err == nil:
+			return previous.apply(changes), nil
 		case RetryAfter(err) > 0:
 			return nil, err
-		case err != nil:
+		default:
 			return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the catalog does not answer (%s); try again", status.Convert(err).Message())
 		}
-		return previous.apply(changes), nil
 	}
+}
+
+// receiveChanges joins the messages of one call.
+func receiveChanges(ctx context.Context, leader pb.TableFeedClient, at *pb.TableChangesRequest) (changes *pb.TableChanges, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// Only the first message has a deadline: a whole list may take long on a slow link.
+	timeout := time.AfterFunc(copyPatience, func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	stream, err := leader.Changes(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	var packs [][]byte
+	if err := rpc.Receive(stream, func(page *pb.TableChanges) {
+		timeout.Stop()
+		changes, packs = page, append(packs, page.PackedTables)
+	}); err != nil {
+		return nil, err
+	}
+	changes.PackedTables = nil
+	for _, packed := range packs {
+		tables, err := unpack(packed)
+		if err != nil {
+			return nil, err
+		}
+		changes.Tables = append(changes.Tables, tables...)
+	}
+	return changes, nil
 }

@@ -65,7 +65,7 @@ func (l *Locator) locate(ctx context.Context, r *api.LocateRequest, retried bool
 		if err := l.hidden(brief, r.Table); isHidden(err) {
 			return nil, err
 		} else if err != nil {
-			parallel.Sleep(brief, OnNode.spacing) // the leader has to answer, but not in a tight loop
+			parallel.Sleep(brief, nodeSpacing) // the leader has to answer, but not in a tight loop
 		}
 	}
 	for {

@@ -4,12 +4,13 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -25,37 +26,40 @@ const (
 	callsPerCore = 4000
 	// copiedRate is the tables a second that nodes may copy whole. Each does that once, to spare the leader many clients.
 	copiedRate = 1_000_000
+	// The tables a second that each role may list, at about 50 bytes each. A node's rate leaves nearly
+	// all of its link to restores.
+	leaderListedRate = 250_000
+	nodeListedRate   = 25_000
+
+	// The least time between two snapshots. On the leader each takes the lock, and on a node each is a call to the leader.
+	leaderSpacing = 5 * time.Millisecond
+	nodeSpacing   = 100 * time.Millisecond
 )
 
-// Limits says how much of its process a Server may use.
-type Limits struct {
-	spacing    time.Duration // the least time between two snapshots
-	listedRate float64       // the tables a second that each role may list, at about 50 bytes each
-}
-
-var (
-	// OnLeader keeps snapshots, each of which takes the leader's lock, apart, and listings to about a tenth of a core.
-	OnLeader = Limits{spacing: 5 * time.Millisecond, listedRate: 250_000}
-	// OnNode keeps a node to ten calls to the leader a second, and leaves nearly all of its link to restores.
-	OnNode = Limits{spacing: 100 * time.Millisecond, listedRate: 25_000}
-)
-
-// A Server answers listings and waits from snapshots. It is safe for concurrent use.
+// A Server answers listings and waits from snapshots, while Run runs. It is safe for concurrent use.
 type Server struct {
-	source *source
+	// Listings use full, and everything else brief, whose tables may lack their figures. They may be the same.
+	full, brief *source
 	// Each role has budgets of its own, so that clients cannot crowd out operators or nodes.
 	calls, listed map[trust.Role]*budget
 	// wide holds a token while a waiter looks at many tables.
 	wide chan struct{}
 }
 
-// NewServer returns a server that answers from what fetch returns, while Run runs.
-func NewServer(fetch Fetch, limits Limits) *Server {
-	s := &Server{
-		source: &source{fetch: fetch, spacing: limits.spacing, wake: parallel.NewSignal(), change: newRound()},
-		calls:  map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1),
-	}
-	for role, listed := range map[trust.Role]float64{trust.Client: limits.listedRate, trust.Operator: limits.listedRate, trust.Node: copiedRate} {
+// ForLeader returns a coordinator's server, which answers from what fetch returns.
+func ForLeader(fetch Fetch) *Server {
+	both := newSource(fetch, leaderSpacing)
+	return newServer(both, both, leaderListedRate)
+}
+
+// ForNode returns a node's server, which answers from copies of the leader's list.
+func ForNode(leader pb.TableFeedClient) *Server {
+	return newServer(newSource(copyFrom(leader, false), nodeSpacing), newSource(copyFrom(leader, true), nodeSpacing), nodeListedRate)
+}
+
+func newServer(full, brief *source, listedRate float64) *Server {
+	s := &Server{full: full, brief: brief, calls: map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1)}
+	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
 		s.calls[role] = &budget{rate: float64(callsPerCore * runtime.GOMAXPROCS(0))}
 		s.listed[role] = &budget{rate: listed}
 	}
@@ -63,7 +67,14 @@ func NewServer(fetch Fetch, limits Limits) *Server {
 }
 
 // Run fetches snapshots as they are needed, until ctx ends.
-func (s *Server) Run(ctx context.Context) { s.source.run(ctx) }
+func (s *Server) Run(ctx context.Context) {
+	var sources sync.WaitGroup
+	defer sources.Wait()
+	if s.brief != s.full {
+		sources.Go(func() { s.brief.run(ctx) })
+	}
+	s.full.run(ctx)
+}
 
 // Admit counts one call against its caller's budget, or returns the error that refuses it.
 func (s *Server) Admit(ctx context.Context) error {
@@ -73,7 +84,7 @@ func (s *Server) Admit(ctx context.Context) error {
 // Hidden returns the error for a table that is being restored or does not exist. It returns nil
 // if the table may be ready, and another error if it cannot tell.
 func (s *Server) Hidden(ctx context.Context, name string) error {
-	snapshot, err := s.source.fresh(ctx)
+	snapshot, err := s.brief.fresh(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,7 +110,7 @@ func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamin
 	if err != nil {
 		return err
 	}
-	snapshot, err := s.source.fresh(ctx)
+	snapshot, err := s.full.fresh(ctx)
 	if err != nil {
 		return err
 	}

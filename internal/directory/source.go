@@ -34,6 +34,10 @@ type source struct {
 	watchers int
 }
 
+func newSource(fetch Fetch, spacing time.Duration) *source {
+	return &source{fetch: fetch, spacing: spacing, wake: parallel.NewSignal(), change: newRound()}
+}
+
 type round struct {
 	done     chan struct{}
 	snapshot *Snapshot

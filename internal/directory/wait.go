@@ -34,10 +34,10 @@ func (s *Server) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	defer s.source.watch()()
+	defer s.brief.watch()()
 	key := strings.Join(r.Patterns, "\xff") // patterns are UTF-8, which lacks that byte
 	var last verdict
-	for snapshot, err := s.source.fresh(ctx); ; snapshot, err = s.source.after(ctx, snapshot) {
+	for snapshot, err := s.brief.fresh(ctx); ; snapshot, err = s.brief.after(ctx, snapshot) {
 		if err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ type tables struct {
 
 func newTables(coordinator grpc.ClientConnInterface) *tables {
 	t := &tables{
-		Server: directory.NewServer(directory.Copy(pb.NewTableFeedClient(coordinator)), directory.OnNode),
+		Server: directory.ForNode(pb.NewTableFeedClient(coordinator)),
 		leader: api.NewDirectoryClient(coordinator),
 	}
 	t.locator = directory.NewLocator(t.leader, t.Hidden)

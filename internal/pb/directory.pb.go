@@ -28,7 +28,9 @@ type TableChangesRequest struct {
 	Feed     uint64                 `protobuf:"fixed64,1,opt,name=feed,proto3" json:"feed,omitempty"`
 	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The `made_unix_ms` of its openings.
-	Openings      int64 `protobuf:"varint,3,opt,name=openings,proto3" json:"openings,omitempty"`
+	Openings int64 `protobuf:"varint,3,opt,name=openings,proto3" json:"openings,omitempty"`
+	// Leave out the keys, bytes and checksums, which only listings show and which are most of a compressed table.
+	Brief         bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,13 @@ func (x *TableChangesRequest) GetOpenings() int64 {
 	return 0
 }
 
+func (x *TableChangesRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
 type TableChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and new whenever the leader builds its list afresh.
@@ -101,7 +110,9 @@ type TableChanges struct {
 	// The leader's clock.
 	NowUnixMs int64 `protobuf:"varint,7,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// In the last message, if the caller has other ones.
-	Openings      *Openings `protobuf:"bytes,8,opt,name=openings,proto3" json:"openings,omitempty"`
+	Openings *Openings `protobuf:"bytes,8,opt,name=openings,proto3" json:"openings,omitempty"`
+	// What travels in place of `tables`: a TableChanges with only those, compressed with zstd.
+	PackedTables  []byte `protobuf:"bytes,9,opt,name=packed_tables,json=packedTables,proto3" json:"packed_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +199,13 @@ func (x *TableChanges) GetNowUnixMs() int64 {
 func (x *TableChanges) GetOpenings() *Openings {
 	if x != nil {
 		return x.Openings
+	}
+	return nil
+}
+
+func (x *TableChanges) GetPackedTables() []byte {
+	if x != nil {
+		return x.PackedTables
 	}
 	return nil
 }
@@ -321,11 +339,12 @@ var File_internal_pb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_pb_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/pb/directory.proto\x12\x12longshore.internal\x1a\fapi/kv.proto\"a\n" +
+	"\x1binternal/pb/directory.proto\x12\x12longshore.internal\x1a\fapi/kv.proto\"w\n" +
 	"\x13TableChangesRequest\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bopenings\x18\x03 \x01(\x03R\bopenings\"\xaa\x02\n" +
+	"\bopenings\x18\x03 \x01(\x03R\bopenings\x12\x14\n" +
+	"\x05brief\x18\x04 \x01(\bR\x05brief\"\xcf\x02\n" +
 	"\fTableChanges\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\x06R\x04feed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -334,7 +353,8 @@ const file_internal_pb_directory_proto_rawDesc = "" +
 	"\x06naming\x18\x05 \x01(\x04R\x06naming\x12)\n" +
 	"\x10claimed_prefixes\x18\x06 \x03(\tR\x0fclaimedPrefixes\x12\x1e\n" +
 	"\vnow_unix_ms\x18\a \x01(\x03R\tnowUnixMs\x128\n" +
-	"\bopenings\x18\b \x01(\v2\x1c.longshore.internal.OpeningsR\bopenings\"J\n" +
+	"\bopenings\x18\b \x01(\v2\x1c.longshore.internal.OpeningsR\bopenings\x12#\n" +
+	"\rpacked_tables\x18\t \x01(\fR\fpackedTables\"J\n" +
 	"\vListedTable\x12)\n" +
 	"\x05table\x18\x01 \x01(\v2\x13.longshore.v1.TableR\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\"\x8b\x01\n" +

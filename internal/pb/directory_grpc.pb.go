@@ -29,7 +29,7 @@ const (
 // TableFeed is served to nodes by the leading coordinator.
 type TableFeedClient interface {
 	// Changes brings a copy of the table list up to a moment after the call began.
-	// All its messages differ only in `tables` and `openings`, and count only together.
+	// All its messages differ only in their tables and `openings`, and count only together.
 	Changes(ctx context.Context, in *TableChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TableChanges], error)
 }
 
@@ -67,7 +67,7 @@ type TableFeed_ChangesClient = grpc.ServerStreamingClient[TableChanges]
 // TableFeed is served to nodes by the leading coordinator.
 type TableFeedServer interface {
 	// Changes brings a copy of the table list up to a moment after the call began.
-	// All its messages differ only in `tables` and `openings`, and count only together.
+	// All its messages differ only in their tables and `openings`, and count only together.
 	Changes(*TableChangesRequest, grpc.ServerStreamingServer[TableChanges]) error
 	mustEmbedUnimplementedTableFeedServer()
 }
