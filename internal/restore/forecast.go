@@ -10,6 +10,10 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// openDelay is how much later a shard opens than if its nodes loaded nothing beside it. Their last
+// requests for it overlap those for the next, and it is then sealed, elects a leader and is published.
+const openDelay = 500 * time.Millisecond
+
 // An Opening says when the tables in a shard's span are expected to become readable.
 type Opening struct {
 	Span keys.Span
@@ -51,7 +55,7 @@ func Forecast(v *health.View, job *pb.JobRecord) map[uint64]Opening {
 	for _, s := range shards {
 		unit := s.UnitID()
 		seconds := progress.SecondsLeft * min(1, float64(ahead[unit])/mean)
-		times[s.Id] = Opening{s.Span(), v.Now.Add(time.Duration(seconds * float64(time.Second)))}
+		times[s.Id] = Opening{s.Span(), v.Now.Add(openDelay + time.Duration(seconds*float64(time.Second)))}
 	}
 	return times
 }
