@@ -12,8 +12,8 @@ import (
 )
 
 // behindRatio is the share of the median node's speed under which a node is shown as behind. Healthy
-// machines differ by a factor of two. It affects only what is shown.
-const behindRatio = 0.35
+// machines differ by a factor of two, and one with a single core works in bursts. It affects only what is shown.
+const behindRatio = 0.25
 
 var limitWords = map[pb.JobReport_Limit]string{
 	pb.JobReport_STORE:     "the nodes are waiting for the store",

@@ -139,7 +139,7 @@ func (s *stealing) allowed(m schedule.Move) bool {
 func (s *stealing) worthwhile(m schedule.Move, shard *pb.Shard, replica *pb.Replica) bool {
 	// A node that waits for the store or its peers is not slow, and a taker would most likely wait too.
 	if waits(s.View.Status(m.From.Name).Jobs[s.job.Number].GetLimit()) {
-		return m.To.Idle() && !s.AtMinimum(s.targets[m.From.Name])
+		return m.To.Idle() && m.Task.Left == m.Task.Size && !s.AtMinimum(s.targets[m.From.Name])
 	}
 	// A move to a busy node only makes a table ready sooner. That is not worth a new pair of partners,
 	// which would exchange heartbeats for good.

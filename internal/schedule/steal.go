@@ -131,23 +131,13 @@ func furthestAhead(a, b *Worker) int {
 
 func (w *Worker) mayTake() bool { return w.Takes && !w.Stalled && w.Speed > 0 }
 
-// project works out when the worker will finish each task. It runs the tasks that it has begun
-// side by side, and the others one after another.
+// project works out when the worker will finish each task.
 func (w *Worker) project() {
 	w.busy, w.next = 0, nil
 	w.begun, w.finish = make([]bool, len(w.Queue)), make([]float64, len(w.Queue))
+	ahead := 0.0
 	for i, t := range w.Queue {
-		if w.begun[i] = t.Left < t.Size; w.begun[i] {
-			w.busy += t.Left
-		}
-	}
-	running, ahead := w.busy, w.busy
-	for i, t := range w.Queue {
-		if w.begun[i] {
-			w.finish[i] = seconds(running, w.Speed)
-			continue
-		}
-		if w.begun[i] = ahead < Delay*w.Speed; w.begun[i] {
+		if w.begun[i] = t.Left < t.Size || ahead < Delay*w.Speed; w.begun[i] {
 			w.busy += t.Left
 		} else if w.next == nil {
 			w.next = &w.Queue[i]
@@ -190,14 +180,14 @@ func (w *Worker) gains(i int, to *Worker) bool {
 	}
 	t := w.Queue[i]
 	done := seconds(to.busy+t.Size, to.Speed) + Delay
-	// A taker's time is free if it has nothing as urgent to do. Only then is it worth repeating work.
-	if free := to.Idle() || t.Order.CompareUrgency(to.next.Order) < 0; !free {
+	// A taker's time is free if it has nothing left of the same rank. Only then is it worth repeating work.
+	if free := to.Idle() || t.Order.Rank > to.next.Order.Rank; !free {
 		// Equal workers pass each other by chance, so work goes only to one that will also end clearly sooner.
 		sooner := (1+speedError)*seconds(to.Backlog+t.Size, to.Usual) < seconds(w.Backlog-t.Size, w.Usual)
 		return !w.begun[i] && done < w.finish[i] && sooner
 	}
-	// A task that is all fetched is being checked, and that would only start again elsewhere.
-	return done < w.finish[i] && t.Left > 1
+	// The little that is left of a task may be only its check, and is not worth starting again.
+	return done < w.finish[i] && (t.Left == t.Size || seconds(t.Left, w.Speed) > Delay && t.Left > 1)
 }
 
 func (m Move) apply() {

@@ -86,11 +86,11 @@ func TestLinksThatDifferAndChange(t *testing.T) {
 
 func TestTheNodeThatHoldsAJobUpIsNamed(t *testing.T) {
 	t.Parallel()
-	f := planFleet(newWorld(t, 1, 3, 3), slices.Repeat([]int64{10e6}, 10), someAt(1, 0.3))
+	f := planFleet(newWorld(t, 1, 3, 3), slices.Repeat([]int64{10e6}, 10), someAt(1, 0.2))
 	for f.seconds() < 10 {
 		f.advance()
 	}
-	if says := f.progress(f.job).Bottleneck; !strings.HasPrefix(says, f.names[0]+" runs at 30%") {
+	if says := f.progress(f.job).Bottleneck; !strings.HasPrefix(says, f.names[0]+" runs at 20%") {
 		t.Errorf("with %s slow, the job says %q", f.names[0], says)
 	}
 	if f.run(); f.job.State != pb.JobRecord_SUCCEEDED {
