@@ -110,6 +110,10 @@ func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
 	defer cancel()
 	t.replica.gate.enter()
 	defer t.replica.gate.leave()
+	// The log would refuse the write too, but the merge may remove the replica before it has said so.
+	if err := t.replica.state.Load().Admit(t.key, t.table.Version); errors.Is(err, shard.ErrFrozen) {
+		return err
+	}
 	write.Key, write.Version = t.key, t.table.Version
 	return t.replica.propose(ctx, &pb.ShardCommand{Command: &pb.ShardCommand_Write{Write: write}})
 }
