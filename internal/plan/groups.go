@@ -59,7 +59,7 @@ func sum(groups []group) (total amount) {
 }
 
 // shardsPerStep is how many shards of each size a node's share of the small groups gets.
-const shardsPerStep = 2
+const shardsPerStep = 4
 
 // appendGrowing packs whole groups into shards that begin small and double in size, step by step, up
 // to the usual one. A group opens only with its whole shard, and most groups lie in the first few. So
@@ -69,7 +69,7 @@ func (s *Splitter) appendGrowing(split *Split, groups []group) {
 	grouped := slices.ContainsFunc(s.tables, func(t Table) bool { return t.Grouped })
 	rest := sum(groups)
 	var packed int64
-	for l := (limits{size: leastFirstSize, allowSmall: s.allowSmall}); grouped && s.nodes > 0 && l.size < s.size; l.size *= 2 {
+	for l := (limits{size: SmallBytes, allowSmall: s.allowSmall}); grouped && s.nodes > 0 && l.size < s.size; l.size *= 2 {
 		var step amount
 		count := 0
 		for ; count < len(groups) && packed+step.stored < 2*shardsPerStep*int64(s.nodes)*l.size; count++ {
