@@ -32,6 +32,8 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [How the coordinator drives nodes](orders-and-reports.md)
 - [The balancer](balancer.md)
 - [Zones before evenness, and room as a share of the disk](zones.md)
+- [Repair at the speed of the links](repair-speed.md)
+- [Stopping a process without a failover](clean-stop.md)
 - [Making a refusal final](final-refusals.md)
 - [Old disks](old-disks.md)
 - [One absent machine](one-absent-machine.md)

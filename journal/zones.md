@@ -61,3 +61,8 @@ to shed is fixed when shedding begins, and measured again only 15 s after the la
 
 A full disk is not treated as an absent node, though a frozen or read-only one is. It still serves reads, and shedding replaces its replicas at once
 and only as far as needed.
+
+## On real machines
+
+Twelve two-core virtual machines in three zones, each with a 3 GB disk, restored 8.5 GB, which left the disks 69 to 83% full. One zone, with a coordinator, was cut off for 165 s while four
+clients wrote. After it returned, another 0.8 GB was restored. No operator step was needed, no disk passed 84%, none of 609 puts failed, and `verify` passed. One run.
