@@ -21,6 +21,8 @@ const followInterval = 500 * time.Millisecond
 type followFlags struct {
 	detach bool
 	report string
+	// wait is what to wait for: the whole "job", which is also the default, or only its "tables".
+	wait string
 }
 
 func (f *followFlags) addReport(command *cobra.Command) {
@@ -33,8 +35,22 @@ func (f *followFlags) add(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("detach", "report")
 }
 
-// check finds a mistyped report path before the job, and not hours later.
+// addWait adds --wait to a command that also has the flags of add.
+func (f *followFlags) addWait(command *cobra.Command) {
+	command.Flags().StringVar(&f.wait, "wait", "job", "`what` to wait for: the whole job, or only its tables, which serve before the cluster is balanced")
+	command.MarkFlagsMutuallyExclusive("detach", "wait")
+}
+
+// satisfied reports whether the command has nothing more to wait for.
+func (f followFlags) satisfied(job *api.Job) bool {
+	return job.Ended() || f.wait == "tables" && job.TablesDone == job.Tables
+}
+
+// check finds a mistyped flag or report path before the job, and not hours later.
 func (f *followFlags) check() error {
+	if f.wait != "" && f.wait != "job" && f.wait != "tables" {
+		return usagef("unknown --wait %q: use job or tables", f.wait)
+	}
 	if f.report == "" {
 		return nil
 	}
@@ -55,17 +71,21 @@ func (env *environment) follow(ctx context.Context, a *admin, job *api.Job, flag
 		env.logf("Follow it with `%s`.", env.jobCommand("wait", job))
 		return env.result(objectOf(job), "%s", printable(job.Id))
 	}
-	job, err := env.awaitEnd(ctx, a, job)
+	job, err := env.awaitJob(ctx, a, job, flags.satisfied)
 	if err != nil {
 		return err
+	}
+	if !job.Ended() {
+		env.logf("Every table is ready. The job goes on; follow it with `%s`.", env.jobCommand("wait", job))
+		return errors.Join(env.printJob(job), saveReport(flags.report, job))
 	}
 	return errors.Join(env.printJob(job), saveReport(flags.report, job), env.outcome(job))
 }
 
-func (env *environment) awaitEnd(ctx context.Context, a *admin, job *api.Job) (*api.Job, error) {
+func (env *environment) awaitJob(ctx context.Context, a *admin, job *api.Job, satisfied func(*api.Job) bool) (*api.Job, error) {
 	display := newProgress(env.stderr)
 	defer display.close()
-	for outage := false; !job.Ended(); {
+	for outage := false; !satisfied(job); {
 		display.show(job, outage, time.Now())
 		latest, err := ask(ctx, pollTimeout, a.GetJob, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(followInterval.Milliseconds())})
 		switch outage = unavailable(err); {

@@ -52,6 +52,7 @@ attaches to its unfinished job.`,
 	flags.BoolVar(&request.DryRun, "dry-run", false, "check everything, time the store and print the plan, changing nothing")
 	flags.BoolVar(&request.Emergency, "emergency", false, "let this restore fill disks to 93% instead of 85%, leaving little room for writes and repair")
 	follow.add(command)
+	follow.addWait(command)
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
 
 	command.PreRunE = func(_ *cobra.Command, args []string) (err error) {

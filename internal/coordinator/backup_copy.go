@@ -227,7 +227,7 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 		}
 		err := w.entries.add(c.Piece, n.call.tables)
 		if err == nil {
-			w.board.Finish(c, now)
+			w.board.Finish(c)
 			w.tally.Finish(c.Piece, n.call.tables)
 			return true
 		}

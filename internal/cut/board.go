@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/schedule"
 )
 
 const (
@@ -21,13 +23,14 @@ const (
 )
 
 // Board shares out the pieces of a cut. Each has a planned owner among the nodes
-// that pin it, chosen to even out their bytes. A node with nothing of its own
-// left takes pieces from those that are behind.
+// that pin it, chosen to even out their bytes. Pieces then move between those nodes
+// by the rule of package schedule, as a restore's replicas do.
 type Board struct {
 	tasks   []*task
 	workers map[string]*worker
-	names   []string // of the workers, sorted
-	left    int      // tasks that are not done
+	names   []string  // of the workers, sorted
+	left    int       // tasks that are not done
+	stolen  time.Time // when pieces were last moved, and speeds measured
 }
 
 type task struct {
@@ -37,7 +40,7 @@ type task struct {
 	owner     *worker // its backlog counts the task until that is done
 	copy      *Copy   // under way, or nil
 	done      bool
-	overtaken bool
+	restarted bool // a copy of it has been given up for another node's
 }
 
 type worker struct {
@@ -45,10 +48,10 @@ type worker struct {
 	tasks   []*task // that it holds, longest first
 	backlog int64   // bytes that it has yet to write
 	running int
-	resting time.Time     // until then
-	silent  time.Time     // since then, or zero
-	spent   time.Duration // in its finished copies
-	wrote   int64         // in those
+	resting time.Time // until then
+	silent  time.Time // since then, or zero
+	speed   schedule.Meter
+	wrote   int64 // since speed was last fed
 }
 
 // A Copy is one node's try at one piece.
@@ -56,8 +59,7 @@ type Copy struct {
 	Piece int64
 	Node  string
 
-	began time.Time
-	sent  int64 // up to the task's size
+	sent int64 // up to the task's size
 }
 
 // NewBoard plans the work. Piece i is held[i].
@@ -125,62 +127,29 @@ func (t *task) stop() {
 // Start returns the copies to start now. Unless a rate limit sets the pace, one
 // may replace an earlier, slow copy: see Current.
 func (b *Board) Start(now time.Time, limited bool) (copies []*Copy) {
-	choices := []func(*worker, time.Time) *task{(*worker).own, (*worker).steal}
-	if !limited {
-		choices = append(choices, (*worker).overtake)
+	if now.Sub(b.stolen) >= stealInterval {
+		b.steal(now, limited)
 	}
-	for _, choose := range choices {
-		for _, name := range b.names {
-			for w := b.workers[name]; w.running < copiesPerNode && !now.Before(w.resting); w.running++ {
-				t := choose(w, now)
-				if t == nil {
-					break
-				}
-				if t.copy != nil {
-					t.overtaken = true
-					t.stop()
-				}
-				t.give(w)
-				t.copy = &Copy{Piece: t.Number, Node: name, began: now}
-				copies = append(copies, t.copy)
+	for _, name := range b.names {
+		w := b.workers[name]
+		for ; w.running < copiesPerNode && !now.Before(w.resting); w.running++ {
+			t := w.next()
+			if t == nil {
+				break
 			}
+			t.give(w)
+			t.copy = &Copy{Piece: t.Number, Node: name}
+			copies = append(copies, t.copy)
 		}
 	}
 	return copies
 }
 
-func (w *worker) own(time.Time) *task {
+// next returns the first task that waits for w, or that has no owner.
+func (w *worker) next() *task {
 	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool { return t.done })
 	for _, t := range w.tasks {
-		if t.copy == nil && t.owner == w {
-			return t
-		}
-	}
-	return nil
-}
-
-// steal returns a waiting task whose owner has failed, or else one that w would finish sooner.
-func (w *worker) steal(now time.Time) (best *task) {
-	for _, t := range w.tasks {
-		switch {
-		case t.copy != nil:
-		case t.owner == nil || now.Before(t.owner.resting):
-			return t
-		case t.size > 0 && w.backlog+t.size < t.owner.backlog && (best == nil || t.owner.backlog > best.owner.backlog):
-			best = t
-		}
-	}
-	return best
-}
-
-// overtake returns a task that an idle w would copy afresh in under half the time that it still needs.
-func (w *worker) overtake(now time.Time) *task {
-	for _, t := range w.tasks {
-		if w.running > 0 || w.wrote == 0 || t.copy == nil || t.overtaken {
-			continue
-		}
-		taken, afresh := now.Sub(t.copy.began).Seconds(), w.spent.Seconds()*float64(t.size)/float64(w.wrote)+1
-		if taken > afresh && taken*float64(t.size-t.copy.sent) > 2*afresh*float64(t.copy.sent) {
+		if t.copy == nil && (t.owner == w || t.owner == nil) {
 			return t
 		}
 	}
@@ -193,6 +162,7 @@ func (b *Board) Current(c *Copy) bool { return b.tasks[c.Piece].copy == c }
 // Sent notes that a copy has stored more bytes, or just that its node answers.
 func (b *Board) Sent(c *Copy, bytes int64) {
 	t := b.tasks[c.Piece]
+	t.owner.wrote += bytes
 	bytes = min(bytes, t.size-c.sent)
 	c.sent += bytes
 	t.owner.backlog -= bytes
@@ -200,10 +170,8 @@ func (b *Board) Sent(c *Copy, bytes int64) {
 }
 
 // Finish notes that a copy is complete.
-func (b *Board) Finish(c *Copy, now time.Time) {
+func (b *Board) Finish(c *Copy) {
 	t := b.tasks[c.Piece]
-	t.owner.spent += now.Sub(c.began)
-	t.owner.wrote += t.size
 	t.stop()
 	t.give(nil)
 	t.done = true

@@ -59,7 +59,7 @@ func simulate(t *testing.T, held []*Held, speed map[string]float64, fault func(*
 			}
 			b.Sent(c, int64(sent))
 			if left[c] -= sent; left[c] <= 0 {
-				b.Finish(c, now)
+				b.Finish(c)
 				finished[c.Piece] = true
 				delete(left, c)
 			}

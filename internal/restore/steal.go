@@ -12,12 +12,8 @@ import (
 	"github.com/longshore-db/longshore/internal/schedule"
 )
 
-const (
-	// stallTimeout is the least time for which a node may have work and make no progress before it is stalled.
-	stallTimeout = 5 * time.Second
-	// window is how many of a node's next replicas are considered for a move. It bounds the cost of a round.
-	window = 64
-)
+// stallTimeout is the least time for which a node may have work and make no progress before it is stalled.
+const stallTimeout = 5 * time.Second
 
 // Steal moves unfinished replicas to nodes that will finish them sooner, by the rule of package
 // schedule, within the balance bound and the zones.
@@ -81,11 +77,11 @@ func stalledNodes(v *health.View, job *pb.JobRecord) (stalled []string) {
 // head returns the start of a node's queue.
 func (s *stealing) head(node string) []schedule.Task {
 	v := s.View
-	tasks := make([]schedule.Task, 0, window)
+	tasks := make([]schedule.Task, 0, schedule.Window)
 	for order := range v.Status(node).Queue(s.job.Number) {
 		shard := v.Shard(order.Shard)
 		left := float64(v.Left(shard, replicaOf(shard, node)))
-		if tasks = append(tasks, schedule.Task{Order: order, Size: max(left, float64(shard.StoredBytes)), Left: left}); len(tasks) == window {
+		if tasks = append(tasks, schedule.Task{Order: order, Size: max(left, float64(shard.StoredBytes)), Left: left}); len(tasks) == schedule.Window {
 			break
 		}
 	}

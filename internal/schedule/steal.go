@@ -23,6 +23,9 @@ import (
 // it. A task that is due within that time counts as begun, and a move must gain at least as much.
 const Delay = 0.5
 
+// Window is how many of a worker's next tasks its Queue should hold. It bounds the cost of a round.
+const Window = 64
+
 // speedError is the share by which the measured speeds of equal workers may differ.
 const speedError = 0.1
 
