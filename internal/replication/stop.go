@@ -28,7 +28,6 @@ func (h *Host) StepAside(ctx context.Context) {
 	h.stopping.Store(true)
 	h.greet()
 	for again := true; again && ctx.Err() == nil; {
-		again = false
 		var handOvers errgroup.Group
 		handOvers.SetLimit(handOversAtOnce)
 		for _, g := range h.replicas() {
