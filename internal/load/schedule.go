@@ -188,7 +188,7 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 			continue
 		}
 		switch {
-		case second != nil && d.replica.order().CompareUrgency(second.replica.order()) > 0:
+		case second != nil && !d.replica.shard.MayPass(second.replica.shard):
 			return second
 		case (!ownFirst || d.nextAgain() >= 0 || d.replica.leads()) && !l.crowded(d):
 			return d

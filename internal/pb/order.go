@@ -28,10 +28,16 @@ func (a LoadOrder) Compare(b LoadOrder) int {
 	return cmp.Or(a.CompareUrgency(b), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Shard, b.Shard))
 }
 
-// CompareUrgency is Compare without the order of tables. Where it returns zero, a node may take the
-// two shards in either order if that is faster.
+// CompareUrgency is Compare without the order of tables.
 func (a LoadOrder) CompareUrgency(b LoadOrder) int {
 	return cmp.Or(cmp.Compare(b.Rank, a.Rank), cmp.Compare(a.Priority, b.Priority))
+}
+
+// MayPass reports whether a node may load s before a shard that comes earlier, if that is faster. It may
+// not pass a more urgent one, or a part of another group, whose tables have been promised a time.
+func (s *Shard) MayPass(earlier *Shard) bool {
+	otherGroup := earlier.Content.GetGroup() != nil && earlier.UnitID() != s.UnitID()
+	return !otherGroup && s.LoadOrder().CompareUrgency(earlier.LoadOrder()) == 0
 }
 
 // Wanted reports whether the operator has asked for the shard before the others, at any rank.

@@ -25,3 +25,24 @@ func TestLoadOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardPassesNoOtherGroup(t *testing.T) {
+	shard := func(table uint64, content *Content) *Shard {
+		span := keys.TableSpan(table)
+		return &Shard{Start: span.Start, End: span.End, Content: content}
+	}
+	group := &Content{Group: &GroupSpan{FirstTable: 1, Tables: 2}}
+	for name, c := range map[string]struct {
+		earlier, later *Shard
+		want           bool
+	}{
+		"another table": {shard(1, &Content{}), shard(2, &Content{}), true},
+		"its own group": {shard(1, group), shard(2, group), true},
+		"another group": {shard(1, group), shard(3, &Content{}), false},
+		"a higher rank": {shard(1, &Content{Rank: 1}), shard(2, &Content{}), false},
+	} {
+		if c.later.MayPass(c.earlier) != c.want {
+			t.Errorf("passing %s is allowed: %t", name, !c.want)
+		}
+	}
+}
