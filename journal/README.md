@@ -19,6 +19,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [A source for each file](file-sources.md)
 - [Keeping the disk's queue short](disk-queue.md)
 - [Proving damage, and checking a store before a restore](proving-damage.md)
+- [One rule for moving work](one-scheduling-rule.md)
 - [Nodes that only looked slow](false-slow-nodes.md)
 - [Nodes that go away and come back](absent-nodes.md)
 - [First tables, rate limits and jobs side by side](steering.md)
@@ -35,6 +36,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Repair at the speed of the links](repair-speed.md)
 - [Stopping a process without a failover](clean-stop.md)
 - [Making a refusal final](final-refusals.md)
+- [Jobs that said more than they knew](jobs-that-said-too-much.md)
 - [Old disks](old-disks.md)
 - [One absent machine](one-absent-machine.md)
 - [Simulating replication](replication-simulation.md)

@@ -3,7 +3,6 @@ package restore
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
@@ -25,24 +24,18 @@ const (
 // Nodes describes the usable nodes to the planner, with the room that they have for a request.
 func Nodes(v *health.View, r *api.RestoreRequest) []plan.Node {
 	usable := v.Usable()
-	position := map[string]int{}
-	for i, n := range usable {
-		position[n.Name] = i
-	}
 	nodes := make([]plan.Node, len(usable))
 	for i, n := range usable {
 		h := v.Holding(n.Name)
-		partners := map[int]bool{}
-		for id := range h.Shards {
-			for _, r := range v.Shard(id).Replicas {
-				if j, ok := position[r.Node]; ok && j != i {
-					partners[j] = true
-				}
+		var partners []int
+		for j, o := range usable {
+			if v.Partners(n.Name, o.Name) {
+				partners = append(partners, j)
 			}
 		}
 		nodes[i] = plan.Node{
 			Name: n.Name, Zone: n.Zone, Free: balance.Room(v, n.Name, space.ForJob(r.GetEmergency())),
-			Replicas: h.Replicas, Leaders: h.Leaders, Bytes: h.Bytes, Partners: slices.Sorted(maps.Keys(partners)),
+			Replicas: h.Replicas, Leaders: h.Leaders, Bytes: h.Bytes, Partners: partners,
 		}
 	}
 	return nodes
