@@ -38,6 +38,18 @@ complaints only start a test, and the test is repeated whenever the node asks to
 
 ## What failed
 
+- **The first version took slowness for breakage, and made overload worse.** Any dial over half a second started tests of the direct path, and a search
+  in which six members each made a handshake of their own. With 33 processes and the lab's proxies held to three cores of a busy machine, that fed on itself.
+  Now a slow dial is its own test, bytes that arrive from a member excuse it, members answer over connections that they already have, relays are tried one
+  at a time, a connection that still brings bytes is not closed with a silent one, and a node's testers get longer if the leader's own connection to it was slow.
+  The changes were made together, so their separate gains are not known. One run each of `even`, the first two side by side:
+
+  | | Restore | Failures to connect that were logged | Nodes wrongly refused |
+  |---|---|---|---|
+  | First version | 122 s | 1,889 | 3 |
+  | As built | 81 s | 1 | 0 |
+  | First release, a few minutes later, with its own scheduler and loader | 53 s | | |
+
 - net/http closes a TLS connection whose negotiated protocol it does not know, so connections reach it under another type.
 - `ClientConn.ResetConnectBackoff` races with gRPC's own start of a connection, and was removed. A new route waits for up to a second of back-off instead.
 - The check of the member first applied to every caller. `up` asks for a process's health at its listening address, behind the lab's proxies, and hung.

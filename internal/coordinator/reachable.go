@@ -26,6 +26,8 @@ import (
 const (
 	// testers is how many other nodes are asked whether a node can be reached.
 	testers = 6
+	// busyFactor is how many times as long as the leader's own connection to a node the testers' may take.
+	busyFactor = 8
 	// refusalMemory is how long after its last hello a refused node is still listed.
 	refusalMemory = 30 * time.Second
 )
@@ -99,6 +101,16 @@ func (l *leader) checkReachable(ctx context.Context, h *pb.Hello, known bool) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, reachPatience.After(refusals))
 	defer cancel()
+	if err := l.dialBack(ctx, h); err != nil || refusals == 0 {
+		return err
+	}
+	return l.checkAmongNodes(ctx, h)
+}
+
+// dialBack opens a connection to the address in h, and fails unless the sender of h answers in time.
+func (l *leader) dialBack(ctx context.Context, h *pb.Hello) error {
+	ctx, cancel := context.WithTimeout(ctx, reachPatience.Most)
+	defer cancel()
 	switch found, err := l.pool.Identify(ctx, h.Address); {
 	case err != nil:
 		return fmt.Errorf("%s cannot be reached at %s (%w); check its --advertise and --listen, and the firewall", h.Name, h.Address, err)
@@ -107,8 +119,6 @@ func (l *leader) checkReachable(ctx context.Context, h *pb.Hello, known bool) er
 	case found.Name != "" && found.Incarnation != h.Incarnation:
 		return fmt.Errorf("two processes claim to be %s at %s, and the one that does not answer there is refused; "+
 			"stop the copy, or give it its own --name, --advertise and an empty data folder", h.Name, h.Address)
-	case refusals > 0:
-		return l.checkAmongNodes(ctx, h)
 	}
 	return nil
 }
@@ -189,9 +199,14 @@ func chooseTesters(others []*pb.Hello, zone string) []*pb.Hello {
 
 // expelIfCutOff ends a session if its node cannot work with the others.
 func (l *leader) expelIfCutOff(s *session) {
-	ctx, cancel := context.WithTimeout(l.ctx, reachPatience.First)
-	defer cancel()
-	err := l.checkAmongNodes(ctx, s.hello)
+	// The time that our own connection takes shows how much to allow the others, on a node that is only busy.
+	began := time.Now()
+	err := l.dialBack(l.ctx, s.hello)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(l.ctx, reachPatience.First+busyFactor*time.Since(began))
+		defer cancel()
+		err = l.checkAmongNodes(ctx, s.hello)
+	}
 	defer l.rlock()()
 	if err != nil && l.ctx.Err() == nil && l.sessions[s.node] == s {
 		l.Log.Warn("a node is cut off from the others, and gets no work", "node", s.node, "cause", err)

@@ -155,7 +155,7 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 		}
 	}
 	welcome := &rpcpb.Welcome{
-		Name: s.self.Name, Address: s.self.Address, Coordinator: s.self.Coordinator, Incarnation: s.self.Incarnation, Padding: padding,
+		Name: s.self.Name, Address: s.self.Address, Coordinator: s.self.Coordinator, Incarnation: s.self.Incarnation, Padding: opening.Padding,
 	}
 	if refusal != nil {
 		welcome.Refusal = refusal.Error()

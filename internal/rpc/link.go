@@ -25,8 +25,12 @@ import (
 const (
 	// keepaliveTime is the least that gRPC allows. Watch notices a silent peer sooner.
 	keepaliveTime = 10 * time.Second
-	// slowDial is how long a connection may take before other routes are looked for beside it.
-	slowDial = 500 * time.Millisecond
+	// A dial puts its route in doubt after slowDial if nothing has come from the address meanwhile, and
+	// otherwise after stalledDial. A busy peer is slow to answer, and more handshakes would not help it.
+	slowDial    = 500 * time.Millisecond
+	stalledDial = 3 * time.Second
+	// provenFor is how long after one padded opening on a sound route others may do without.
+	provenFor = 5 * time.Second
 )
 
 // dialPatience bounds the making of a connection, name look-up included. A resolver takes 5 s to
@@ -40,6 +44,7 @@ type link struct {
 	addr    string
 	channel atomic.Pointer[grpc.ClientConn]
 	reads   atomic.Uint64 // rises whenever bytes arrive for gRPC
+	heard   atomic.Uint64 // likewise, for gRPC or HTTP
 	// Each is set while such a task runs, so that many callers cause one.
 	probing, checking atomic.Bool
 	reaching          singleflight.Group
@@ -48,6 +53,7 @@ type link struct {
 	conns    map[*trackedConn]struct{} // the open gRPC and HTTP connections
 	dials    int                       // calls of connect in progress
 	dialed   time.Time                 // when the last of them ended
+	proven   time.Time                 // when a padded opening last succeeded
 	timeouts int                       // how many in a row ran out of patience
 	route
 }
@@ -110,9 +116,16 @@ func (l *link) connect(ctx context.Context, use rpcpb.Opening_Use) (net.Conn, Me
 	l.mu.Unlock()
 	defer cancel()
 	defer context.AfterFunc(l.pool.ctx, cancel)()
-	slow := time.AfterFunc(slowDial, l.dialFailed)
+	heard := l.heard.Load()
+	slow := time.AfterFunc(slowDial, func() {
+		if l.heard.Load() == heard {
+			l.doubt(false)
+		}
+	})
+	stalled := time.AfterFunc(stalledDial, func() { l.doubt(true) })
 	result := l.race(ctx, use)
 	slow.Stop()
+	stalled.Stop()
 
 	l.mu.Lock()
 	l.dials, l.dialed = l.dials-1, time.Now()
@@ -123,7 +136,7 @@ func (l *link) connect(ctx context.Context, use rpcpb.Opening_Use) (net.Conn, Me
 	}
 	l.mu.Unlock()
 	if result.err != nil {
-		l.dialFailed()
+		l.doubt(true)
 		return nil, Member{}, result.err
 	}
 	l.works(result.via, result.member)
@@ -175,12 +188,18 @@ func (r dialResult) discard() {
 // dial opens one connection through the member at via, or directly if that is "".
 func (l *link) dial(ctx context.Context, via string, use rpcpb.Opening_Use) dialResult {
 	p, result := l.pool, dialResult{via: via}
+	opening := &rpcpb.Opening{Use: use}
+	l.mu.Lock()
+	if l.doubted || via != l.via || use == rpcpb.Opening_CHECK || time.Since(l.proven) > provenFor {
+		opening.Padding = padding
+	}
+	l.mu.Unlock()
 	raw, err := p.dialRaw(ctx, l.addr, via)
 	if err == nil {
 		if use != rpcpb.Opening_CHECK {
 			raw = l.track(raw, via, use)
 		}
-		result.conn, result.member, err = p.open(ctx, raw, &rpcpb.Opening{Use: use})
+		result.conn, result.member, err = p.open(ctx, raw, opening)
 	}
 	// An operator's tools may fetch a process's health or profiles at any address that it listens on.
 	if err == nil && (use != rpcpb.Opening_HTTP || p.folder.Role == trust.Node) {
@@ -191,7 +210,7 @@ func (l *link) dial(ctx context.Context, via string, use rpcpb.Opening_Use) dial
 	if err != nil {
 		result.err = p.explain(err)
 	} else if tracked, ok := raw.(*trackedConn); ok {
-		l.opened(tracked)
+		l.opened(tracked, opening.Padding != nil)
 	}
 	return result
 }
@@ -199,18 +218,22 @@ func (l *link) dial(ctx context.Context, via string, use rpcpb.Opening_Use) dial
 // A trackedConn lies under TLS, so that the link sees every byte arrive and can close it at once.
 type trackedConn struct {
 	net.Conn
-	link *link
-	via  string
-	grpc bool
+	link  *link
+	via   string
+	grpc  bool
+	heard atomic.Bool // bytes have arrived since gRPC last went silent
 }
 
 func (l *link) track(raw net.Conn, via string, use rpcpb.Opening_Use) *trackedConn {
 	return &trackedConn{Conn: raw, link: l, via: via, grpc: use == rpcpb.Opening_GRPC}
 }
 
-func (l *link) opened(c *trackedConn) {
+func (l *link) opened(c *trackedConn, padded bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if padded {
+		l.proven = time.Now()
+	}
 	l.conns[c] = struct{}{}
 	if l.pool.ctx.Err() != nil {
 		l.closeLocked(c)
@@ -219,8 +242,11 @@ func (l *link) opened(c *trackedConn) {
 
 func (c *trackedConn) Read(buffer []byte) (int, error) {
 	n, err := c.Conn.Read(buffer)
-	if n > 0 && c.grpc {
-		c.link.reads.Add(1)
+	if n > 0 {
+		c.heard.Store(true)
+		if c.link.heard.Add(1); c.grpc {
+			c.link.reads.Add(1)
+		}
 	}
 	return n, err
 }

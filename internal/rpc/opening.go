@@ -15,7 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/rpc/rpcpb"
 )
 
-// padding is longer than a jumbo frame. Both messages of the opening exchange carry it, so that a
+// padding is longer than a jumbo frame. An Opening carries it and the Welcome returns it, so that a
 // path that loses only full-size packets fails when a connection is made and not when it is used.
 var padding = make([]byte, 9<<10)
 
@@ -49,7 +49,6 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if err := conn.HandshakeContext(ctx); err != nil || conn.ConnectionState().NegotiatedProtocol != protocolOpening {
 		return conn, Member{}, err
 	}
-	opening.Padding = padding
 	welcome := new(rpcpb.Welcome)
 	// A server that rejects our certificate closes while we write, and its reason is still there to read.
 	sent := writeMessage(conn, opening)

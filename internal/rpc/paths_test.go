@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -162,4 +163,24 @@ func TestADialOutlastsAResolversFailover(t *testing.T) {
 	if _, err := api.NewKVClient(pool.Conn(addr)).Get(patience(t), &api.GetRequest{}); err != nil {
 		t.Errorf("after %d dials: %v", dials.Load(), err)
 	}
+}
+
+// An overloaded machine is slow to finish handshakes, and more of them would make it slower.
+func TestASlowDialCausesNoFurtherHandshakes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int32
+		pool := newPool(t, trusttest.Folders(t).Client, func(ctx context.Context, _, addr string) (net.Conn, error) {
+			if addr == memberA {
+				dials.Add(1)
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2900*time.Millisecond)
+		defer cancel()
+		if _, err := pool.Identify(ctx, memberA); err == nil || dials.Load() != 1 {
+			t.Errorf("%d dials ended with %v", dials.Load(), err)
+		}
+	})
 }

@@ -26,10 +26,7 @@ const nodesAsked = 6
 // gives the direct path a head start.
 func (l *link) searchRelays(ctx context.Context) {
 	for searches := 0; parallel.Sleep(ctx, searchPauses.After(searches)); {
-		l.mu.Lock()
-		doubted := l.doubted
-		l.mu.Unlock()
-		if !doubted {
+		if !l.inDoubt() {
 			searches = 0
 		} else if candidates := l.pool.relayCandidates(l); len(candidates) > 0 {
 			go l.search(ctx, candidates, checkPatience.After(searches))
@@ -43,19 +40,44 @@ func (l *link) searchRelays(ctx context.Context) {
 func (l *link) search(ctx context.Context, candidates []string, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	willing := make(chan string, len(candidates))
 	for _, via := range candidates {
 		go func() {
-			if l.pool.Reach(ctx, via, l.addr) != nil {
+			if l.pool.Reach(ctx, via, l.addr) == nil {
+				willing <- via
+			}
+		}()
+	}
+	for {
+		select {
+		case via := <-willing:
+			if !l.inDoubt() {
 				return
 			}
 			result := l.dial(ctx, via, rpcpb.Opening_CHECK)
 			if result.discard(); result.err == nil {
 				l.works(via, result.member)
-				cancel()
+				return
 			}
-		}()
+		case <-ctx.Done():
+			return
+		}
 	}
-	<-ctx.Done()
+}
+
+// inDoubt reports whether no route is known to work.
+func (l *link) inDoubt() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.inDoubtLocked()
+}
+
+// inDoubtLocked first ends a doubt if the silent connection has been heard again.
+func (l *link) inDoubtLocked() bool {
+	if l.silent != nil && l.reads.Load() != l.silentReads {
+		l.doubted, l.silent = false, nil
+	}
+	return l.doubted
 }
 
 // relayCandidates returns some members that this process reaches directly, at random so that relaying
@@ -117,7 +139,7 @@ func (s paths) Reach(ctx context.Context, request *rpcpb.ReachRequest) (*rpcpb.R
 	}
 	l := s.pool.link(request.Address)
 	select {
-	case result := <-l.reaching.DoChan("", func() (any, error) { return nil, l.checkDirect(s.pool.ctx, dialPatience.First) }):
+	case result := <-l.reaching.DoChan("", func() (any, error) { return nil, l.reachDirectly() }):
 		if result.Err != nil {
 			return nil, status.Error(codes.FailedPrecondition, result.Err.Error())
 		}
@@ -125,6 +147,22 @@ func (s paths) Reach(ctx context.Context, request *rpcpb.ReachRequest) (*rpcpb.R
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
+}
+
+// reachDirectly tests the direct path, over the gRPC connection if there is one, which spares both ends a handshake.
+func (l *link) reachDirectly() error {
+	l.mu.Lock()
+	open := !l.inDoubtLocked() && l.via == "" && slices.ContainsFunc(l.openLocked(), func(c *trackedConn) bool { return c.grpc && c.via == "" })
+	l.mu.Unlock()
+	if !open {
+		return l.checkDirect(l.pool.ctx, dialPatience.First)
+	}
+	ctx, cancel := l.watch(l.pool.ctx, false)
+	defer cancel()
+	if _, err := rpcpb.NewPathsClient(l).Echo(ctx, &rpcpb.Padding{}); err != nil {
+		return errNoAnswer
+	}
+	return nil
 }
 
 func (paths) Echo(_ context.Context, request *rpcpb.Padding) (*rpcpb.Padding, error) {

@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	// checkPauses spaces the tests of a direct path while no route works.
+	// checkPauses spaces the tests of a direct path that fail at once.
 	checkPauses = parallel.Patience{First: 500 * time.Millisecond, Most: 2 * time.Second}
 	// checkPatience bounds each test.
 	checkPatience = parallel.Patience{First: 3 * time.Second, Most: dialPatience.Most}
@@ -64,11 +64,13 @@ func (l *link) routes() ([]string, <-chan struct{}) {
 	return []string{l.via}, l.found
 }
 
-func (l *link) dialFailed() {
+// doubt notes that a dial is slow or has failed. Unless testNow is set, that dial is still the
+// direct path's test, and only relays are looked for.
+func (l *link) doubt(testNow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.doubted = true
-	l.startRepairLocked()
+	l.startRepairLocked(testNow)
 }
 
 // fellSilent notes that nothing has arrived for gRPC since the count of reads was as given.
@@ -76,15 +78,21 @@ func (l *link) fellSilent(reads uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.reads.Load() == reads && len(l.conns) > 0 {
-		l.doubted, l.silent, l.silentReads = true, l.openLocked(), reads
-		l.startRepairLocked()
+		if l.silent == nil || l.silentReads != reads {
+			l.silent, l.silentReads = l.openLocked(), reads
+			for _, c := range l.silent {
+				c.heard.Store(false)
+			}
+		}
+		l.doubted = true
+		l.startRepairLocked(true)
 	}
 }
 
-func (l *link) startRepairLocked() {
+func (l *link) startRepairLocked(testNow bool) {
 	if !l.repairing && l.pool.ctx.Err() == nil {
 		l.repairing = true
-		go l.repair()
+		go l.repair(testNow)
 	}
 }
 
@@ -98,7 +106,7 @@ func (l *link) works(via string, member Member) {
 	}
 	if l.doubted || via == "" && l.via != "" {
 		if l.reads.Load() == l.silentReads {
-			l.closeLocked(l.silent...)
+			l.closeLocked(slices.DeleteFunc(l.silent, func(c *trackedConn) bool { return c.heard.Load() })...)
 		}
 		if via == "" {
 			l.drainRelayedLocked()
@@ -110,7 +118,7 @@ func (l *link) works(via string, member Member) {
 		l.publishLocked()
 	}
 	if l.via != "" {
-		l.startRepairLocked()
+		l.startRepairLocked(true)
 	}
 }
 
@@ -138,7 +146,7 @@ func (l *link) drainRelayedLocked() {
 }
 
 // repair tests the direct path over and over, and looks for a relay while no route works.
-func (l *link) repair() {
+func (l *link) repair(testNow bool) {
 	ctx, cancel := context.WithCancel(l.pool.ctx)
 	defer cancel()
 	go l.searchRelays(ctx)
@@ -147,15 +155,24 @@ func (l *link) repair() {
 		if !needed {
 			return
 		}
-		// Tests overlap. Most are short, so that a path is found soon after it heals, and every
-		// second, fourth or eighth lasts that much longer, so that a slow one is found too.
-		go func() { _ = l.checkDirect(ctx, checkPatience.After(bits.TrailingZeros(uint(try)))) }()
-		pause := checkPauses.After(try - 1)
+		failed := make(chan struct{})
+		if try > 1 || testNow {
+			// Most tests are short, so that a path is found soon after it heals. Every second, fourth or
+			// eighth lasts that much longer and overlaps the next, so that a slow path is found too.
+			go func() {
+				if l.checkDirect(ctx, checkPatience.After(bits.TrailingZeros(uint(try)))) != nil {
+					parallel.Sleep(ctx, checkPauses.After(try-1))
+					close(failed)
+				}
+			}()
+		}
+		next, early := checkPatience.First, failed
 		if relayed {
-			pause = recheckRelayed
+			next, early = recheckRelayed, nil
 		}
 		select {
-		case <-time.After(pause):
+		case <-time.After(next):
+		case <-early:
 		case <-found:
 		case <-ctx.Done():
 		}
@@ -166,11 +183,8 @@ func (l *link) repair() {
 func (l *link) needsRepair() (relayed bool, found <-chan struct{}, needed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.silent != nil && l.reads.Load() != l.silentReads {
-		l.doubted, l.silent = false, nil
-	}
 	wanted := len(l.conns) > 0 || l.dials > 0 || time.Since(l.dialed) < lingerAfterDial
-	if l.repairing = wanted && (l.doubted || l.via != "") && l.pool.ctx.Err() == nil; !l.repairing {
+	if l.repairing = wanted && (l.inDoubtLocked() || l.via != "") && l.pool.ctx.Err() == nil; !l.repairing {
 		l.cause = nil
 		l.publishLocked()
 	}
@@ -180,7 +194,7 @@ func (l *link) needsRepair() (relayed bool, found <-chan struct{}, needed bool) 
 // checkDirect tests the direct path with a new connection, and notes the outcome.
 func (l *link) checkDirect(ctx context.Context, patience time.Duration) error {
 	l.mu.Lock()
-	changes := l.changes
+	changes, heard := l.changes, l.heard.Load()
 	l.mu.Unlock()
 	limited, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -192,7 +206,9 @@ func (l *link) checkDirect(ctx context.Context, patience time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// A test that began before a relay was found may have failed only because the member was still down.
-	if ctx.Err() == nil && l.repairing && l.changes == changes {
+	// One that ran out of time while bytes were arriving directly shows only that the member is busy.
+	busy := limited.Err() != nil && l.via == "" && l.heard.Load() != heard
+	if ctx.Err() == nil && l.repairing && l.changes == changes && !busy {
 		l.cause = result.err
 		l.publishLocked()
 	}
