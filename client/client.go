@@ -67,7 +67,7 @@ func Open(dir string, opts ...Option) (*Client, error) {
 	}
 	pool := rpc.NewPool(folder, o.dial)
 	leader := api.NewDirectoryClient(rpc.NewLeader(pool, folder.Coordinators))
-	nodes := directory.NewRemote(pool, leader)
+	nodes := directory.NewRemote(pool, folder, o.dial)
 	c := &Client{
 		pool:    pool,
 		router:  route.New(pool, directory.NewLocator(leader, nodes.Hidden)),

@@ -10,22 +10,24 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/trust"
 )
 
 // A Remote is a client's way to a node that answers questions about tables. It stays with one node
 // for as long as that answers. It is safe for concurrent use.
 type Remote struct {
 	pool   *rpc.Pool
-	leader api.DirectoryClient
+	folder *trust.Folder
+	dial   rpc.DialFunc
 	asking chan struct{} // holds a token while the leader is asked for nodes
 
 	mu        sync.Mutex
 	addresses []string // the first is in use
 }
 
-// NewRemote returns a remote that asks leader which nodes to use.
-func NewRemote(pool *rpc.Pool, leader api.DirectoryClient) *Remote {
-	return &Remote{pool: pool, leader: leader, asking: make(chan struct{}, 1)}
+// NewRemote returns a remote that reaches nodes through pool, which was made from folder and dial.
+func NewRemote(pool *rpc.Pool, folder *trust.Folder, dial rpc.DialFunc) *Remote {
+	return &Remote{pool: pool, folder: folder, dial: dial, asking: make(chan struct{}, 1)}
 }
 
 // Open returns a node, and a context for one call to it that ends if the node falls silent. The
@@ -65,7 +67,10 @@ func (r *Remote) address(ctx context.Context) (string, error) {
 	if address := r.current(nil); address != "" {
 		return address, nil
 	}
-	servers, err := r.leader.ListServers(ctx, &api.ListServersRequest{})
+	// The connections are closed at once, so that a client that only waits keeps none to a coordinator.
+	brief := rpc.NewPool(r.folder, r.dial)
+	defer brief.Close()
+	servers, err := api.NewDirectoryClient(rpc.NewLeader(brief, r.folder.Coordinators)).ListServers(ctx, &api.ListServersRequest{})
 	if err != nil {
 		return "", err
 	}
