@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/local"
@@ -69,4 +70,17 @@ func (o *operator) serveWithout(s sample, absent string) {
 func (o *operator) witnessed(cluster *local.Cluster, p local.Process) error {
 	log, err := os.ReadFile(cluster.LogFile(p.Name))
 	return unless(bytes.Contains(log, []byte("choosing new witnesses")), "%s has no witnesses (%v)", p.Name, err)
+}
+
+// Three nodes are too few to witness each other's disks, so a restarted one must hear from both others.
+func TestStatusNamesAShardThatMustWait(t *testing.T) {
+	o := newOperator(t)
+	o.restored(3, small)
+	o.kill("node-1", "node-2")
+	o.must(o.processes().Start("node-2"))
+	o.eventually(func() error {
+		status := o.start("status")
+		status.status()
+		return unless(strings.Contains(status.String(), "node-2 waits for node-1"), "%v", status)
+	})
 }
