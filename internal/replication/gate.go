@@ -11,7 +11,8 @@ import (
 )
 
 // gatePatience is how many beats a decision waits for the last member before it turns to the witnesses.
-const gatePatience = 0.02
+// That costs a dozen syncs, so a follower whose sync is merely slow must not set it off.
+const gatePatience = 0.1
 
 // A gate holds votes and acknowledgements back from the Raft node until the decision that they
 // would make survives any one old disk. To the library that looks like a slow network.
