@@ -28,10 +28,11 @@ func Steal(r *balance.Round) {
 // stealing is one round's moves for one job.
 type stealing struct {
 	*balance.Round
-	job     *pb.JobRecord
-	workers []*schedule.Worker
-	targets map[string]*balance.Target
-	stalled []string
+	job       *pb.JobRecord
+	workers   []*schedule.Worker
+	targets   map[string]*balance.Target
+	stalled   []string
+	meanBytes float64 // of a node
 }
 
 func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
@@ -43,6 +44,7 @@ func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 	usual, _ := v.Speeds(job.Number, schedule.Memory)
 	rate, _ := v.Flow(job.Number).Rate(schedule.Recent)
 	for _, t := range r.Targets {
+		s.meanBytes += float64(t.Bytes) / float64(len(r.Targets))
 		status := v.Status(t.Name)
 		w := &schedule.Worker{
 			Name: t.Name, Speed: recent[t.Name], Usual: usual[t.Name], Backlog: float64(status.Left[job.Number]), Stalled: slices.Contains(s.stalled, t.Name),
@@ -135,7 +137,8 @@ func (s *stealing) allowed(m schedule.Move) bool {
 func (s *stealing) worthwhile(m schedule.Move, shard *pb.Shard, replica *pb.Replica) bool {
 	// A node that waits for the store or its peers is not slow, and a taker would most likely wait too.
 	if waits(s.View.Status(m.From.Name).Jobs[s.job.Number].GetLimit()) {
-		return m.To.Idle() && m.Task.Left == m.Task.Size && !s.AtMinimum(s.targets[m.From.Name])
+		even := !s.AtMinimum(s.targets[m.From.Name]) && float64(s.targets[m.To.Name].Bytes+shard.StoredBytes) <= balance.MaxSkew*s.meanBytes
+		return m.To.Idle() && m.Task.Left == m.Task.Size && even
 	}
 	// A move to a busy node only makes a table ready sooner. That is not worth a new pair of partners,
 	// which would exchange heartbeats for good.

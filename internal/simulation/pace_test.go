@@ -96,7 +96,7 @@ func TestAnUnfairStoreNamesNobody(t *testing.T) {
 			}
 			return job.State != pb.JobRecord_RUNNING
 		})
-		if want := map[bool][]string{true: {"node-2"}}[slow]; !slices.Equal(job.ExemptNodes, want) || !slow && job.Outcome.Balance.ReplicaSkew > balance.MaxSkew {
+		if want := map[bool][]string{true: {"node-2"}}[slow]; !slices.Equal(job.ExemptNodes, want) || !slow && job.Outcome.Balance.ByteSkew > balance.MaxSkew {
 			t.Errorf("slow=%v: named %v, and ended at %v", slow, job.ExemptNodes, job.Outcome.Balance)
 		}
 	}

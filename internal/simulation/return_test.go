@@ -167,3 +167,33 @@ func TestAShardWhoseOnlyCopyIsAwayIsNotLost(t *testing.T) {
 		break
 	}
 }
+
+// A node restarts within seconds, and nodes that fall silent together point at the leader or the network.
+func TestBriefAbsencesAtAJobsEndMoveNothing(t *testing.T) {
+	t.Parallel()
+	for absent, steps := range map[int]int{1: 5, 16: 8} {
+		w := newWorld(t, 9, 48, 1)
+		job := w.submit("a", slices.Repeat([]int64{20 << 20}, 16))
+		w.until("its last second", func() bool { return w.view.Flow(job.Number).Left < 48*2*w.nodes["node-1"].speed })
+		for _, name := range w.names[:absent] {
+			w.stop(w.nodes[name])
+		}
+		if w.steps(steps); job.Moved > 0 {
+			t.Errorf("with %d nodes away for %d steps, %d replicas moved", absent, steps, job.Moved)
+		}
+	}
+}
+
+func TestADeadNodeKeepsNoTableOfAVeryLongJobHidden(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10, 12, 3)
+	for _, n := range w.nodes {
+		n.speed = 64 << 10
+	}
+	w.submit("a", slices.Repeat([]int64{32 << 20}, 12)) // about 13 minutes
+	w.steps(20)
+	w.stop(w.nodes["node-1"])
+	if w.steps(70); w.view.Status("node-1").Backlog() > 0 {
+		t.Errorf("after 35 s it still has %d bytes to load", w.view.Status("node-1").Backlog())
+	}
+}
