@@ -24,9 +24,10 @@ type download struct {
 	// cold says that this node is not expected to read the pack back, or to send it to peers.
 	cold atomic.Bool
 
-	// The store is asked for files in order, from the one at origin round to the one before it. None of the
-	// first cursor of them is left for the store.
-	origin, cursor int
+	// The store is asked for files in order, from the last if backward is set. None of the first cursor of them
+	// is left for the store.
+	backward bool
+	cursor   int
 
 	again    []piece // failed, and ready to be requested again
 	left     int     // files that are neither checked nor damaged
@@ -172,7 +173,16 @@ func (d *download) inherit(old *download) bool {
 }
 
 // current returns the file at the cursor.
-func (d *download) current() *file { return &d.files[(d.origin+d.cursor)%len(d.files)] }
+func (d *download) current() *file { return d.ahead(0) }
+
+// ahead returns the file n places past the cursor, or else the last one.
+func (d *download) ahead(n int) *file {
+	i := min(d.cursor+n, len(d.files)-1)
+	if d.backward {
+		i = len(d.files) - 1 - i
+	}
+	return &d.files[i]
+}
 
 // nextAgain returns the position of the first failed piece that is for the store, or -1.
 func (d *download) nextAgain() int {
@@ -195,10 +205,10 @@ func (d *download) resumes() bool { return d.nextAgain() >= 0 || d.current().nex
 // opensPart reports whether the next piece, of a download that wants one, is the first in its part of the pack.
 func (d *download) opensPart() bool { return !d.resumes() && d.current().beginsPart }
 
-// startAt has the store read from the file at a position on.
-func (d *download) startAt(origin int) {
-	if d.origin != origin {
-		d.origin, d.cursor = origin, 0
+// turn sets the direction in which files are read from the store.
+func (d *download) turn(backward bool) {
+	if d.backward != backward {
+		d.backward, d.cursor = backward, 0
 	}
 }
 

@@ -86,7 +86,10 @@ func (l *Loader) steerPeers(j *job, now time.Time) {
 	watched := min(len(j.pressing()), sharedShards)
 	for i, d := range j.fetching {
 		wanted := shares && i < watched && !d.pack.troubled.Load()
-		for _, p := range slices.Clone(d.peers) {
+		if !wanted && len(d.peers) == 0 {
+			continue
+		}
+		for _, p := range slices.Backward(d.peers) { // forget moves only those after p
 			member := slices.ContainsFunc(d.replica.shard.Replicas, func(r *pb.Replica) bool { return r.Node == p.node })
 			// A peer that ended without all the files may have started again since.
 			stale := !p.ended.IsZero() && p.checked < len(d.files) && now.Sub(p.ended) > l.grace
@@ -143,6 +146,38 @@ func (l *Loader) mayReadForOthers(d *download, now time.Time) bool {
 	}
 	// A rate limit is divided among the nodes by the shards that they lead.
 	return d.job.order.Source == api.Source_SOURCE_AUTO && d.job.order.RateLimit == 0
+}
+
+// joinReading has a follower take up one end of a shard, and reports whether it has a file to read there.
+//
+// Events take up to gatherTime, so replicas that read neighbouring files would read many twice. The leader
+// reads from the front, and one follower from the back, stopping short of the leader. The other
+// follower reads only in the place of one of those.
+func (d *download) joinReading() bool {
+	shard := d.replica.shard
+	var leader, follower *peer
+	for _, p := range d.peers {
+		switch {
+		case d.readers&p.bit == 0:
+		case p.node == shard.Member(shard.Leader).GetNode():
+			leader = p
+		case d.files[len(d.files)-1].readBy&p.bit != 0:
+			follower = p
+		}
+	}
+	first := d.replica.position() == 1
+	if leader == nil {
+		d.turn(first && len(d.peers) > 0)
+		return d.wants()
+	}
+	if follower != nil && !(first && d.backward) {
+		return false
+	}
+	if d.turn(true); !d.wants() {
+		return false
+	}
+	unannounced := leader.speed * 3 * gatherTime.Seconds() / float64(d.size) * float64(len(d.files))
+	return d.resumes() || d.ahead(int(unannounced)).readBy&leader.bit == 0
 }
 
 // awaitsPeers reports whether a peer may be about to say that it has some of d's files.

@@ -190,7 +190,7 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 		switch {
 		case second != nil && !d.replica.shard.MayPass(second.replica.shard):
 			return second
-		case (!ownFirst || d.nextAgain() >= 0 || d.replica.leads()) && !l.crowded(d):
+		case (!ownFirst || d.started || d.replica.leads()) && !l.crowded(d):
 			return d
 		case second == nil:
 			second = d
@@ -209,11 +209,8 @@ func (l *Loader) nextShared(j *job, now time.Time) (other *download) {
 		if d.replica.leads() || d.resumes() {
 			return d
 		}
-		if other == nil && l.mayReadForOthers(d, now) {
-			// The replicas start at different files, so that two seldom begin one at the same moment.
-			if d.startAt(len(d.files) * d.replica.position() / len(d.replica.shard.Replicas)); d.wants() {
-				other = d
-			}
+		if other == nil && l.mayReadForOthers(d, now) && d.joinReading() {
+			other = d
 		}
 	}
 	return other

@@ -35,7 +35,7 @@ const (
 
 	// A watch gets a status at least every statusEvery, and events at most every gatherTime.
 	statusEvery = 500 * time.Millisecond
-	gatherTime  = 10 * time.Millisecond
+	gatherTime  = 50 * time.Millisecond
 )
 
 // An event is a kind and a 30-bit number, and travels as four bytes.

@@ -57,7 +57,7 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 		}
 		s := l.tickJob(j, dt)
 		store, peers = store+s.Store, peers+s.Peers
-		linkLimits = linkLimits || l.limitOf(j, s) == pb.JobReport_LINK && s.Hungry || l.Link.Yielded() > 0
+		linkLimits = linkLimits || j.limit() == pb.JobReport_LINK && s.Hungry || l.Link.Yielded() > 0
 		l.judgeSources(j, now)
 		for _, d := range j.fetching {
 			if report && d.fetched.Load() != d.replica.reported {
