@@ -83,6 +83,26 @@ func checkP5(t rapid.TB, nodes []Node) {
 	}
 }
 
+// checkEven checks what plans keep to where zones are even: counts within 1.02 of the mean, or the mean rounded up.
+func checkEven(t rapid.TB, nodes []Node) {
+	t.Helper()
+	for name, of := range map[string]func(Node) int{"replicas": replicasOf, "leaders": leadersOf} {
+		if _, most, mean := spread(nodes, of); float64(most) > 1.02*mean && float64(most-1) >= mean {
+			t.Fatalf("a node has %d %s against a mean of %.2f", most, name, mean)
+		}
+	}
+}
+
+func TestLargeJobsKeepTheTotalsEven(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := evenZones(3*rapid.IntRange(1, 15).Draw(t, "perZone"), rapid.SampledFrom([]int{1, 3}).Draw(t, "zones"))
+		for range 2 {
+			place(t, equalShards(rapid.IntRange(11*len(nodes), 15*len(nodes)).Draw(t, "shards")), nodes)
+			checkEven(t, nodes)
+		}
+	})
+}
+
 func TestFreshClusterGetsExactCounts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		zones := rapid.SampledFrom([]int{1, 3, 4, 5}).Draw(t, "zones")
@@ -170,7 +190,9 @@ func TestHeavyTailedBackupIsBalanced(t *testing.T) {
 	for seed := range uint64(3) {
 		for _, n := range []int{3, 12, 30, 150} {
 			shards := heavyTailed(seed, 2000, 40_000, 6e9).split(Options{Nodes: n}).Shards
-			p := place(t, shards, evenZones(n, 3))
+			nodes := evenZones(n, 3)
+			p := place(t, shards, nodes)
+			checkEven(t, nodes)
 			if p.ByteSkew > 1.01 || p.LeaderByteSkew > 1.03 || p.FileSkew > 1.1 {
 				t.Errorf("seed %d, %d nodes: skews of bytes %.3f, leaders' bytes %.3f, files %.3f", seed, n, p.ByteSkew, p.LeaderByteSkew, p.FileSkew)
 			}
