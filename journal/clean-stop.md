@@ -30,6 +30,10 @@ average of 60 to 85 on 32 cores, alternately:
 We took the two failures for a gap in the handover, wrongly. A merge had happened to run: writes to the frozen shard were put in its log to be refused there, and the
 replica was removed before it applied them. They are now refused before they are logged.
 
+After that, no put failed in 28 runs on the shared disk, or in 24 with the data in memory. On disk the longest put of a run was 34 to 137 ms in 25 runs, and 0.9, 0.9 and 1.7 s in the
+other three. In memory it was 35 to 117 ms in 23 runs and 209 ms in one, at a load average near 100. We traced two further stalls: both held up every writer at once, at moments when no node was
+stopping or starting, so we put them down to the shared disk. That is an inference; this was not measured on quiet machines.
+
 ## Maintenance
 
 `node maintain` stores an end time in the catalog, so it outlasts restarts and a change of coordinator. Until then the node is waited for as a zone is.

@@ -39,3 +39,19 @@ now skips such nodes. In the simulation, a receiver at a quarter of the speed le
 A node also refused a fifth incoming snapshot although it could be ordered eight, and the sender then slept and captured again. Both limits are now eight.
 
 Only leaders send. They are spread over all of the lost node's partners, which with three zones are twice as many as the receivers, so letting followers send too was not built.
+
+## Results
+
+`lab bench repair` and `lab bench disk/busy/repair` ran side by side on a quiet 32-core machine, alternately before and after files were sent as they are and the slots were raised to eight.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| `repair`, over the floor | 1.47, 1.82, 1.24 | 1.09, 1.13, 1.22 | 1.25 |
+| `disk/busy/repair`, over the floor | 1.83, 1.59, 1.71 | 1.74, 1.78, 1.73 | None |
+| Its clients' p99, in ms | 133, 137, 132 | 79, 148, 139 | 40 over idle |
+| The same when idle | 76, 30, 33 | 28, 33, 28 | |
+
+The first release had a p99 of 2.8 s there; the gain is the node's disk budget, not this change. The goal for it is missed, and the cause was not found. A sender's eight streams
+each read before they pay the budget, so bounding those reads is the next thing to try. That row's floor counts only writes, while one budget covers each node's reads and writes.
+
+`repair` has links of 5 MB/s, at which the first release took 1.05 when run alone, so it says little about fast links. The run on real machines that showed 3.7 has not been repeated.
