@@ -48,6 +48,7 @@ type job struct {
 	served   int64
 	failures streak
 	lastSent time.Time
+	stranded bool          // it was cut off from the store at the last tick
 	silence  time.Duration // spent waiting for the store since its last byte
 
 	throttle                 pace.Throttle
@@ -174,17 +175,28 @@ func (j *job) outageUntil() time.Time {
 	return j.lastSent.Add(outageGap)
 }
 
+// cutOff returns why the store has served this node nothing for troubleAfter, or nil. Throttling does not count.
+func (j *job) cutOff(now time.Time) error {
+	switch {
+	case j.failures.lasts(now) && !errors.Is(j.failures.last, objstore.ErrThrottled) && !errors.Is(j.failures.last, errStalled):
+		return j.failures.last
+	case j.silence >= troubleAfter:
+		return errStalled
+	}
+	return nil
+}
+
 // storeError says why the node cannot read the store, if peers make up for that.
 func (j *job) storeError(now time.Time) string {
-	if len(j.fetching) > 0 && j.failures.lasts(now) && j.fetching[0].supplied() && !errors.Is(j.failures.last, objstore.ErrThrottled) {
-		return strings.ToValidUTF8(j.failures.last.Error(), "?")
+	if err := j.cutOff(now); err != nil && len(j.fetching) > 0 && j.fetching[0].supplied() {
+		return strings.ToValidUTF8(err.Error(), "?")
 	}
 	return ""
 }
 
-// failing reports whether the store has stopped serving this node.
+// failing reports whether the store has stopped serving this node, or seems about to.
 func (j *job) failing(now time.Time) bool {
-	return j.failures.count >= outageFailures || j.failures.lasts(now)
+	return j.failures.count >= outageFailures || j.cutOff(now) != nil
 }
 
 // trouble says what has been stopping the job's work, if anything has.

@@ -27,7 +27,7 @@ func TestANodeThatCannotReadTheStoreCopiesEvenTheShardsThatItLeads(t *testing.T)
 		"refused":     func(context.Context) error { return objstore.ErrDenied },
 		"unreachable": func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
 	} {
-		for _, source := range []api.Source{api.Source_SOURCE_AUTO, api.Source_SOURCE_PEERS} {
+		for _, source := range []api.Source{api.Source_SOURCE_AUTO, api.Source_SOURCE_PEERS, api.Source_SOURCE_STORE} {
 			t.Run(name+" "+source.String(), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t)

@@ -126,6 +126,9 @@ func (j *job) tokens() int { return int(j.order.GetPolicy().GetFixedTokens()) }
 func (j *job) mode() pace.Mode {
 	switch j.order.Source {
 	case api.Source_SOURCE_STORE:
+		if j.stranded { // it would otherwise hold up the whole job
+			return pace.Shared
+		}
 		return pace.Direct
 	case api.Source_SOURCE_PEERS:
 		return pace.Shared

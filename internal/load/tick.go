@@ -107,6 +107,7 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	} else if asking {
 		j.silence += min(dt, l.window.NextTick()) // a late tick is this node's doing
 	}
+	j.stranded = j.cutOff(time.Now()) != nil && j.tokens() == 0
 	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
 		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
 	}

@@ -73,7 +73,7 @@ var plants = []struct {
 		"engine/pack.go", "range p.parts[1:] {", "range p.parts[:0] {",
 	}}, []string{"power cut"}, []string{"P1", "P7", "progress"}},
 	{"large: a direct write in the wrong place", []edit{{
-		"engine/pack.go", "writeDirect(b, at)", "writeDirect(b, at&^(4<<20))",
+		"engine/pack.go", "writeDirect(chunk, at+int64(n))", "writeDirect(chunk, (at+int64(n))&^(4<<20))",
 	}}, nil, []string{"P1", "progress"}},
 }
 
