@@ -170,7 +170,7 @@ func (d *download) joinReading() bool {
 		d.turn(first && len(d.peers) > 0)
 		return d.wants()
 	}
-	if follower != nil && !(first && d.backward) {
+	if follower != nil && (!first || !d.backward) {
 		return false
 	}
 	if d.turn(true); !d.wants() {

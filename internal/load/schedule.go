@@ -206,7 +206,8 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 func (l *Loader) nextShared(j *job, now time.Time) (other *download) {
 	for i, d := range j.pressing() {
 		// Under a rate limit, a node that waited for its peers would waste its part.
-		if i >= sharedShards && !(d.replica.leads() && j.order.RateLimit > 0) || !d.wants() || !l.mayStart(d) || l.awaitsPeers(d, now) {
+		inReach := i < sharedShards || d.replica.leads() && j.order.RateLimit > 0
+		if !inReach || !d.wants() || !l.mayStart(d) || l.awaitsPeers(d, now) {
 			continue
 		}
 		if d.replica.leads() || d.resumes() {
