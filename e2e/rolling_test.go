@@ -93,7 +93,14 @@ func TestRepairKeepsToItsLimit(t *testing.T) {
 	if !drain.running() {
 		t.Fatalf("megabytes moved at 1 kB/s: %s", drain)
 	}
+	// Table changes do not wait for the copies.
+	for _, name := range s.names()[1:] {
+		o.run("table", "drop", name)
+	}
+	o.run("table", "rename", s.names()[0], "renamed")
+	o.fail("get", s.names()[0], "key").says("no such table")
+	o.run("table", "rename", "renamed", s.names()[0])
 	o.run("repair", "limit", "0")
 	drain.exits(0)
-	o.checkData(s.contents)
+	o.checkExport(s.only(s.names()[0]))
 }

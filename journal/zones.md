@@ -66,3 +66,9 @@ and only as far as needed.
 
 Twelve two-core virtual machines in three zones, each with a 3 GB disk, restored 8.5 GB, which left the disks 69 to 83% full. One zone, with a coordinator, was cut off for 165 s while four
 clients wrote. After it returned, another 0.8 GB was restored. No operator step was needed, no disk passed 84%, none of 609 puts failed, and `verify` passed. One run.
+
+## A drop behind a copy
+
+With every disk full, drops hung. A shard's order was settled as a whole, so its fence counted only once a move had finished, and the move was waiting for the space that the drop
+would free. Calling such a move off would cure only that case: any slow copy, under a repair limit for one, held up drops and renames too. The leader now reports committed
+fences by themselves, and the catalog counts them while the members are still changing.

@@ -82,6 +82,9 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	if !s.Settled && report.DoneGen == s.Gen {
 		return &pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{At: catalog.At(s), StoredBytes: stored, LogicalBytes: logical}}}
 	}
+	if report.FencedGen == s.Gen && len(s.Fences) > 0 && len(s.Leaving) > 0 && !s.Lost && !s.Reshaping() {
+		return &pb.Command{Kind: &pb.Command_SettleFences{SettleFences: catalog.At(s)}}
+	}
 	if middle := report.Sizes.GetMiddle(); middle != nil && stored > s.SplitSize && s.Published && !s.KeepSmall && v.Healthy(s) {
 		if b.holds(v, s) {
 			b.postponed[s.Id] = struct{}{}

@@ -190,6 +190,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.lead(k.Lead)
 	case *pb.Command_Settle:
 		return c.settle(k.Settle)
+	case *pb.Command_SettleFences:
+		return c.settleFences(k.SettleFences)
 	case *pb.Command_BeginSplit:
 		return c.beginSplit(k.BeginSplit)
 	case *pb.Command_BeginMerge:

@@ -214,6 +214,24 @@ func (c *Catalog) settle(cmd *pb.Settle) error {
 	return nil
 }
 
+// settleFences counts a shard's committed fences while its members are still changing. A drop must
+// not wait for a copy, which may be waiting for the space that the drop would free.
+func (c *Catalog) settleFences(at *pb.ShardAt) error {
+	s, err := c.editAt(at)
+	if err != nil {
+		return err
+	}
+	if len(s.Fences) == 0 || s.Lost || s.Reshaping() || s.Gen == c.header.Revision { // as in settle
+		return fmt.Errorf("settling the fences of shard %d: %w", s.Id, ErrStale)
+	}
+	fences := s.Fences
+	s.Fences = nil
+	c.putShard(s)
+	c.deleteIfUnused(s)
+	c.countFences(fences)
+	return nil
+}
+
 // waive stops drops from waiting for a shard that can never commit again.
 func (c *Catalog) waive(at *pb.ShardAt) error {
 	old := c.shardByID[at.Shard]

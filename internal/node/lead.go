@@ -27,6 +27,9 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 	if settled && order == nil && (report.Sizes != nil || record.Split == nil && record.Absorb == nil) {
 		report.DoneGen = record.Gen
 	}
+	if order == nil && len(record.Fences) > 0 {
+		report.FencedGen = record.Gen
+	}
 	n.report(record, report)
 
 	// A fence need not wait for a new member to be filled, but a split copies the members.

@@ -1460,6 +1460,7 @@ type Command struct {
 	//	*Command_AllowEmergency
 	//	*Command_Maintain
 	//	*Command_LimitRepair
+	//	*Command_SettleFences
 	//	*Command_Move
 	//	*Command_Lead
 	//	*Command_Settle
@@ -1697,6 +1698,15 @@ func (x *Command) GetLimitRepair() int64 {
 	return 0
 }
 
+func (x *Command) GetSettleFences() *ShardAt {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SettleFences); ok {
+			return x.SettleFences
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMove() *Move {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Move); ok {
@@ -1919,6 +1929,10 @@ type Command_LimitRepair struct {
 	LimitRepair int64 `protobuf:"varint,82,opt,name=limit_repair,json=limitRepair,proto3,oneof"`
 }
 
+type Command_SettleFences struct {
+	SettleFences *ShardAt `protobuf:"bytes,83,opt,name=settle_fences,json=settleFences,proto3,oneof"`
+}
+
 type Command_Move struct {
 	Move *Move `protobuf:"bytes,30,opt,name=move,proto3,oneof"`
 }
@@ -2019,6 +2033,8 @@ func (*Command_AllowEmergency) isCommand_Kind() {}
 func (*Command_Maintain) isCommand_Kind() {}
 
 func (*Command_LimitRepair) isCommand_Kind() {}
+
+func (*Command_SettleFences) isCommand_Kind() {}
 
 func (*Command_Move) isCommand_Kind() {}
 
@@ -3678,7 +3694,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
-	" \x01(\x06R\x05token\"\xb3\x0f\n" +
+	" \x01(\x06R\x05token\"\xf7\x0f\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -3706,7 +3722,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"prioritize\x12)\n" +
 	"\x0fallow_emergency\x18P \x01(\x04H\x00R\x0eallowEmergency\x12:\n" +
 	"\bmaintain\x18Q \x01(\v2\x1c.longshore.internal.MaintainH\x00R\bmaintain\x12#\n" +
-	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12.\n" +
+	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12B\n" +
+	"\rsettle_fences\x18S \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\fsettleFences\x12.\n" +
 	"\x04move\x18\x1e \x01(\v2\x18.longshore.internal.MoveH\x00R\x04move\x12.\n" +
 	"\x04lead\x18\x1f \x01(\v2\x18.longshore.internal.LeadH\x00R\x04lead\x124\n" +
 	"\x06settle\x18  \x01(\v2\x1a.longshore.internal.SettleH\x00R\x06settle\x12A\n" +
@@ -3945,50 +3962,51 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	28, // 36: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
 	29, // 37: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
 	16, // 38: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	30, // 39: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	33, // 40: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	34, // 41: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	35, // 42: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	36, // 43: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	13, // 44: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	13, // 45: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	13, // 46: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	31, // 47: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	14, // 48: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	32, // 49: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	37, // 50: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	6,  // 51: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	9,  // 52: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	50, // 53: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	13, // 54: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 55: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	9,  // 56: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	8,  // 57: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	20, // 58: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	51, // 59: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	52, // 60: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	43, // 61: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	44, // 62: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	38, // 63: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	13, // 64: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	13, // 65: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	53, // 66: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	41, // 67: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	10, // 68: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	46, // 69: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	13, // 70: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	13, // 71: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	13, // 72: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	13, // 73: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	13, // 74: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	13, // 75: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	13, // 76: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	54, // 77: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	13, // 39: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	30, // 40: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	33, // 41: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	34, // 42: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	35, // 43: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	36, // 44: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	13, // 45: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	13, // 46: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	13, // 47: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	31, // 48: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	14, // 49: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	32, // 50: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	37, // 51: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	6,  // 52: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	9,  // 53: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	50, // 54: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	13, // 55: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 56: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	9,  // 57: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	8,  // 58: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	20, // 59: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	51, // 60: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	52, // 61: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	43, // 62: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	44, // 63: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	38, // 64: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	13, // 65: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	13, // 66: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	53, // 67: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	41, // 68: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	10, // 69: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	46, // 70: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	13, // 71: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	13, // 72: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	13, // 73: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	13, // 74: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	13, // 75: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	13, // 76: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	13, // 77: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	54, // 78: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -4028,6 +4046,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_AllowEmergency)(nil),
 		(*Command_Maintain)(nil),
 		(*Command_LimitRepair)(nil),
+		(*Command_SettleFences)(nil),
 		(*Command_Move)(nil),
 		(*Command_Lead)(nil),
 		(*Command_Settle)(nil),

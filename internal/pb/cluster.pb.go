@@ -650,7 +650,9 @@ type ReplicaReport struct {
 	// The replica has data, and that covers the keys that the record gives the shard.
 	CoversSpan bool `protobuf:"varint,31,opt,name=covers_span,json=coversSpan,proto3" json:"covers_span,omitempty"`
 	// From the leader: it is the only voter, as it is for a while after `recover --shard`.
-	OnlyVoter     bool `protobuf:"varint,32,opt,name=only_voter,json=onlyVoter,proto3" json:"only_voter,omitempty"`
+	OnlyVoter bool `protobuf:"varint,32,opt,name=only_voter,json=onlyVoter,proto3" json:"only_voter,omitempty"`
+	// From the leader: the gen whose fences are committed, although its members may still be changing.
+	FencedGen     uint64 `protobuf:"varint,80,opt,name=fenced_gen,json=fencedGen,proto3" json:"fenced_gen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +825,13 @@ func (x *ReplicaReport) GetOnlyVoter() bool {
 		return x.OnlyVoter
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetFencedGen() uint64 {
+	if x != nil {
+		return x.FencedGen
+	}
+	return 0
 }
 
 type Sizes struct {
@@ -2159,7 +2168,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xe9\x05\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\x88\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -2187,7 +2196,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vcovers_span\x18\x1f \x01(\bR\n" +
 	"coversSpan\x12\x1d\n" +
 	"\n" +
-	"only_voter\x18  \x01(\bR\tonlyVoter\"V\n" +
+	"only_voter\x18  \x01(\bR\tonlyVoter\x12\x1d\n" +
+	"\n" +
+	"fenced_gen\x18P \x01(\x04R\tfencedGen\"V\n" +
 	"\x05State\x12\v\n" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -252,4 +253,22 @@ func TestAnEmergencyIsPlannedPastTheReserve(t *testing.T) {
 	if team := balance.NewRound(w.view).Team(0); len(team) != catalog.Copies {
 		t.Error("no table can be created")
 	}
+}
+
+func TestADropDoesNotWaitForACopyThatHasNoRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 4, 1)
+	w.finish(w.submit("a", []int64{20 << 20, 20 << 20}))
+	w.drain("node-1")
+	w.until("a copy", func() bool { return len(w.catalog.Holding("node-1").Moving) > 0 })
+	w.sizeDisks(disk{size: 1 << 30, foreign: 1 << 30, state: pb.DiskReport_FULL})
+	if err := errors.Join(w.change(api.ChangeTableRequest_ACTION_DROP, "a/0000000", ""), w.change(api.ChangeTableRequest_ACTION_RENAME, "a/0000001", "b")); err != nil {
+		t.Fatal(err)
+	}
+	w.until("the drop and the rename", func() bool {
+		return w.catalog.TableCount() == 1 && w.catalog.Named("b").State == pb.TableRecord_READY
+	})
+	w.checkCatalog()
+	w.sizeDisks(disk{})
+	w.untilEmpty("node-1")
 }

@@ -187,6 +187,9 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 		return said
 	}
 	said.Leading, said.Term, said.End = true, 1, w.ends[s.Id]
+	if len(s.Fences) > 0 {
+		said.FencedGen = s.Gen
+	}
 	filled := !slices.ContainsFunc(s.Replicas, func(m *pb.Replica) bool { return !m.Abandoned && !slices.Contains(running, m) })
 	if filled || len(s.Leaving) == 0 {
 		said.DoneGen, said.Sizes = s.Gen, w.sizes(s)
