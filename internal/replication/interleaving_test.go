@@ -228,3 +228,23 @@ func TestABusyLeadersRetriesStayFrequent(t *testing.T) {
 		}
 	})
 }
+
+// Followers get an entry while their leader's disk is stuck. One of them could then lose it and recover.
+func TestALeaderAnswersForEntriesThatItIsStillSyncing(t *testing.T) {
+	all, a, b, c := asleepThree(t)
+	before, disk := positionOf(a.answer()), &all.process("a").stall
+	disk.Lock()
+	resume := sync.OnceFunc(disk.Unlock)
+	defer resume()
+	outcome := proposeAside(a, putCommand(1, "second"))
+	all.eventually("both followers store it", func() bool {
+		return before.before(positionOf(b.answer())) && before.before(positionOf(c.answer()))
+	})
+	if answer := positionOf(a.answer()); answer.before(positionOf(b.answer())) || len(outcome) > 0 {
+		t.Errorf("a answers with %v for a follower's %v, and has given %d outcomes", answer, positionOf(b.answer()), len(outcome))
+	}
+	resume()
+	if err := <-outcome; err != nil {
+		t.Error(err)
+	}
+}

@@ -36,8 +36,7 @@ func (r *replica) startNode() {
 }
 
 // flush stores, sends and applies what the Raft node has ready, and reports whether
-// it had anything. Even a leader sends only after it has synced: the old-disk rule
-// needs whoever received a promise to hold what was promised.
+// it had anything.
 func (r *replica) flush() bool {
 	if r.node == nil || !r.node.HasReady() {
 		return false
@@ -47,6 +46,11 @@ func (r *replica) flush() bool {
 	hard := r.log.hard
 	if ready.HardState != nil {
 		hard = hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
+	}
+	var unreachable []uint64
+	if r.leadership != nil && len(ready.Entries) > 0 && hard.term == r.log.hard.term {
+		unreachable = r.sendBeforeSync(ready, hard.commit)
+		ready.Messages = nil
 	}
 	switch {
 	case !raft.IsEmptySnap(ready.Snapshot):
@@ -62,9 +66,10 @@ func (r *replica) flush() bool {
 	default:
 		r.log.hard = hard
 	}
+	r.unsynced = position{}
 	r.publish()
 	r.g.noteProgress(r.log.hard.commit, r.log.applied)
-	unreachable := r.sendAll(ready.Messages)
+	unreachable = append(unreachable, r.sendAll(ready.Messages)...)
 	clear(ready.Messages) // frees their entries
 	r.log.reading.release()
 	for _, entry := range ready.CommittedEntries {
@@ -78,6 +83,22 @@ func (r *replica) flush() bool {
 	r.finishReads(ready.ReadStates)
 	r.observe()
 	return true
+}
+
+// sendBeforeSync sends a leader's messages, so that its followers sync their new entries while it does.
+//
+// A follower may acknowledge those entries, lose its disk and ask this host for its position, all before
+// the sync ends. So that position includes them first. The leader counts no acknowledgement until its own
+// sync has ended, so it holds whatever it commits.
+func (r *replica) sendBeforeSync(ready raft.Ready, commit uint64) (unreachable []uint64) {
+	last := ready.Entries[len(ready.Entries)-1]
+	r.unsynced = position{last.GetTerm(), last.GetIndex()}
+	r.publish()
+	r.g.noteProgress(commit, r.log.applied)
+	unreachable = r.sendAll(ready.Messages)
+	clear(ready.Messages) // frees their entries
+	r.log.reading.release()
+	return unreachable
 }
 
 func (r *replica) flushAll() {

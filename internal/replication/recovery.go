@@ -25,7 +25,7 @@ func positionOf(a *wire.Answer) position { return position{a.GetLogTerm(), a.Get
 // recovery is the old-disk rule, without I/O.
 //
 // Every vote or acknowledgement that a replica may have forgotten went to another
-// member, which had stored the term or the entry before asking for it. So once all
+// member, whose answer covered the term or the entry before it asked. So once all
 // the others have answered, their highest term covers every forgotten vote, and
 // their best position every forgotten entry.
 //

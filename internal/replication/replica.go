@@ -86,6 +86,8 @@ type replica struct {
 	eager bool
 	// matchedByAll is how far every member's log is known to reach.
 	matchedByAll uint64
+	// unsynced is the last entry that a leader has sent and is still syncing, or zero.
+	unsynced position
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
 	// staging is the snapshot that is being received, if any, and arrived is that snapshot

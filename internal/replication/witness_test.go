@@ -21,7 +21,7 @@ func (c *cluster) offerWitnesses(node string, gone ...string) {
 	c.process(node).host.SetCandidates("", candidates, gone)
 }
 
-// witnessAll returns once every node has stored its choice of witnesses.
+// witnessAll returns once every node has stored its choice of witnesses, and they are sure of it.
 func (c *cluster) witnessAll() {
 	for _, node := range c.nodes {
 		c.process(node).host.Repaired()
@@ -32,7 +32,8 @@ func (c *cluster) witnessAll() {
 			s := &p.host.stamps
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			return len(s.witnesses) > 0 && s.witnessed >= s.changedAt
+			unsure := func(w *wire.Witness) bool { return !s.contacts[w.Name].reply.GetSure() }
+			return len(s.witnesses) > 0 && s.witnessed >= s.changedAt && !slices.ContainsFunc(s.witnesses, unsure)
 		})
 	}
 }
