@@ -17,7 +17,7 @@ the floor, although the other zones had every byte. One node that could not reac
 
 A sharing node watches the other two replicas of its next ten shards. It copies a file that either has, leaves one that either is
 reading, and reads any other from the store: its own shards first, then the others'. Nothing is agreed, so two may begin the same file
-within one round trip. They start a third of a shard apart to make that rare, and whoever finishes first supplies the other.
+within one round trip. To make that rare, the leader reads a shard from the front and one follower from the back. Whoever finishes a file first supplies the other.
 
 Three small rules complete it. A peer's claim is ignored if it reads the store at under a quarter of this node's speed, or not at all. A
 request to the store that is half a second old is given up once a peer has its file. And under a rate limit or `--source peers`, a node reads
@@ -28,18 +28,26 @@ fails shares at once. A node that gets under a fifth of its bytes from the store
 
 ## Results
 
-Single runs of `lab bench ROW --scale 0.2`, on a shared 32-core machine with a load average of 50 to 85.
+Single runs on a shared 32-core machine, with a load average of 50 to 280. Each cell is the time over the floor, then the copies read from the store.
 
-| Row | Time over floor | Copies read from the store |
-|---|---|---|
-| `thin-path/zone` | 1.05 | 2.08 |
-| `thin-path/node` | 1.08 | 2.48 |
-| `store-bound` | 1.02 | 1.01 |
-| `request-bound` | 1.06 | 1.05 |
-| `even` | 1.03 | 2.96 |
+| Row | A fifth of the size | Full size | The first release |
+|---|---|---|---|
+| `thin-path/zone` | 1.05, 2.08 | 1.13, 2.09 (see below) | 3.45 |
+| `thin-path/node` | 1.08, 2.48 | 1.09, 2.00 | Refused |
+| `throttle-burst` | 1.02, 1.80; full rate after 0.1 s | 1.17, 1.60 (see below); 0.1 s | 1.31; 12 s |
+| `store-bound` | 1.02, 1.01 | 1.08, 1.04 | 1.06, 1.03 |
+| `request-bound` | 1.04, 1.02 | 1.45, 1.27 (see below) | 1.05, 1.02 at a fifth; 1.07, 1.02 |
+| `even` | 1.03, 2.96 | 1.04, 2.96 | 1.02 |
+
+The three marked runs were on 8-core machines, before events were batched, and with a scheduler that moved 86 to 341 replicas needlessly.
 
 ## What failed on the way
 
+- **Events every 10 ms, and replicas that started a third of a shard apart.** With tiny files, `request-bound` cost 177 CPU-s per GB against the first design's 108, in
+  events and in small copies. And a replica that passed over another's files arrived at that one's front and read beside it, which gave 1.06 copies. Events
+  every 50 ms and reading from opposite ends gave 125 CPU-s and 1.02 copies.
+- **Leaving `--source store` strict.** On four nodes the balance bound kept a refused node's work from moving, so the job never ended. A node that is cut off now
+  copies under any source.
 - **A new replica read the store before its peers had answered.** A hundred tiny files arrived faster than a TLS handshake. A node now gives its
   peers 200 ms to answer.
 - **A peer that had restarted could supply nothing.** Its files were attached, or rewritten, and it no longer knew where each lay. A fault run
