@@ -93,26 +93,6 @@ func (w *Workload) generate(ctx context.Context) (err error) {
 	return nil
 }
 
-// grouped gives a backup's tables to tenants, if the run has groups.
-func (w *Workload) grouped(c gen.Config) gen.Config {
-	if w.config.Grouped {
-		c.TenantTables, c.UniformTables = 4, false
-	}
-	return c
-}
-
-// groups returns the group of each of the job's tables, or nil if it has none.
-func (j *job) groups() map[string]string {
-	if j.request.GroupBy == "" {
-		return nil
-	}
-	groups := map[string]string{}
-	for _, t := range j.tables {
-		groups[t.name] = fmt.Sprint(j.request.Id, " group ", t.index/t.data.TenantTables)
-	}
-	return groups
-}
-
 // newJob writes a backup. Its restore is paced to last about as long as given, if that is not zero.
 func (w *Workload) newJob(ctx context.Context, name string, config gen.Config, lasts time.Duration) (*job, error) {
 	data, err := gen.New(config)
