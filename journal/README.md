@@ -24,6 +24,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Nodes that go away and come back](absent-nodes.md)
 - [First tables, rate limits and jobs side by side](steering.md)
 - [Tables that are wanted first](first-tables.md)
+- [Groups, ranks and a time for each table](groups-and-ranks.md)
 - [Saying when a restore will end](expected-time.md)
 - [Reading from S3](store-client.md)
 - [Keeping node memory flat](node-memory.md)

@@ -41,11 +41,12 @@ These runs were on a shared, busy machine, at `--scale 0.2` or `0.3`. The figure
 | The new scheduler, and placement that evens out stretches of the load order | 0.2 | 1.00 | 0.98 |
 | Beginning at 1 MiB, with four of each size | 0.3 | 1.01, 1.00 | 0.99, 0.96 |
 
-The price is more shards: 218 against about 120 at scale 0.3. It grows with the nodes and only with the logarithm of the shard size, so
+The price is more shards: 218 at scale 0.3, against 162 with the first change. It grows with the nodes and only with the logarithm of the shard size, so
 by arithmetic it is some 5,000 more on the 140,000 of a 36 TB restore. Jobs without groups keep their shards as they were; we did not
 measure whether they would gain.
 
-FULLSCALE
+At full scale the row needs more than eight cores. Nine runs on eight-core machines were about 80% busy and took 1.05 to 1.46 times the
+floor, with or without groups, so they compare nothing.
 
 ## A time for each table
 
