@@ -41,6 +41,16 @@ func (r *Round) awaitsNodes() bool {
 		slices.ContainsFunc(slices.Collect(maps.Values(v.ZoneOutages())), func(length time.Duration) bool { return length < ZonePatience })
 }
 
+// mayWaitForZone reports whether a replica that must move should wait for absent nodes rather than be doubled
+// up. A draining node's replica can: it works, or its node has been away too briefly to be replaced otherwise.
+// Any replica waits for a new leader to hear from the nodes.
+func (r *Round) mayWaitForZone(s *pb.Shard, from *pb.Replica) bool {
+	v := r.View
+	draining := v.Node(from.Node).State == pb.NodeRecord_DRAINING
+	briefly := draining && s.Published && !v.Ruined(s, from) && !from.Abandoned && v.Away(from.Node) <= Patience
+	return !v.Informed() || (v.Sound(s, from) || briefly) && r.awaitsNodes()
+}
+
 // Obstacle says why a job that has nothing else to do cannot end until nodes return or disks have more room,
 // and what an operator can do. It is empty if neither is so.
 func Obstacle(v *health.View, job *pb.JobRecord) string {

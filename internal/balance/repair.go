@@ -159,7 +159,7 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 		}
 		return r.abandon(s, from)
 	}
-	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling || r.Harm(s, from, t) > 0 && v.Sound(s, from) && r.awaitsNodes() {
+	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling || r.Harm(s, from, t) > 0 && r.mayWaitForZone(s, from) {
 		return false
 	}
 	r.Move(s, from, t)

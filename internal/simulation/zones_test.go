@@ -174,3 +174,22 @@ func TestDoublingUpIsUndoneWhileAJobLoads(t *testing.T) {
 		t.Error("that had to wait for the job")
 	}
 }
+
+func TestADrainWaitsOutABriefOutageOfItsZone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 12, 3)
+	w.addNode("zone-0")
+	w.finish(w.submit("a", []int64{200 << 20}))
+	w.drain("node-1")
+	stopped := w.stopZone("zone-0")
+	w.elect()
+	if w.steps(40); w.doubledUp() > 0 {
+		t.Fatalf("%d shards are doubled up", w.doubledUp())
+	}
+	// A zone that stays away does not keep an operator from removing its nodes.
+	w.untilEmpty("node-1")
+	for _, n := range stopped {
+		w.start(n)
+	}
+	w.until("no shard doubled up", func() bool { return w.doubledUp() == 0 })
+}
