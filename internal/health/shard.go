@@ -180,9 +180,16 @@ func (v *View) Holders(s *pb.Shard) []*pb.Replica {
 		if !v.Runs(s, old) {
 			continue
 		}
-		i := slices.IndexFunc(holders, func(r *pb.Replica) bool { return r.Joiner && !v.Runs(s, r) })
+		// Where several are leaving, the group pairs each with a successor in its own zone if it can.
+		successors := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool {
+			return !r.Joiner || r.Id < old.Id || v.Node(r.Node).Zone != v.Node(old.Node).Zone
+		})
+		if len(s.Leaving) == 1 || len(successors) == 0 {
+			successors = s.Replicas
+		}
+		i := slices.IndexFunc(holders, func(r *pb.Replica) bool { return r.Joiner && !v.Runs(s, r) && slices.Contains(successors, r) })
 		for j, r := range s.Replicas {
-			if i < 0 && old == leader && r.Id == newest(s.Replicas) {
+			if i < 0 && old == leader && r.Id == newest(successors) {
 				i = j
 			}
 		}

@@ -26,8 +26,8 @@ func replaced(roster *wire.Roster) *wire.Seat {
 }
 
 // promote returns the move that makes a voter of a learner that has caught up, in place of a
-// leaving voter if there is one. It picks the pair that leaves live voters in the most zones.
-// If that is fewer zones than now, it waits for the other learners, which may pair better.
+// leaving voter if there is one. It picks the pair that leaves the voters best spread over zones.
+// If that is worse than now, it waits for the other learners, which may pair better.
 func promote(roster *wire.Roster, learners, leaving []*wire.Seat, want *Want, healthOf func(id uint64) health) (best move, ok bool) {
 	var zones map[string]string
 	if want != nil {
@@ -56,16 +56,20 @@ func promote(roster *wire.Roster, learners, leaving []*wire.Seat, want *Want, he
 	return best, bestSpread != nil && (!filling || slices.Compare(bestSpread, spreadOf(roster, zones, up)) >= 0)
 }
 
-// spreadOf counts the zones that hold a live voter, and then those voters, once any swap is complete.
+// spreadOf counts the zones that hold a live voter, those that hold any voter, and the live voters,
+// once any swap is complete.
 func spreadOf(roster *wire.Roster, zones map[string]string, up func(*wire.Seat) bool) []int {
-	distinct, voters := map[string]bool{}, 0
+	live, all, voters := map[string]bool{}, map[string]bool{}, 0
 	for _, s := range roster.Seats {
-		if isVoter(s) && s.ReplacedBy == 0 && up(s) {
-			distinct[zones[s.Node]] = true
+		if !isVoter(s) || s.ReplacedBy != 0 {
+			continue
+		}
+		if all[zones[s.Node]] = true; up(s) {
+			live[zones[s.Node]] = true
 			voters++
 		}
 	}
-	return []int{len(distinct), voters}
+	return []int{len(live), len(all), voters}
 }
 
 // raftChange returns what the Raft node must do for a logged change from one roster to the next.

@@ -86,3 +86,16 @@ func TestAGroupInMidSwapOutlivesAnyZone(t *testing.T) {
 		})
 	}
 }
+
+// While a's zone is away, e has been filled and d has not. Were e to replace a, the group would have two voters in one zone when a returns.
+func TestASuccessorKeepsToItsZoneWhileAnotherIsAway(t *testing.T) {
+	zones := map[string]string{"a": "1", "b": "2", "c": "3", "d": "1", "e": "2"}
+	roster, want := rosterOn(1, membersOn("abc")...), &Want{Gen: 2, Members: membersOn("abcde")[2:], Zones: zones}
+	healthOf := func(id uint64) health { return health{up: id != 1 && id != 4, caughtUp: id != 1 && id != 4, run: 7} }
+	for m, ok := nextMove(roster, want, 3, healthOf); ok; m, ok = nextMove(roster, want, 3, healthOf) {
+		roster = m.next
+	}
+	if !isVoter(findSeat(roster.Seats, 1)) || findSeat(roster.Seats, 2) != nil || !isVoter(findSeat(roster.Seats, 5)) {
+		t.Errorf("ended at %v", roster)
+	}
+}

@@ -193,3 +193,20 @@ func TestADrainWaitsOutABriefOutageOfItsZone(t *testing.T) {
 	}
 	w.until("no shard doubled up", func() bool { return w.doubledUp() == 0 })
 }
+
+func TestTwoMovesAtOnceAreNotShownAsDoublingUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{100}))
+	s := slices.Collect(w.catalog.ShardsFrom(nil))[0]
+	for _, r := range []*pb.Replica{s.Replicas[1], s.Replicas[0]} {
+		to := w.names[slices.IndexFunc(w.names, func(node string) bool {
+			return node != r.Node && w.nodes[node].record.Zone == w.nodes[r.Node].record.Zone
+		})]
+		w.must(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(w.catalog.Shard(s.Id)), Replica: r.Id, To: to}}})
+	}
+	w.stop(w.nodes[s.Replicas[0].Node])
+	if s = w.catalog.Shard(s.Id); w.view.DoubledUp(s) {
+		t.Errorf("the shard is said to be on %v", w.view.Holders(s))
+	}
+}
