@@ -83,10 +83,11 @@ func (v *View) count(s *pb.Shard, sign int64) {
 		if r.Id == s.Leader && s.LoadOrder().Wanted() && left > 1 { // with one byte left, it is only being attached
 			f.first.left, f.first.heard = f.first.left+sign*left, v.Now
 		}
+		task := schedule.Task{Order: s.LoadOrder(), Size: float64(max(left, s.StoredBytes)), Left: float64(left)}
 		if left > 0 && sign > 0 {
-			n.load(s.Job).queue.ReplaceOrInsert(s.LoadOrder())
+			n.load(s.Job).queue.ReplaceOrInsert(task)
 		} else if left > 0 {
-			n.load(s.Job).queue.Delete(s.LoadOrder())
+			n.load(s.Job).queue.Delete(task)
 		}
 		f.Fetched += sign * max(0, s.StoredBytes-left)
 		f.StoreLeft -= n.StoreLeft(s.Job)

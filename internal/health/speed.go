@@ -2,6 +2,7 @@ package health
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // load is one node's part in one job. Its progress is the growth of what its replicas say that they have fetched.
 type load struct {
-	queue *btree.BTreeG[pb.LoadOrder] // its unfinished replicas
+	queue *btree.BTreeG[schedule.Task] // its unfinished replicas
 	speed schedule.Meter
 
 	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica.
@@ -26,7 +27,7 @@ type load struct {
 
 func (n *Status) load(job uint64) *load {
 	if n.loads[job] == nil {
-		n.loads[job] = &load{queue: btree.NewG(16, func(a, b pb.LoadOrder) bool { return a.Compare(b) < 0 })}
+		n.loads[job] = &load{queue: btree.NewG(16, func(a, b schedule.Task) bool { return a.Order.Compare(b.Order) < 0 })}
 	}
 	return n.loads[job]
 }
@@ -104,8 +105,8 @@ func (n *Status) Rate() (rate float64) {
 }
 
 // Queue yields a node's unfinished replicas of a job, in the order in which it loads them.
-func (n *Status) Queue(job uint64) iter.Seq[pb.LoadOrder] {
-	return func(yield func(pb.LoadOrder) bool) {
+func (n *Status) Queue(job uint64) iter.Seq[schedule.Task] {
+	return func(yield func(schedule.Task) bool) {
 		if l := n.loads[job]; l != nil {
 			l.queue.Ascend(yield)
 		}
@@ -151,3 +152,6 @@ func (v *View) countPartners(s *pb.Shard, sign int) {
 
 // Partners reports whether two nodes share a shard, and so already keep a connection and exchange heartbeats.
 func (v *View) Partners(a, b string) bool { return v.nodes[a].partners[b] > 0 }
+
+// Partners yields the nodes that share a shard with this one.
+func (n *Status) Partners() iter.Seq[string] { return maps.Keys(n.partners) }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"math"
+	"math/big"
 	"slices"
 	"time"
 
@@ -33,12 +34,17 @@ type stealing struct {
 	targets   map[string]*balance.Target
 	stalled   []string
 	meanBytes float64 // of a node
+
+	named     map[string]*schedule.Worker
+	partners  map[string]*big.Int // by node: a bit for each worker that shares a shard with it
+	leastHarm map[uint64]int      // by replica of a stalled node: the harm of its best move
 }
 
 func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 	v := r.View
 	s := &stealing{
 		Round: r, job: job, targets: make(map[string]*balance.Target, len(r.Targets)), stalled: stalledNodes(v, job),
+		named: make(map[string]*schedule.Worker, len(r.Targets)), partners: map[string]*big.Int{}, leastHarm: map[uint64]int{},
 	}
 	recent, _ := v.Speeds(job.Number, schedule.Recent)
 	usual, _ := v.Speeds(job.Number, schedule.Memory)
@@ -52,8 +58,11 @@ func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 		}
 		// While the whole job stands still, speeds show nothing, and only the deadline moves work.
 		if _, measured := status.Speed(job.Number, schedule.Recent); w.Backlog == 0 || measured && rate > 0 || w.Stalled {
-			w.Queue = s.head(t.Name)
-			s.workers, s.targets[t.Name] = append(s.workers, w), t
+			w.Queue, w.Index = s.head(t.Name), len(s.workers)
+			if !w.Stalled {
+				w.MayGiveTo = (&reach{stealing: s, from: w}).includes
+			}
+			s.workers, s.targets[t.Name], s.named[t.Name] = append(s.workers, w), t, w
 		}
 	}
 	return s
@@ -78,12 +87,9 @@ func stalledNodes(v *health.View, job *pb.JobRecord) (stalled []string) {
 
 // head returns the start of a node's queue.
 func (s *stealing) head(node string) []schedule.Task {
-	v := s.View
 	tasks := make([]schedule.Task, 0, schedule.Window)
-	for order := range v.Status(node).Queue(s.job.Number) {
-		shard := v.Shard(order.Shard)
-		left := float64(v.Left(shard, replicaOf(shard, node)))
-		if tasks = append(tasks, schedule.Task{Order: order, Size: max(left, float64(shard.StoredBytes)), Left: left}); len(tasks) == schedule.Window {
+	for task := range s.View.Status(node).Queue(s.job.Number) {
+		if tasks = append(tasks, task); len(tasks) == schedule.Window {
 			break
 		}
 	}
@@ -124,13 +130,17 @@ func (s *stealing) allowed(m schedule.Move) bool {
 		return harm <= 0
 	}
 	// A stalled node counts as absent, so its replica doubles up in a zone if it has no other place.
-	best := s.Best(shard, replica, func(t *balance.Target) float64 {
-		if s.Crowded(t) || slices.Contains(s.stalled, t.Name) {
-			return math.Inf(1)
-		}
-		return 0
-	})
-	return harm <= s.Harm(shard, replica, best) && s.Clashes(shard, replica, to.Zone) < catalog.Copies-1
+	least, known := s.leastHarm[replica.Id]
+	if !known {
+		least = s.Harm(shard, replica, s.Best(shard, replica, func(t *balance.Target) float64 {
+			if s.Crowded(t) || slices.Contains(s.stalled, t.Name) {
+				return math.Inf(1)
+			}
+			return 0
+		}))
+		s.leastHarm[replica.Id] = least
+	}
+	return harm <= least && s.Clashes(shard, replica, to.Zone) < catalog.Copies-1
 }
 
 // worthwhile reports whether a move from a node that makes progress is worth its cost.

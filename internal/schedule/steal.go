@@ -49,6 +49,11 @@ type Worker struct {
 	Stalled bool
 	// Takes means that it may be given tasks.
 	Takes bool
+	// MayGiveTo, if set, is false for a taker to which no move of any task would be allowed. It changes
+	// no result, but spares a round from trying every task of every worker on every other.
+	MayGiveTo func(*Worker) bool
+	// Index is for the caller's use.
+	Index int
 
 	busy   float64   // bytes left in the tasks that it has begun
 	begun  []bool    // by position in Queue
@@ -158,6 +163,9 @@ func (w *Worker) findTaker(takers []*Worker, allowed func(Move) bool) (Move, boo
 	for _, to := range takers {
 		if !to.hasPassed(w.Queue[0]) {
 			break // nor have the takers after it
+		}
+		if w.MayGiveTo != nil && !w.MayGiveTo(to) {
+			continue
 		}
 		// Tasks that are begun come last, since moving one wastes what is done of it.
 		for _, begun := range []bool{false, true} {

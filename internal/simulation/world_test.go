@@ -25,7 +25,7 @@ const stepTime = 500 * time.Millisecond
 
 // world is a catalog, its leader and modelled nodes.
 type world struct {
-	t        *testing.T
+	t        testing.TB
 	rng      *rand.Rand
 	now      time.Time
 	catalog  *catalog.Catalog
@@ -55,7 +55,7 @@ type world struct {
 	slowCopies bool              // a snapshot arrives at its node's speed
 }
 
-func newWorld(t *testing.T, seed uint64, nodes, zones int) *world {
+func newWorld(t testing.TB, seed uint64, nodes, zones int) *world {
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), catalog: catalog.New(),
 		nodes: map[string]*node{}, damaged: map[int64]bool{}, fileSize: 512 << 10,
