@@ -153,8 +153,10 @@ func (r *replica) prepareChild(spawn *Spawn) (child, joiner *Group) {
 				joiner.release(false)
 			}
 			must(err)
+		case !other.stopUnlessFilled():
+			must(fmt.Errorf("split off group %d: %w", spawn.Group, ErrExists))
 		case !other.claim():
-		case !other.replica.log.empty() || other.replica.log.record.Installing != nil:
+		case other.replica.filled():
 			other.release(false)
 			must(fmt.Errorf("split off group %d: %w", spawn.Group, ErrExists))
 		default:
@@ -164,6 +166,21 @@ func (r *replica) prepareChild(spawn *Spawn) (child, joiner *Group) {
 			}
 		}
 	}
+}
+
+// filled reports whether a snapshot has given the replica data, or has begun to.
+func (r *replica) filled() bool { return !r.log.empty() || r.log.record.Installing != nil }
+
+// stopUnlessFilled reports whether the replica is now stopped. A parent that missed a merge and then a
+// split can find its child already filled by a snapshot, and that child must go on.
+func (g *Group) stopUnlessFilled() (stopped bool) {
+	g.call(func() {
+		if !g.replica.filled() {
+			g.replica.stop()
+		}
+		stopped = g.replica.stopped
+	})
+	return stopped
 }
 
 func (r *replica) syncData() {

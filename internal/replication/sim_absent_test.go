@@ -60,7 +60,13 @@ func (w *world) absentSpell() {
 	}
 	w.healAll()
 	w.bootAll()
-	w.hurryFills(servesWithin * 2 / 3) // needed only if the other member with data has been emptied
+	for _, r := range w.catalog.records {
+		// A member that holds only the log is not needed for its data, unless another has been emptied.
+		r.fillAt = w.clock + servesWithin
+		if slices.ContainsFunc(r.want.Members, func(member Member) bool { m := w.machineOf(r, member); return m != nil && m.handle.replica.log.empty() }) {
+			r.fillAt = w.clock
+		}
+	}
 	if !w.clients.serveAll(servesWithin) {
 		w.failf("some key does not serve without %s%s", away.name, w.describe())
 	}
