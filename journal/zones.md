@@ -36,10 +36,12 @@ its disk. That check and a property test of the planner found two causes that we
 - **The minimum count.** The balancer doubled up to lift a node to half the mean. It never has to: if the smallest zones meet 1.25, the largest
   holds at most 47% of the nodes, which gives each of its nodes 0.71 of the mean.
 
-A fault test then showed a shard doubled up, once in four runs, when a zone was paused during a drain. The shard had two moves under way, from zones 1 and 2. Two things could produce what it saw, and we
-could not tell which had: the leader preferred a pair that replaced the absent voter even with a successor from another zone, and `shards` paired leaving replicas with successors by position.
-Both now pair by zone. Our first guess was wrong for that run, but was a fault too: a draining node that was away for seconds had its replicas moved at once, to the other zones. A drain now gives its
-own node the usual two minutes before it doubles up, and nothing is doubled up until a new leader has heard from the nodes.
+A fault test then showed a shard doubled up in 2 of 12 runs that paused a zone during moves. The replica lists fit an error of display: `shards` took any absent replica that had
+once joined for an unfilled successor, and showed the leaving replica in its place. Two earlier guesses did not end those failures, but each was a fault that a test could reproduce:
+
+- With two moves under way and one zone away, the leader would replace the absent voter with a successor from another zone.
+- A draining node that was away for seconds had its replicas moved at once, to the other zones. A drain now gives its own node the usual two minutes before it doubles up,
+  and nothing is doubled up until a new leader has heard from the nodes.
 
 Undoing it used to wait for an idle cluster, so for hours during a large restore. It now runs before merges and evening, and once a second while a job loads.
 That second pass counts all shards and the census only those of finished jobs, so they never run at the same time; one could otherwise undo the other.

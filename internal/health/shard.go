@@ -2,6 +2,7 @@ package health
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -175,34 +176,29 @@ func (v *View) Down(s *pb.Shard) bool {
 // taken over, a leaving replica that still works keeps its place.
 func (v *View) Holders(s *pb.Shard) []*pb.Replica {
 	holders := slices.Clone(s.Replicas)
+	if len(s.Leaving) == 0 {
+		return holders
+	}
 	leader, _ := v.Leader(s)
+	// Each leaving replica has one successor, so only the newest replicas can be successors.
+	newest := slices.SortedFunc(slices.Values(s.Replicas), func(a, b *pb.Replica) int { return cmp.Compare(b.Id, a.Id) })
+	newest = newest[:min(len(newest), len(s.Leaving))]
 	for _, old := range s.Leaving {
 		if !v.Runs(s, old) {
 			continue
 		}
-		// Where several are leaving, the group pairs each with a successor in its own zone if it can.
-		successors := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool {
-			return !r.Joiner || r.Id < old.Id || v.Node(r.Node).Zone != v.Node(old.Node).Zone
-		})
-		if len(s.Leaving) == 1 || len(successors) == 0 {
-			successors = s.Replicas
+		// The group pairs it with a successor in its own zone if it can.
+		successors := slices.DeleteFunc(slices.Clone(newest), func(r *pb.Replica) bool { return v.Node(r.Node).Zone != v.Node(old.Node).Zone })
+		if len(successors) == 0 {
+			successors = newest
 		}
 		i := slices.IndexFunc(holders, func(r *pb.Replica) bool { return r.Joiner && !v.Runs(s, r) && slices.Contains(successors, r) })
-		for j, r := range s.Replicas {
-			if i < 0 && old == leader && r.Id == newest(successors) {
-				i = j
-			}
+		if i < 0 && old == leader {
+			i = slices.Index(s.Replicas, successors[0])
 		}
 		if i >= 0 {
 			holders[i] = old
 		}
 	}
 	return holders
-}
-
-func newest(replicas []*pb.Replica) (id uint64) {
-	for _, r := range replicas {
-		id = max(id, r.Id)
-	}
-	return id
 }

@@ -199,14 +199,35 @@ func TestTwoMovesAtOnceAreNotShownAsDoublingUp(t *testing.T) {
 	w := newWorld(t, 1, 6, 3)
 	w.finish(w.submit("a", []int64{100}))
 	s := slices.Collect(w.catalog.ShardsFrom(nil))[0]
-	for _, r := range []*pb.Replica{s.Replicas[1], s.Replicas[0]} {
-		to := w.names[slices.IndexFunc(w.names, func(node string) bool {
-			return node != r.Node && w.nodes[node].record.Zone == w.nodes[r.Node].record.Zone
-		})]
-		w.must(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(w.catalog.Shard(s.Id)), Replica: r.Id, To: to}}})
-	}
+	w.moveInZone(s.Id, 1)
+	w.moveInZone(s.Id, 0)
 	w.stop(w.nodes[s.Replicas[0].Node])
 	if s = w.catalog.Shard(s.Id); w.view.DoubledUp(s) {
 		t.Errorf("the shard is said to be on %v", w.view.Holders(s))
 	}
+}
+
+// A replica that joined long ago and is away now is no successor that has yet to be filled.
+func TestAMoveBesideAnAbsentFormerJoinerIsNotShownAsDoublingUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{100}))
+	id := slices.Collect(w.catalog.ShardsFrom(nil))[0].Id
+	w.moveInZone(id, 0)
+	w.until("the first move", func() bool { return w.catalog.Shard(id).Settled })
+	w.moveInZone(id, 1)
+	s := w.catalog.Shard(id)
+	if w.stop(w.nodes[s.Replicas[0].Node]); w.view.DoubledUp(s) {
+		t.Errorf("the shard is said to be on %v", w.view.Holders(s))
+	}
+}
+
+// moveInZone orders a shard's ith replica to another node of its zone.
+func (w *world) moveInZone(shard uint64, i int) {
+	s := w.catalog.Shard(shard)
+	r := s.Replicas[i]
+	to := w.names[slices.IndexFunc(w.names, func(node string) bool {
+		return node != r.Node && w.nodes[node].record.Zone == w.nodes[r.Node].record.Zone
+	})]
+	w.must(&pb.Command{Kind: &pb.Command_Move{Move: &pb.Move{At: catalog.At(s), Replica: r.Id, To: to}}})
 }
