@@ -14,6 +14,8 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [Attaching tiny files in packs, or rewriting them into one](packs-or-rewrite.md)
 - [Reading back on one replica or on all](read-back.md)
 - [CPU per byte with no caps](cpu-per-byte.md)
+- [Fewer bytes and less CPU on real data](real-data.md)
+- [A node that holds 720 GB](dense-node.md)
 - [How much a node has in flight](download-pacing.md)
 - [Direct, shared or adaptive downloads](shared-downloads.md)
 - [A source for each file](file-sources.md)

@@ -10,7 +10,20 @@ With 22,000 attached files of 33 MB, a get read 556 KB, against 9 KB on a small 
 | A file had one index block of over 100 KB, so 22,000 of them fit in no cache | New files have 4 KiB index blocks under a small top level |
 | The block cache had 32 MiB, and only 2,500 tables could be open. Opening one reads 32 KiB | The cache follows the data and the memory, and open tables the descriptor limit |
 
-DENSE
+KB read for each get in `BenchmarkDense`, with a limit of 20,000 descriptors, so that 9,000 tables can be open in every row:
+
+| Files | Cache | Data blocks left out | Uniform | Zipf |
+|---|---|---|---|---|
+| The first release's | 32 MiB | No | 546 | 431 |
+| The same | 32 MiB | Yes | 108 | 82 |
+| The same | 2 GB | No | 286 | 183 |
+| The same | 2 GB | Yes | 67 | 43 |
+| New | 2 GB | No | 40 | 20 |
+| **New** | 2 GB | Yes | **34** | **20** |
+
+So new files need little but the cache, once it is warm. Leaving the data blocks out is for old backups, and for the first get of each file after a start.
+The p99 is 2.6 times that of a node with 32 files for uniform keys, and 3.6 times for Zipf, where the goal was 2. Most of the small node's data fits in its cache,
+and a third of the dense node's time went to opening tables again, which a higher descriptor limit should end; that could not be run here.
 
 What else was considered for the 512 KiB:
 
