@@ -64,6 +64,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [The large benchmarks](scale-results.md)
 - [Listing a million files to 150 nodes](listing-files.md)
 - [The census and the coordinator's lock](census-and-the-lock.md)
+- [Applications that ask whether their tables are back](rush-of-clients.md)
 - [A thousand nodes on one machine](thousand-nodes.md)
 - [Measuring on many machines](many-machines.md)
 - [Loading on one core](one-core.md)
