@@ -27,7 +27,7 @@ const (
 	overdueAfter = 20 * time.Millisecond
 
 	// Clients count as present for clientMemory after a request.
-	clientMemory = 3 * time.Second
+	clientMemory = 30 * time.Second
 	// After forgetAfter without work, the capacity is measured afresh.
 	forgetAfter = 10 * time.Second
 	// Idle work waits until no other has run for idleGap, but for at most maxIdleWait at a time.
