@@ -59,6 +59,7 @@ The lab's rows, one run each. The first release's are from quiet 8-core machines
 | `disk/busy/repair` | 2.03; p99 2.8 s | 1.72; 69 ms over idle | 40 ms: missed |
 | `busy`, at a fifth of its size | 1.03; p99 9 ms | 1.04; 9 ms * | |
 | `uncapped/ram`, at a quarter, in turns | 6.0, 5.9, 6.0 s | 10.6, 6.6, 5.8 s *. The first ran while its machine was being set up | No slower |
+| `uncapped/disk`, at a quarter, in turns | 4.4, 4.3, 6.4 s, on the shared machine | 7.6, 4.1, 4.1 s | No slower |
 
 Twelve two-core machines with capped disks restored 23 GB in 720 files, or 20 GB in 88,000, one run each. Unlike in the first
 measurements, each machine ran its own store emulator, at 30 ms. Twelve clients put and got 200 bytes ten times a second each; every get was right, and none failed.

@@ -32,14 +32,16 @@ Single runs on a shared 32-core machine, with a load average of 50 to 280. Each 
 
 | Row | A fifth of the size | Full size | The first release |
 |---|---|---|---|
-| `thin-path/zone` | 1.05, 2.08 | 1.13, 2.09 (see below) | 3.45 |
+| `thin-path/zone` | 1.05, 2.08 | 1.08, 2.07 | 3.45 |
 | `thin-path/node` | 1.08, 2.48 | 1.09, 2.00 | Refused |
-| `throttle-burst` | 1.02, 1.80; full rate after 0.1 s | 1.17, 1.60 (see below); 0.1 s | 1.31; 12 s |
+| `throttle-burst` | 1.02, 1.80; full rate after 0.1 s | 1.09, 1.62; 0.1 s | 1.31; 12 s |
 | `store-bound` | 1.02, 1.01 | 1.08, 1.04 | 1.06, 1.03 |
-| `request-bound` | 1.04, 1.02 | 1.45, 1.27 (see below) | 1.05, 1.02 at a fifth; 1.07, 1.02 |
+| `request-bound` | 1.04, 1.02 | 1.11, 1.02 | 1.05, 1.02 at a fifth; 1.07, 1.02 |
 | `even` | 1.03, 2.96 | 1.04, 2.96 | 1.02 |
 
-The three marked runs were on 8-core machines, before events were batched, and with a scheduler that moved 86 to 341 replicas needlessly.
+Before events were batched, and with a scheduler that moved 86 to 341 replicas needlessly, 8-core machines gave 1.13 for `thin-path/zone`, 1.17 for
+`throttle-burst` and 1.45 for `request-bound`. The first release's full-size figures are from such quiet machines, so the table does not settle whether
+`store-bound` and `request-bound` have become slower.
 
 ## What failed on the way
 
