@@ -59,3 +59,18 @@ These are the steps that the promises need. Rows miss their goal of 4.0 by a ten
 
 The sets store 1.60, 1.53 and 1.61 times fewer bytes, but restored only 1.27 to 1.57 times faster. These restores last 5 to 12 s, and end 1 to 3 s after their floors. In the run that we followed, the first two seconds
 delivered a third of the store's rate, because each replica fetches its own copy until sharing begins. That cost should matter less the longer a restore is, which was not measured. On slow disks, where there is no such start, the gain equals the ratio of the bytes.
+
+## The long run
+
+The first version expired the credentials on a timer, and in a trial no request ever met an expired key: each job reads them afresh, and jobs are short. They now expire after a number of requests, and so during a job.
+
+One run of 61 minutes made 149 rounds with no failed step, while the store refused 3,417 requests as expired. Medians of the second and the last quarter:
+
+| | A node | A coordinator |
+|---|---|---|
+| Memory, MB | 136, 141 | 72, 77 |
+| Descriptors | 49, 49 | 35, 34 |
+| Disk, MB | 38, 46 | 3.9, 8.3 |
+
+No step's time rose by more than 2%. The disks pass, the coordinator's only by the allowance of 10 MB, but they are not level yet. A node's MANIFEST gains 50 KB a round, and Pebble starts a new one at 128 MB.
+A coordinator's write-ahead logs were still growing towards the 4 MiB at which they are reused. Both have bounds that an hour does not reach. The 5 MB of memory was not looked into.
