@@ -94,6 +94,14 @@ func (n *Status) Speed(job uint64, span time.Duration) (speed float64, known boo
 	return 0, false
 }
 
+// Measured returns for how long a node's speed at a job has been measured.
+func (n *Status) Measured(job uint64) time.Duration {
+	if l := n.loads[job]; l != nil {
+		return l.speed.Measured()
+	}
+	return 0
+}
+
 // Rate returns the bytes a second that a node is loading now, for all jobs.
 func (n *Status) Rate() (rate float64) {
 	for _, l := range n.loads {

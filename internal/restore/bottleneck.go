@@ -84,6 +84,8 @@ func bottleneck(v *health.View, job *pb.JobRecord) string {
 // behind describes the node that will finish last, if it is slow enough to be what holds the job up.
 func behind(v *health.View, job *pb.JobRecord, nodes []string) string {
 	speeds, median := v.Speeds(job.Number, schedule.Memory)
+	// A node that has just begun, or begun again after a restart, has not reached its speed.
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return v.Status(node).Measured(job.Number) < 3*schedule.Recent })
 	if median == 0 || len(nodes) == 0 {
 		return ""
 	}

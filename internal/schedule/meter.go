@@ -53,3 +53,11 @@ func (m *Meter) Rate(span time.Duration) (rate float64, known bool) {
 	}
 	return max(0, float64(last.total-from.total)) / (last.at - from.at).Seconds(), true
 }
+
+// Measured returns the sum of all the intervals.
+func (m *Meter) Measured() time.Duration {
+	if len(m.samples) == 0 {
+		return 0
+	}
+	return m.samples[len(m.samples)-1].at
+}
