@@ -44,6 +44,7 @@ The first five were rejected by argument. The planted bugs below check those mar
 
 - **A leader syncs before it sends.** Raft lets it do both at once. But then two followers can commit an entry that the
   leader loses in a crash, and one of them can answer before it has the entry. A write costs two syncs in a row instead of one.
+  It was [later enough](one-absent-machine.md#the-cost-to-writes) for the leader to answer for entries that it is still syncing.
 - **Joiners cannot just recover.** Replacing a dead node would wait for that node. Nor can they just skip it (*): a disk
   rolled back to before the join looks new, and has voted. So the entry that promotes a learner names the learner's run, a
   random number made at each start. A learner never votes or confirms a read. It becomes a voter if the promotion names

@@ -24,11 +24,14 @@ They differ with a member absent, and in what must be kept up.
 
 | | For each group | For each disk |
 |---|---|---|
-| Syncs in a row, with a member absent | 3 | 4 |
+| Syncs in a row, with a member absent | 2 | 3 |
+| Median write then, with syncs of 2 ms (3.3 to 3.5 ms with no witnesses) | 8.1 to 9.1 ms | 13.6 to 15.7 ms |
 | Records at a witness, with 2,800 replicas a node | About 2,800 | About 12 |
 | Witnesses must change when | A member moves onto one, a shard splits or merges, or one dies | One dies |
 | Who chooses them | The catalog, for every shard, and something else for the catalog | Each host, in the same way for nodes and coordinators |
 | A restart | Asks for every group | Asks once |
+
+The medians are three runs of `BenchmarkWritePaths` on a busy machine. It holds the prototype of the first design's write path.
 
 We took the slower write during a failure for the smaller mechanism. The counter knows nothing of groups, so moves, splits, merges and
 snapshots needed no change.
@@ -40,7 +43,7 @@ once three of the disk's five witnesses have synced it. A vote or acknowledgemen
 
 1. **A decision needs a majority that is left whichever member forgets a promise that is not firm.** For three voters that is all three, or two
    firm ones. The same sentence covers two voters and joint consensus. The leader holds answers back from the unmodified Raft library until then.
-   It waits 10 ms for a member that has kept up, and not at all for one that is dead or behind.
+   It waits 50 ms for a member that has kept up, and not at all for one that is dead or behind.
 2. **A restarted disk is proven** if its witnesses hold no stamp that it lacks. It may still be old, but it has lost only promises that no
    decision needed. Its replicas then wait only for live members.
 3. **Any other disk waits for every member,** as before. It counts as proven again once all its replicas have recovered.
@@ -66,13 +69,50 @@ the change, which disproves every earlier copy.
 - **The adopted term is written.** It used to stay in memory, since a crash led to another full recovery.
 - **A proven disk still hears from live members.** Safety does not need that under one old disk. It keeps what the old rule gave under two.
 
+## The cost to writes
+
+The limit was 25% at the median with all members present. Twelve nodes and three coordinators ran on separate virtual machines, 2 ms or more apart, with
+the first release on other ports. Runs alternated. These figures are of the first build, which waited 10 ms for the third member.
+
+| Load | First release, median ms | First build | Change |
+|---|---|---|---|
+| One writer, one shard | 11.0, 10.2, 8.8 | 12.2, 11.1, 10.1 | 10 to 15% |
+| 32 writers, one shard | 13.5, 12.5, 11.3 | 13.4, 12.5, 12.6 | 0 to 12% |
+| 16 writers, 24 tables, just after a node's restart | 10.5, 9.9, 10.5 | 13.1, 14.0, 14.6 | **25 to 41%** |
+| 8 writers, one shard, a member dead | 12.0 | 26.3 | No limit applies |
+| The longest wait when a node loses power | 3.4 s | 3.4 s | None |
+
+The third row missed the limit, and two changes followed.
+
+- **Wait 50 ms.** One write in a hundred took over 30 ms there, and each that passed 10 ms set off a dozen more syncs. On one busy machine we could not measure a gain from this alone.
+- **Let followers sync while the leader does.** The rule for old disks had made the leader sync first. All it needs is that the leader's answer to a recovering
+  member covers every entry that it has sent. That takes one sync out of every write.
+
+With both, nine nodes on one busy machine gave these medians, in four alternating runs. They have not been measured on separate machines.
+
+| Load, 24 tables | First release, ms | Now |
+|---|---|---|
+| One writer | 3.1, 3.0, 2.9, 3.2 | 4.1, 3.1, 2.9, 3.6 |
+| 16 writers | 6.2, 4.7, 4.3, 6.3 | 5.7, 4.1, 4.8, 6.1 |
+
 ## Evidence
 
 ### The models
 
 `internal/replication/model/check.sh` runs the small cases, and with `large` all. `group.pml` treats the witnesses as one service that never forgets,
 for both designs alike. `witnesses.pml` shows that five processes provide that service for a disk. Changes of witnesses, snapshots, splits and merges
-are only in the simulation.
+are only in the simulation, as is the leader's sending before its sync.
+
+| Case | States, for each disk | For each group | Result |
+|---|---|---|---|
+| Three members, three terms, one holding only the log; serves without any one | 7,398,517 | 7,337,733 | Holds |
+| Two terms of two entries; the same | 1,537,878 | 1,493,348 | Holds |
+| A move in joint consensus, two terms | 12,863,998 | 8,324,372 | Holds |
+| Five witnesses, two restarts, one old witness | 32,479,855 | | Holds |
+| The old rule, three terms | 1,460,273 | | Safe, and fails to serve |
+| Ten planted bugs | | | All fail |
+
+A move that runs to its end needs two entries in a term. That search was stopped after 77 million states with no error, so it is not a proof.
 
 ### The simulation
 
@@ -80,6 +120,23 @@ See [Simulating replication](replication-simulation.md). One kind of spell keeps
 
 It corrected one choice. Witnesses were first replaced from another zone as soon as a call failed. In 4 of 30,000 seeds that zone was then lost,
 with three of a disk's witnesses. Now a zone gets more than two only while another whole zone has been away for 10 s.
+
+### Real processes
+
+On the virtual machines above, with 16 writers that each read back their last acknowledged value, power losses dropped unsynced writes. No read was
+wrong in 120,000, and no operator acted.
+
+| Event | Longest wait of a write |
+|---|---|
+| A power cut, and one node does not return | 4.8 s |
+| A node is dead, and another loses power | 4.9 s |
+| A power cut, and one coordinator does not return | 4.3 s |
+| A zone is cut off, and another node loses power | 4.9 s |
+
+A restore of 600 MB that was running at the first power cut succeeded, and every key read back. The rolling case, in which 11 nodes restart in turn beside a dead one,
+left none of 100 sampled keys unavailable on one machine.
+
+`lab chaos --trial 'absent process'` passed all 10 seeds that were run. None of them ended in a state that must wait. How often other seeds pass through one is not counted.
 
 ## Where a group still waits
 

@@ -21,11 +21,12 @@ real frames, which a simulated connection delays, holds and drops.
 Left out: gRPC and HTTP, Pebble, data races, and the node's own state machine. A stand-in splits, freezes and absorbs through the real effects.
 `TestFaults` and `lab chaos` cover the rest.
 
-A seed has 3 to 9 hosts and two spells of faults. It fails on two leaders in a term, two commands at one index, a history that is not
+A seed has 3 to 9 hosts and two spells of faults. Some groups begin with a member that holds only the log. They move, lose disks and serve without an
+absent member in that state, and split or merge once it is filled. A seed fails on two leaders in a term, two commands at one index, a history that is not
 linearizable, a replica that breaks on a sound disk, replicas that end unequal, or a group that does not become whole.
 
     go test ./internal/replication -run TestSimulation -sim-seeds 100000
-    go test ./internal/replication -run TestSimulation -sim-seed 663 -sim-seeds 1 -v    # every step of one seed
+    go test ./internal/replication -run TestSimulation -sim-seed 7 -sim-seeds 1 -v    # every step of one seed
 
 ## What mattered
 
@@ -35,7 +36,39 @@ linearizable, a replica that breaks on a sound disk, replicas that end unequal, 
 
 ## Planted bugs
 
-`TestPlantedBugs -planted-seeds N` builds the package once with each bug. A run stops at 20 failures.
+`TestPlantedBugs -planted-seeds N` builds the package once with each bug. A run stops at about 20 failures.
+
+| Planted bug | Seeds that failed |
+|---|---|
+| No recovery on reopening | 21 of 58 |
+| No floor | 22 of 77 |
+| A joiner trusts any promotion | 21 of 439 |
+| Log writes not synced | 21 of 39 |
+| Applied index recorded without syncing the data | 21 of 51 |
+| A child never recovers | 15 of 3,000 |
+| The highest term not adopted | 21 of 2,506 |
+| Reads not confirmed | 20 of 899 |
+| Promises need no witnesses | 23 of 278 |
+| Votes need no witnesses | 1 of 6,000 |
+| A leader's own promise needs no witnesses | 21 of 793 |
+| A stamp may precede its promise | 21 of 324 |
+| A disk is proven without its witnesses | 21 of 163 |
+| A disk is proven by any witness | 20 of 1,353 |
+| A witness does not store stamps | 21 of 2,430 |
+| Absent members are never excused | 21 of 108 |
+| An emptied member does not tell what is committed | 5 of 6,000 |
+| A member without data sends snapshots | 14 of 3,000 |
+| A member without data never stands | 5 of 4,000 |
+| A filled member skips its log | 21 of 93 |
+
+The rows come from several versions of the spells. The child that never recovers was once missed in 6,000 seeds, until a spell crashed the
+last holder at the moment of the second spawn. The 200 seeds that CI runs would miss the rarer ones, so run thousands after a change.
 
 ## What it found
+
+- **A late split stopped a healthy replica.** A parent that had missed a merge and a later split found its child already filled. It stopped that child
+  before it looked, and nothing started it again. One seed in about 22,000; the first release has the same code.
+- **Witnesses crowded into one zone** too readily; see [One absent machine](one-absent-machine.md#the-simulation).
+
+It runs about 12,000 seeds a minute on eight cores.
 
