@@ -1123,7 +1123,10 @@ func (x *Table) GetSecondsLeft() float64 {
 type WaitTablesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Globs; at least one.
-	Patterns      []string `protobuf:"bytes,1,rep,name=patterns,proto3" json:"patterns,omitempty"`
+	Patterns []string `protobuf:"bytes,1,rep,name=patterns,proto3" json:"patterns,omitempty"`
+	// Lets one wait span several calls, to any nodes. Set it to an empty message in the first
+	// call, and afterwards to the latest that a response had.
+	Awaited       *TableSet `protobuf:"bytes,2,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,10 +1168,20 @@ func (x *WaitTablesRequest) GetPatterns() []string {
 	return nil
 }
 
+func (x *WaitTablesRequest) GetAwaited() *TableSet {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
 type WaitTablesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many tables match.
-	Tables        int64 `protobuf:"varint,1,opt,name=tables,proto3" json:"tables,omitempty"`
+	Tables int64 `protobuf:"varint,1,opt,name=tables,proto3" json:"tables,omitempty"`
+	// If set, the tables are NOT ready: call again with this in the request. It holds the matching
+	// tables that are being restored, and is only set if the request had `awaited`.
+	Awaited       *TableSet `protobuf:"bytes,2,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1223,59 @@ func (x *WaitTablesResponse) GetTables() int64 {
 	return 0
 }
 
+func (x *WaitTablesResponse) GetAwaited() *TableSet {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+// TableSet is a set of table ids.
+type TableSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Pairs of a first id and the id after the last, strictly rising throughout.
+	Bounds        []uint64 `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableSet) Reset() {
+	*x = TableSet{}
+	mi := &file_api_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableSet) ProtoMessage() {}
+
+func (x *TableSet) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableSet.ProtoReflect.Descriptor instead.
+func (*TableSet) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TableSet) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 type ListServersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1218,7 +1284,7 @@ type ListServersRequest struct {
 
 func (x *ListServersRequest) Reset() {
 	*x = ListServersRequest{}
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1296,7 @@ func (x *ListServersRequest) String() string {
 func (*ListServersRequest) ProtoMessage() {}
 
 func (x *ListServersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1309,7 @@ func (x *ListServersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServersRequest.ProtoReflect.Descriptor instead.
 func (*ListServersRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_kv_proto_rawDescGZIP(), []int{19}
 }
 
 type ListServersResponse struct {
@@ -1256,7 +1322,7 @@ type ListServersResponse struct {
 
 func (x *ListServersResponse) Reset() {
 	*x = ListServersResponse{}
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1334,7 @@ func (x *ListServersResponse) String() string {
 func (*ListServersResponse) ProtoMessage() {}
 
 func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1347,7 @@ func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServersResponse.ProtoReflect.Descriptor instead.
 func (*ListServersResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListServersResponse) GetAddresses() []string {
@@ -1366,11 +1432,15 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12\x18\n" +
 	"\acreated\x18\b \x01(\bR\acreated\x12!\n" +
 	"\fseconds_left\x18\n" +
-	" \x01(\x01R\vsecondsLeft\"/\n" +
+	" \x01(\x01R\vsecondsLeft\"a\n" +
 	"\x11WaitTablesRequest\x12\x1a\n" +
-	"\bpatterns\x18\x01 \x03(\tR\bpatterns\",\n" +
+	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x120\n" +
+	"\aawaited\x18\x02 \x01(\v2\x16.longshore.v1.TableSetR\aawaited\"^\n" +
 	"\x12WaitTablesResponse\x12\x16\n" +
-	"\x06tables\x18\x01 \x01(\x03R\x06tables\"\x14\n" +
+	"\x06tables\x18\x01 \x01(\x03R\x06tables\x120\n" +
+	"\aawaited\x18\x02 \x01(\v2\x16.longshore.v1.TableSetR\aawaited\"\"\n" +
+	"\bTableSet\x12\x16\n" +
+	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\"\x14\n" +
 	"\x12ListServersRequest\"3\n" +
 	"\x13ListServersResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses*\xc0\x02\n" +
@@ -1415,7 +1485,7 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_kv_proto_goTypes = []any{
 	(Reason)(0),                 // 0: longshore.v1.Reason
 	(*Failure)(nil),             // 1: longshore.v1.Failure
@@ -1436,35 +1506,38 @@ var file_api_kv_proto_goTypes = []any{
 	(*Table)(nil),               // 16: longshore.v1.Table
 	(*WaitTablesRequest)(nil),   // 17: longshore.v1.WaitTablesRequest
 	(*WaitTablesResponse)(nil),  // 18: longshore.v1.WaitTablesResponse
-	(*ListServersRequest)(nil),  // 19: longshore.v1.ListServersRequest
-	(*ListServersResponse)(nil), // 20: longshore.v1.ListServersResponse
+	(*TableSet)(nil),            // 19: longshore.v1.TableSet
+	(*ListServersRequest)(nil),  // 20: longshore.v1.ListServersRequest
+	(*ListServersResponse)(nil), // 21: longshore.v1.ListServersResponse
 }
 var file_api_kv_proto_depIdxs = []int32{
 	0,  // 0: longshore.v1.Failure.reason:type_name -> longshore.v1.Reason
 	9,  // 1: longshore.v1.ScanResponse.pairs:type_name -> longshore.v1.Pair
 	13, // 2: longshore.v1.LocateResponse.routes:type_name -> longshore.v1.Route
 	16, // 3: longshore.v1.ListTablesResponse.tables:type_name -> longshore.v1.Table
-	2,  // 4: longshore.v1.KV.Get:input_type -> longshore.v1.GetRequest
-	4,  // 5: longshore.v1.KV.Put:input_type -> longshore.v1.PutRequest
-	6,  // 6: longshore.v1.KV.Delete:input_type -> longshore.v1.DeleteRequest
-	8,  // 7: longshore.v1.KV.Scan:input_type -> longshore.v1.ScanRequest
-	11, // 8: longshore.v1.Directory.Locate:input_type -> longshore.v1.LocateRequest
-	14, // 9: longshore.v1.Directory.ListTables:input_type -> longshore.v1.ListTablesRequest
-	17, // 10: longshore.v1.Directory.WaitTables:input_type -> longshore.v1.WaitTablesRequest
-	19, // 11: longshore.v1.Directory.ListServers:input_type -> longshore.v1.ListServersRequest
-	3,  // 12: longshore.v1.KV.Get:output_type -> longshore.v1.GetResponse
-	5,  // 13: longshore.v1.KV.Put:output_type -> longshore.v1.PutResponse
-	7,  // 14: longshore.v1.KV.Delete:output_type -> longshore.v1.DeleteResponse
-	10, // 15: longshore.v1.KV.Scan:output_type -> longshore.v1.ScanResponse
-	12, // 16: longshore.v1.Directory.Locate:output_type -> longshore.v1.LocateResponse
-	15, // 17: longshore.v1.Directory.ListTables:output_type -> longshore.v1.ListTablesResponse
-	18, // 18: longshore.v1.Directory.WaitTables:output_type -> longshore.v1.WaitTablesResponse
-	20, // 19: longshore.v1.Directory.ListServers:output_type -> longshore.v1.ListServersResponse
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	19, // 4: longshore.v1.WaitTablesRequest.awaited:type_name -> longshore.v1.TableSet
+	19, // 5: longshore.v1.WaitTablesResponse.awaited:type_name -> longshore.v1.TableSet
+	2,  // 6: longshore.v1.KV.Get:input_type -> longshore.v1.GetRequest
+	4,  // 7: longshore.v1.KV.Put:input_type -> longshore.v1.PutRequest
+	6,  // 8: longshore.v1.KV.Delete:input_type -> longshore.v1.DeleteRequest
+	8,  // 9: longshore.v1.KV.Scan:input_type -> longshore.v1.ScanRequest
+	11, // 10: longshore.v1.Directory.Locate:input_type -> longshore.v1.LocateRequest
+	14, // 11: longshore.v1.Directory.ListTables:input_type -> longshore.v1.ListTablesRequest
+	17, // 12: longshore.v1.Directory.WaitTables:input_type -> longshore.v1.WaitTablesRequest
+	20, // 13: longshore.v1.Directory.ListServers:input_type -> longshore.v1.ListServersRequest
+	3,  // 14: longshore.v1.KV.Get:output_type -> longshore.v1.GetResponse
+	5,  // 15: longshore.v1.KV.Put:output_type -> longshore.v1.PutResponse
+	7,  // 16: longshore.v1.KV.Delete:output_type -> longshore.v1.DeleteResponse
+	10, // 17: longshore.v1.KV.Scan:output_type -> longshore.v1.ScanResponse
+	12, // 18: longshore.v1.Directory.Locate:output_type -> longshore.v1.LocateResponse
+	15, // 19: longshore.v1.Directory.ListTables:output_type -> longshore.v1.ListTablesResponse
+	18, // 20: longshore.v1.Directory.WaitTables:output_type -> longshore.v1.WaitTablesResponse
+	21, // 21: longshore.v1.Directory.ListServers:output_type -> longshore.v1.ListServersResponse
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }
@@ -1478,7 +1551,7 @@ func file_api_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

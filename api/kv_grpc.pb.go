@@ -262,7 +262,8 @@ type DirectoryClient interface {
 	ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTablesResponse], error)
 	// WaitTables returns once each pattern matches a table, and all that match are ready.
 	// No node says "being restored" of them afterwards. It fails with RESTORE_FAILED if
-	// one of them fails or its restore is cancelled. After UNAVAILABLE, call another node.
+	// one of them fails or its restore is cancelled. After UNAVAILABLE, call another node
+	// with the same request. Only a wait that sets `awaited` notices a cancel between its calls.
 	WaitTables(ctx context.Context, in *WaitTablesRequest, opts ...grpc.CallOption) (*WaitTablesResponse, error)
 	// ListServers names a few live nodes to send waits, listings and repeated look-ups to.
 	ListServers(ctx context.Context, in *ListServersRequest, opts ...grpc.CallOption) (*ListServersResponse, error)
@@ -338,7 +339,8 @@ type DirectoryServer interface {
 	ListTables(*ListTablesRequest, grpc.ServerStreamingServer[ListTablesResponse]) error
 	// WaitTables returns once each pattern matches a table, and all that match are ready.
 	// No node says "being restored" of them afterwards. It fails with RESTORE_FAILED if
-	// one of them fails or its restore is cancelled. After UNAVAILABLE, call another node.
+	// one of them fails or its restore is cancelled. After UNAVAILABLE, call another node
+	// with the same request. Only a wait that sets `awaited` notices a cancel between its calls.
 	WaitTables(context.Context, *WaitTablesRequest) (*WaitTablesResponse, error)
 	// ListServers names a few live nodes to send waits, listings and repeated look-ups to.
 	ListServers(context.Context, *ListServersRequest) (*ListServersResponse, error)

@@ -30,8 +30,14 @@ func (c *Client) WaitTables(ctx context.Context, globs ...string) (tables int, e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.closed, cancel)()
+	request := &api.WaitTablesRequest{Patterns: globs, Awaited: &api.TableSet{}}
 	for {
-		response, err := c.waitAtNode(ctx, &api.WaitTablesRequest{Patterns: globs})
+		response, err := c.waitAtNode(ctx, request)
+		if awaited := response.GetAwaited(); awaited != nil {
+			// Whichever node answers from now on checks that these tables still exist.
+			request = &api.WaitTablesRequest{Patterns: globs, Awaited: awaited}
+			continue
+		}
 		if !errors.Is(sentinelOf(err), ErrUnavailable) {
 			return int(response.GetTables()), translate(ctx, err)
 		}

@@ -50,6 +50,22 @@ three; the medians were 0.14, 0.64 and 0.13 s. The cause of the slow ones is not
 worst run it also waited five times as long for its host's processors. The feed shares each node's 2 MB/s link with the downloads.
 The clients cost the leader 0.6 of a core more.
 
+## A wait must notice a cancel
+
+A cancel keeps a job's ready tables and removes the rest, so afterwards everything that a wildcard matches is ready. At first a wait
+remembered one restoring table, by name, within one call. In about 2 of 100 random cancels it succeeded with tables missing: the remembered
+table opened and the others were removed between two snapshots. A new table with the old name, or a repeat at another node, could hide a cancel too.
+
+| Option | Why not, or why |
+|---|---|
+| Fail if the count of matching tables falls | A new table hides a lost one, and dropping an unrelated ready table fails the wait |
+| Remember the job, and fail if it is cancelled | Fails a wait whose own tables had all opened |
+| Keep the names that cancels removed in the catalog | Stores up to a million names for each cancel, and still needs to know when the wait began |
+| Remember the ids of all the restoring tables, and hand them to the caller | Chosen. Ids are never reused, and a job's are consecutive, so most sets are one range |
+
+A node returns the set whenever it has a table that the caller does not know of, which usually costs one more call for each wait.
+The caller's set is not updated as tables open. So a wait that reconnects also fails if one of its tables opened and was then dropped or renamed.
+
 ## Ten thousand waiters
 
 Ten thousand clients, each with connections of its own, waited for one table on 16 nodes of a busy machine. The leader went from 0.04 to

@@ -30,6 +30,8 @@ type rig struct {
 	fetches    atomic.Int64 // by the node
 	mu         sync.Mutex
 	pending    []*pb.ListedTable
+	ids        map[string]uint64 // of the tables that exist
+	lastID     uint64
 	naming     uint64
 	claiming   []string
 	openings   *pb.Openings
@@ -62,7 +64,7 @@ func (f countedFeed) Changes(ctx context.Context, at *pb.TableChangesRequest, op
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r, folders := &rig{T: t, naming: 1}, trusttest.Folders(t)
+	r, folders := &rig{T: t, ids: map[string]uint64{}, naming: 1}, trusttest.Folders(t)
 	serve := func(s *Server) string {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -105,15 +107,23 @@ func (r *rig) change(f func()) {
 
 // set gives tables a state at one moment. An empty one removes them.
 func (r *rig) set(state string, names ...string) {
-	r.change(func() {
-		for _, name := range names {
-			t := &pb.ListedTable{Table: &api.Table{Name: name, State: state}}
-			if state == api.TableRestoring || state == api.TableFailed {
-				t.Job = "j"
-			}
-			r.pending = append(r.pending, t)
+	r.change(func() { r.setLocked(state, names...) })
+}
+
+func (r *rig) setLocked(state string, names ...string) {
+	for _, name := range names {
+		if state == "" {
+			delete(r.ids, name)
+		} else if r.ids[name] == 0 {
+			r.lastID++
+			r.ids[name] = r.lastID
 		}
-	})
+		t := &pb.ListedTable{Table: &api.Table{Name: name, Id: r.ids[name], State: state}}
+		if state == api.TableRestoring || state == api.TableFailed {
+			t.Job = "j"
+		}
+		r.pending = append(r.pending, t)
+	}
 }
 
 func numbered(count int) (names []string) {

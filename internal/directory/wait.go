@@ -20,15 +20,23 @@ const wideRest = 4
 type verdict struct {
 	tables int64
 	ready  bool
-	// restoring is one of the tables that a job has yet to open, or has no name.
-	restoring entry
-	err       error
+	// matching holds all the waiter's tables, and restoring those that a job has yet to open.
+	matching, restoring idSet
+	err                 error
 }
 
 // WaitTables implements api.DirectoryServer.
+//
+// Every table that was restoring in one snapshot must be in the next that the wait sees. Otherwise the
+// tables that a cancelled job leaves would pass for all of them. Tables are compared by id, since
+// another table may take a name. A caller that sets Awaited carries those ids from call to call.
 func (s *Server) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api.WaitTablesResponse, error) {
 	if len(r.Patterns) == 0 {
 		return nil, invalid(errors.New(`name the tables to wait for; "*" means all`))
+	}
+	told := idSet(r.Awaited.GetBounds())
+	if !told.valid() {
+		return nil, invalid(errors.New("`awaited` must be empty, or as a response gave it"))
 	}
 	selected, err := s.begin(ctx, r.Patterns)
 	if err != nil {
@@ -36,20 +44,24 @@ func (s *Server) WaitTables(ctx context.Context, r *api.WaitTablesRequest) (*api
 	}
 	defer s.brief.watch()()
 	key := strings.Join(r.Patterns, "\xff") // patterns are UTF-8, which lacks that byte
-	var last verdict
+	awaited := told
 	for snapshot, err := s.brief.fresh(ctx); ; snapshot, err = s.brief.after(ctx, snapshot) {
 		if err != nil {
 			return nil, err
 		}
-		// Otherwise a cancelled job's other tables, which are ready, would pass for all of them.
-		if awaited := last.restoring; awaited.name != "" && !snapshot.tables.Has(awaited) {
-			return nil, api.Errorf(api.Reason_REASON_RESTORE_FAILED, "table %q is gone: job %s was cancelled, or the table was dropped or renamed", awaited.name, awaited.Job)
+		v := s.judge(snapshot, selected, key)
+		switch {
+		case v.err != nil:
+			return nil, v.err
+		case !v.matching.contains(awaited):
+			return nil, api.Errorf(api.Reason_REASON_RESTORE_FAILED, "a table that was being restored is gone: "+
+				"its job was cancelled, or it failed, or it was dropped or renamed; see `longshore jobs`")
+		case v.ready:
+			return &api.WaitTablesResponse{Tables: v.tables}, nil
+		case r.Awaited != nil && !told.contains(v.restoring):
+			return &api.WaitTablesResponse{Tables: v.tables, Awaited: &api.TableSet{Bounds: v.restoring}}, nil
 		}
-		if last = s.judge(snapshot, selected, key); last.err != nil {
-			return nil, last.err
-		} else if last.ready {
-			return &api.WaitTablesResponse{Tables: last.tables}, nil
-		}
+		awaited = v.restoring
 	}
 }
 
@@ -88,20 +100,23 @@ func (v *verdicts) share(key string, find func() verdict) verdict {
 
 func (s *Snapshot) judge(selected selection) verdict {
 	v := verdict{ready: true}
+	var matching, restoring []uint64
 	for e := range s.within(selected.ranges, "") {
 		if !selected.globs.Match(e.name) {
 			continue
 		}
 		v.tables++
+		matching = append(matching, e.Table.Id)
 		v.ready = v.ready && e.Table.State == api.TableReady
 		switch e.Table.State {
 		case api.TableFailed:
 			v.err = api.Errorf(api.Reason_REASON_RESTORE_FAILED, "table %q has failed in job %s: %s", e.name, e.Job, e.Table.Reason)
 			return v
 		case api.TableRestoring:
-			v.restoring = e
+			restoring = append(restoring, e.Table.Id)
 		}
 	}
+	v.matching, v.restoring = newIDSet(matching), newIDSet(restoring)
 	if !v.ready {
 		return v
 	}
