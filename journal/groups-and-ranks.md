@@ -46,7 +46,17 @@ by arithmetic it is some 5,000 more on the 140,000 of a 36 TB restore. Jobs with
 measure whether they would gain.
 
 At full scale the row needs more than eight cores. Nine runs on eight-core machines were about 80% busy and took 1.05 to 1.46 times the
-floor, with or without groups, so they compare nothing.
+floor, with or without groups, so they compare nothing. These are three runs each on 32 cores, where the best mean wait is 4.94 s
+and 6.68 s is allowed. The first two rows ran side by side, on a machine 77 to 86% busy against 51 to 57% for the last, which overstates the gain.
+
+| Full scale | Time over the floor | Mean wait for a tenant, in seconds | Shards |
+|---|---|---|---|
+| Without `--group-by` | 1.19, 1.06, 1.06 | 21.4, 15.6, 15.5 | 371 |
+| Groups, in shards of the usual size | 1.07, 1.05, 1.05 | 9.8, 9.4, 9.5 | 392 |
+| Groups, in growing shards | 1.04, 1.04, 1.03 | **7.02, 7.04**, 6.68 | 705 |
+
+So the goal for the wait is missed by 5% in two runs of three. The run that met it read the manifest in 0.38 s, and the others in
+0.71 and 0.58 s, which is about the whole difference.
 
 ## A time for each table
 
@@ -60,6 +70,9 @@ client asks, and is kept for 30 times as long as it took.
 | As above, with the release's placement | 2.2 | 98% |
 | With evened placement, and 0.5 s added for sealing and publishing | 1.1 to 1.9 | 99% |
 | No shard passes a part of an earlier group | 0.88, 0.89 | All |
+
+Those runs were at a fifth or three tenths of the scale. At full scale the worst errors were 0.97, 0.89 and **1.08**, with all, all and 99.9% of
+the times within the limit. On a machine short of CPU, only 76 to 86% were.
 
 We first took the remaining error for a poor estimate. It was the loader: among its last nine shards a node takes those that it leads
 first, to leave no read-back for the end. That let the largest tenant pass the second largest, which opened up to 4 s late. Jobs without
