@@ -70,5 +70,6 @@ last holder at the moment of the second spawn. The 200 seeds that CI runs would 
   before it looked, and nothing started it again. One seed in about 22,000; the first release has the same code.
 - **Witnesses crowded into one zone** too readily; see [One absent machine](one-absent-machine.md#the-simulation).
 
-It runs about 12,000 seeds a minute on eight cores.
+It runs about 12,000 seeds a minute on eight cores. Seeds 1,000,000 to 1,099,999 passed, with 17 million operations, 680,380 crashes,
+131,384 rollbacks, 442,203 snapshots, 116,914 moves, 40,110 splits, 11,169 merges and 40,645 fills.
 
