@@ -111,7 +111,10 @@ func (c *census) add(s *pb.Shard) {
 	if e.lead != nil {
 		e.lead.leads++
 	}
-	c.moving = c.moving || !s.Settled && v.Serves(s)
+	// A copy to a node that is away, or has no room, may not end for minutes, so nothing waits for it.
+	_, unplaced := v.Unplaced[s.Id]
+	stuck := unplaced || slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return v.Away(r.Node) > 0 && v.Unfilled(s, r) && len(s.Leaving) > 0 })
+	c.moving = c.moving || !s.Settled && v.Serves(s) && !stuck
 }
 
 // bounds is a range of counts.

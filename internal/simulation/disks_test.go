@@ -272,3 +272,25 @@ func TestADropDoesNotWaitForACopyThatHasNoRoom(t *testing.T) {
 	w.sizeDisks(disk{})
 	w.untilEmpty("node-1")
 }
+
+// The earlier job's shard is waited for longer than the later job should take.
+func TestAJobDoesNotWaitForAnotherShardsCopyToAFrozenDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 6, 3)
+	w.finish(w.submit("a", []int64{40 << 20}))
+	s := slices.Collect(w.catalog.ShardsFrom(nil))[0]
+	w.moveInZone(s.Id, 0)
+	frozen := w.nodes[w.catalog.Shard(s.Id).Replicas[0].Node]
+	frozen.disk.state = pb.DiskReport_FROZEN
+	w.step()
+	// The frozen node's partner in its zone ends up over the bound, which only doubling up can cure.
+	for _, s := range slices.Collect(w.catalog.ShardsFrom(nil)) {
+		if i := slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node == frozen.record.Name }); i >= 0 && s.Settled {
+			w.moveInZone(s.Id, i)
+		}
+	}
+	began := w.now
+	if w.finish(w.submit("b", []int64{4 << 20})); w.now.Sub(began) > balance.Patience/2 {
+		t.Errorf("the job took %v", w.now.Sub(began))
+	}
+}
