@@ -271,3 +271,35 @@ touch, so those shards probably ran out of patience. It now gives a shard severa
 36 TB on 150 such nodes is 720 GB a node: 2.6 hours at 77.4 MB/s, with a store that gives 11.6 GB/s. Its 1.1 million files
 average 33 MB, so that is the run to go by. At the rates with files of 220 and 92 kB it would be 3.2 and 3.7 hours. All assume
 that a rate measured over 75 to 90 s and 6 GB holds for 120 times as much.
+
+## The fourth round: unequal links and capped disks
+
+One run of each, on commit 821c24b. Nodes had one core, in three zones; stores had four cores (6 for 30 nodes, 24 for 150) and answered in 30 ms
+(p99 200 ms). The host took 10% to 25% of each node's core, and the tunnel takes more. Shards were 256 MiB, and the files Zstandard. Clients were twelve closed loops
+of a 200-byte put and a get, on 30 tables that were already live; every get returned the last acknowledged value.
+
+| Run | Result | The first release | Goal |
+|---|---|---|---|
+| 30 nodes, six capped at 42 MB/s; 151 GB in 75 tables | 227 s; **1.26** times the mean bare download, or 1.10 times the floor that allows for the balance bound. Nobody named; 407 replicas moved | 1.40 | 1.08 |
+| 150 nodes, 55 MiB/s disks; 458 GB, 64,000 tables, 1.1 million files; clients | 216 s, **1.36** floors. Puts: median 282 ms, **p99 1.4 s**, no errors; idle 13 and 82 ms. Nobody named | 1.29; p99 up to 9 s, 7 errors | 1.12; 100 ms |
+| 150 nodes, no caps; 246 GB, the same counts; the faults below, and clients | **124.5 s**. 12 of 2,790 rounds of the clients had an error, and none a wrong value. Only the two dead nodes were named | 144 s | 121 s |
+
+The faults were the first round's, three seconds later: one coordinator's power (whether it led was not checked), everybody's power, a partition, one node's power, a one-way cut, and two nodes of a zone
+killed for good. Nobody removed them. No fault-free run was made on these machines, so the goal uses the earlier 79 s. Afterwards 23 million keys (1%) were compared with the seed, and
+100 tables verified on every replica. The other two runs were checked only by the job's own read-back.
+
+**The 30 machines** ran a bare download at 41 to 135 MB/s, mean 84, which gives 181 s. With no node above 1.25 times the mean it is 206 s. One zone happened to hold six of the
+slowest machines, and since work stays in its zone, that zone alone needs about 245 s at its bare rates, so those were a little pessimistic. Tables came in order: 27 of 75 at 51% of the bytes, and 50 at 83%. The
+time left was within 15% from a fifth of the way on until the last 25 s. The job named the disks as the limit, though the cores were full; a write that waits for the processor looks like a slow disk.
+
+**The capped disks** took 45 MB/s a node, as under the first release, where the cap is 57.7. Planning cost 5 s and the tail 12.
+
+- Without clients, small files still loaded at only 38 to 55 MB/s a node. The node used 21% to 34% of its core, and the machine spent 11% to 41% waiting for the disk's throttle. The likely cause is that a
+  throttle gives no credit for time left unused, and one busy core leaves gaps that 50 ms of queued writes cannot cover. That was not proved.
+- `GOMAXPROCS=4` gave 49 MB/s on small files, and puts were no faster.
+- Wrong guess: that followers do not count as having clients. They do.
+- The slow puts come from the governor. On these machines its three measurements of the capacity disagree, so it distrusts them and grows by 40% a second, back into the queue. Trusting any
+  three within a factor of three (`agreement` of 0.3, with 246 GB) brought the median put to 30 ms and p99 to 783 ms. But low measurements then stuck, the rate fell from 41 to 31 MB/s, and the job took
+  **2.1** floors. It was not adopted. The governor needs a measure of capacity that a busy processor cannot lower, such as the highest rate that the disk has lately sustained.
+
+Counts stay within 1.25, but bytes do not: their skew was 1.32 after the faults.

@@ -67,6 +67,11 @@ With both fixed, on 15 nodes, `even` moved 2 replicas and received 3.02 copies, 
 The same rule replaced the backup's own stealing and overtaking. In its model, the worst of ten seeds went from 1.39 to 1.20 with one slow node,
 from 1.23 to 1.12 with two dead ones, and stayed at 1.07 with none. Repair does not use it: a copy has one source and is placed once, by finish time.
 
+## Each constant has a test
+
+Ten constants decide moves, where 26 decided moves and "slow": `Delay`, `speedError`, `Window`, `Recent`, `Memory`, `stallTimeout`, and four waits for absent nodes. Each was turned off in turn,
+and a simulation test failed. Three of the waits had no such test, and got one. The scheduling code went from 757 lines to about 740.
+
 ## Not built
 
 **Fetching the last replicas twice.** A begun replica moves only when the taker would finish it from nothing half a second sooner, so a race could
