@@ -27,6 +27,9 @@ const (
 	// fewer, because chance alone evens out thousands of shards per node.
 	triesPerShard = 600
 	mostTries     = 3_000_000
+	// What a match knows of about this many shards fits in the CPU's cache. A larger job pairs
+	// runs of neighbouring shards, which lie together in memory and are in the same groups.
+	cachedShards = 4096
 	// A match ends early once this many tries per shard in a row were in vain.
 	vainPerShard = 10
 	// totalsSlack is how far a node's bytes from all jobs may exceed the mean
@@ -63,8 +66,12 @@ func match(shards []Shard, teams []team, nodes []Node, random *rand.Rand) {
 	random.Shuffle(len(teams), func(i, j int) { teams[i], teams[j] = teams[j], teams[i] })
 	m := newMatcher(shards, teams, nodes)
 	tries := min(triesPerShard*len(shards), max(mostTries, len(shards)))
-	for try, lastSwap := 0, 0; try < tries && try-lastSwap < vainPerShard*len(shards); try++ {
-		if m.trySwap(try%len(shards), random.IntN(len(shards))) {
+	run := 1 + len(shards)/cachedShards
+	for try, lastSwap, other := 0, 0, 0; try < tries && try-lastSwap < vainPerShard*len(shards); try++ {
+		if other++; try%run == 0 {
+			other = random.IntN(len(shards))
+		}
+		if m.trySwap(try%len(shards), other%len(shards)) {
 			lastSwap = try
 		}
 	}
