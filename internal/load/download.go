@@ -44,8 +44,9 @@ type download struct {
 	// Files that one of sources has, or one of readers is reading, are not read from the store.
 	sources, readers peerSet
 
-	events  []event       // for the peers that watch this download
-	changed chan struct{} // if set, closed at the next event
+	events  []event   // for the peers that watch this download
+	changed broadcast // fires at each event
+	hurry   broadcast // fires when peers should have the events at once, as no more are near
 }
 
 // file is the state of one entry.
@@ -275,6 +276,7 @@ func (d *download) settle(f *file) {
 	}
 	if d.left--; d.left == 0 {
 		close(d.ended)
+		d.hurry.fire()
 	}
 }
 

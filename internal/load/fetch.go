@@ -235,7 +235,9 @@ func (l *Loader) check(d *download, f *file, q *request) error {
 		d.job.failures = streak{}
 	}
 	f.checked = true
-	d.settle(f)
+	if d.settle(f); q != nil && d.requests == 0 && !d.wants() {
+		d.hurry.fire()
+	}
 	return nil
 }
 

@@ -296,10 +296,12 @@ func (l *Loader) receiveEvents(d *download, p *peer, url string) error {
 		}
 		data, _ := in.Peek(in.Buffered() / size * size)
 		l.locked(func() {
+			if len(data) > size || !p.answered { // a later status alone can wait for the next tick
+				l.poke()
+			}
 			for i := 0; i < len(data) && err == nil && p.ctx.Err() == nil && !d.over; i += size {
 				err = d.apply(p, event(binary.BigEndian.Uint32(data[i:])))
 			}
-			l.poke()
 		})
 		if _, _ = in.Discard(len(data)); err != nil {
 			return err

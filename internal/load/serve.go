@@ -13,8 +13,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // A shard's replicas make two kinds of request to each other. Both name the shard, its epoch and its
@@ -33,9 +31,10 @@ const (
 
 	maxReadBody = 1 << 20
 
-	// A watch gets a status at least every statusEvery, and events at most every gatherTime.
+	// A watch gets a status at least every statusEvery, and events at most every gatherTime unless the
+	// download hurries. Each batch of events costs both nodes a wake-up and then a read.
 	statusEvery = 500 * time.Millisecond
-	gatherTime  = 50 * time.Millisecond
+	gatherTime  = 200 * time.Millisecond
 )
 
 // An event is a kind and a 30-bit number, and travels as four bytes.
@@ -61,9 +60,24 @@ func (e event) number() int { return int(e - e.kind()) }
 // announce passes an event about a file to the peers that watch d, now or later.
 func (d *download) announce(kind event, f *file) {
 	d.events = append(d.events, kind+event(f.index))
-	if d.changed != nil {
-		close(d.changed)
-		d.changed = nil
+	d.changed.fire()
+}
+
+// A broadcast wakes all who wait for it. The loader's lock guards it.
+type broadcast struct{ fired chan struct{} }
+
+// next returns a channel that the next fire closes.
+func (b *broadcast) next() <-chan struct{} {
+	if b.fired == nil {
+		b.fired = make(chan struct{})
+	}
+	return b.fired
+}
+
+func (b *broadcast) fire() {
+	if b.fired != nil {
+		close(b.fired)
+		b.fired = nil
 	}
 }
 
@@ -120,21 +134,19 @@ type watcher struct {
 	began    time.Time
 	download *download // once there is one
 	seen     int       // of its events
+	// changed and hurry are the download's, as of the last collect. They are nil without one.
+	changed, hurry <-chan struct{}
 }
 
 func (l *Loader) serveWatch(ctx context.Context, w http.ResponseWriter, q peerQuery) error {
 	var spoke time.Time
 	for watcher := (&watcher{peerQuery: q, began: time.Now()}); ctx.Err() == nil; {
-		events, changed, more := l.collect(watcher)
+		events, more := l.collect(watcher)
 		if wait := statusEvery - time.Since(spoke); more && len(events) == 1 && wait > 0 {
-			if changed == nil {
+			if watcher.changed == nil {
 				wait = tickEvery
 			}
-			select {
-			case <-changed:
-			case <-time.After(wait):
-			case <-ctx.Done():
-			}
+			await(ctx, watcher.changed, wait)
 			continue
 		}
 		if err := binary.Write(w, binary.BigEndian, events); err != nil || !more {
@@ -143,21 +155,31 @@ func (l *Loader) serveWatch(ctx context.Context, w http.ResponseWriter, q peerQu
 		if err := http.NewResponseController(w).Flush(); err != nil {
 			return err
 		}
-		spoke = time.Now()
-		parallel.Sleep(ctx, gatherTime)
+		if spoke = time.Now(); len(events) > 1 {
+			await(ctx, watcher.hurry, gatherTime)
+		}
 	}
 	return ctx.Err()
 }
 
+func await(ctx context.Context, signal <-chan struct{}, most time.Duration) {
+	select {
+	case <-signal:
+	case <-time.After(most):
+	case <-ctx.Done():
+	}
+}
+
 // collect returns the events since the last call, followed by one about this node's access to the store,
-// and whether more may follow. If there is a download, changed is closed at its next event.
-func (l *Loader) collect(w *watcher) (events []event, changed <-chan struct{}, more bool) {
+// and whether more may follow.
+func (l *Loader) collect(w *watcher) (events []event, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	w.changed, w.hurry = nil, nil
 	r := l.replicas[w.shard]
 	if r == nil || r.shard == nil || r.job.order == nil || r.epoch() < w.epoch {
 		// This node's orders may be a little behind the peer's.
-		return []event{eventSpeed}, nil, w.download == nil && time.Since(w.began) < l.grace
+		return []event{eventSpeed}, w.download == nil && time.Since(w.began) < l.grace
 	}
 	status := eventSpeed + event(min(r.job.usualSpeed/speedUnit, 1<<eventBits-1))
 	if r.job.failing(time.Now()) {
@@ -169,16 +191,14 @@ func (l *Loader) collect(w *watcher) (events []event, changed <-chan struct{}, m
 		l.reconcile(r)
 	}
 	if d == nil || w.download != nil && w.download != d {
-		return []event{status}, nil, w.download == nil && r.epoch() == w.epoch && r.pending() && (!r.loaded() || r.needed)
+		return []event{status}, w.download == nil && r.epoch() == w.epoch && r.pending() && (!r.loaded() || r.needed)
 	}
 	w.download = d
 	d.cold.Store(false)
 	events = append(append(events, d.events[w.seen:]...), status)
 	w.seen = len(d.events)
-	if d.changed == nil {
-		d.changed = make(chan struct{})
-	}
-	return events, d.changed, d.left > 0 && d.ctx.Err() == nil
+	w.changed, w.hurry = d.changed.next(), d.hurry.next()
+	return events, d.left > 0 && d.ctx.Err() == nil
 }
 
 // downloadFor returns this node's download of the content that a peer asks about, or nil.
