@@ -56,6 +56,7 @@ type Engine struct {
 	data          *pebble.DB
 	cacheSize     int64
 	flushes       atomic.Int64 // that have ended
+	written       writtenKeys
 	tableOptions  sstable.WriterOptions
 	fastOptions   sstable.WriterOptions // with a flush's compression
 	readerOptions sstable.ReaderOptions

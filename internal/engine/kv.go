@@ -28,16 +28,12 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 	err = l.withKey(key, func() error {
 		l.swapping.RLock()
 		defer l.swapping.RUnlock()
-		// Pebble's own Get takes no context.
-		iter, err := l.engine.data.NewIterWithContext(lookupContext, &pebble.IterOptions{LowerBound: key, UpperBound: successor(key)})
+		if l.engine.written.has(key) {
+			value, found, err = getNewest(l.engine.data, key)
+		} else {
+			value, found, err = lookUp(l.engine.data, key)
+		}
 		if err != nil {
-			return err
-		}
-		if iter.SeekPrefixGE(key) {
-			stored, _ := iter.ValueAndErr() // Close returns the error
-			value, found = append([]byte{}, stored...), true
-		}
-		if err := iter.Close(); err != nil {
 			value, found = nil, false
 			return l.engine.readError(l.Span(), err)
 		}
@@ -48,11 +44,13 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 
 // Put sets key's value. It is durable after SyncData.
 func (l *Lease) Put(key, value []byte) error {
+	l.engine.written.add(key)
 	return l.write(key, len(key)-keys.PrefixLen+len(value), func() error { return l.engine.data.Set(key, value, pebble.NoSync) })
 }
 
 // Delete removes key, if it is there. It is durable after SyncData.
 func (l *Lease) Delete(key []byte) error {
+	l.engine.written.remove(key) // Pebble's Get goes on past a deletion
 	return l.write(key, 0, func() error { return l.engine.data.Delete(key, pebble.NoSync) })
 }
 

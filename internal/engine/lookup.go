@@ -2,8 +2,11 @@ package engine
 
 import (
 	"context"
+	"errors"
+	"hash/maphash"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -22,6 +25,59 @@ type lookupKey struct{}
 
 // lookupContext marks the reads of a point lookup.
 var lookupContext = context.WithValue(context.Background(), lookupKey{}, true)
+
+// lookUp reads a key with marked reads. That takes an iterator, since Pebble's Get takes no context, and an
+// iterator reads a block from every level even when a newer level has the key.
+func lookUp(db *pebble.DB, key []byte) (value []byte, found bool, err error) {
+	iter, err := db.NewIterWithContext(lookupContext, &pebble.IterOptions{LowerBound: key, UpperBound: successor(key)})
+	if err != nil {
+		return nil, false, err
+	}
+	if iter.SeekPrefixGE(key) {
+		stored, _ := iter.ValueAndErr() // Close returns the error
+		value, found = append([]byte{}, stored...), true
+	}
+	return value, found, iter.Close()
+}
+
+// getNewest is lookUp for a key that has been put. It stops at the newest level that has the key,
+// and so before any attached file.
+func getNewest(db *pebble.DB, key []byte) (value []byte, found bool, err error) {
+	stored, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	value = append([]byte{}, stored...)
+	return value, true, closer.Close()
+}
+
+// writtenKeys holds the hashes of recently written keys. It forgets some and mistakes others, which costs
+// only time, as lookUp and getNewest give the same answers.
+type writtenKeys [1 << 16]atomic.Uint32
+
+var writtenSeed = maphash.MakeSeed()
+
+func (w *writtenKeys) slot(key []byte) (*atomic.Uint32, uint32) {
+	hash := maphash.Bytes(writtenSeed, key)
+	return &w[hash%uint64(len(w))], uint32(hash >> 32)
+}
+
+func (w *writtenKeys) add(key []byte) {
+	slot, hash := w.slot(key)
+	slot.Store(hash)
+}
+
+func (w *writtenKeys) remove(key []byte) {
+	slot, hash := w.slot(key)
+	slot.CompareAndSwap(hash, 0)
+}
+
+func (w *writtenKeys) has(key []byte) bool {
+	slot, hash := w.slot(key)
+	return slot.Load() == hash
+}
 
 // attachedReader is the reader of an attached file that Pebble keeps while it has the file open.
 type attachedReader struct {
