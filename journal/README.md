@@ -84,4 +84,5 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 - [The code against its libraries](audit-libraries.md)
 - [The last review](last-review.md)
 - [Measuring it all again](final-measurement.md)
+- [CPU regressions after the first release](cpu-regressions.md)
 - [The web page](web-page.md)

@@ -47,7 +47,7 @@ Before events were batched, and with a scheduler that moved 86 to 341 replicas n
 
 - **Events every 10 ms, and replicas that started a third of a shard apart.** With tiny files, `request-bound` cost 177 CPU-s per GB against the first design's 108, in
   events and in small copies. And a replica that passed over another's files arrived at that one's front and read beside it, which gave 1.06 copies. Events
-  every 50 ms and reading from opposite ends gave 125 CPU-s and 1.02 copies.
+  every 50 ms and reading from opposite ends gave 125 CPU-s and 1.02 copies. They now leave [every 200 ms](cpu-regressions.md#shared-downloads).
 - **Leaving `--source store` strict.** On four nodes the balance bound kept a refused node's work from moving, so the job never ended. A node that is cut off now
   copies under any source.
 - **A new replica read the store before its peers had answered.** A hundred tiny files arrived faster than a TLS handshake. A node now gives its
