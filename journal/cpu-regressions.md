@@ -37,6 +37,7 @@ In `request-bound` the profile grew from 13,900 samples to 16,700. Serving and r
 | `many-tables/64000` | 114 | 108 | | |
 | `first/store-bound` | 26.8 | 24.4 | 1.05; its first table 1.28 | 1.07; **1.36** |
 
+With all the fixes, `request-bound` at full scale took 92 CPU-s/GB and 40.6 s, beside the release at 82 and 40.1 s.
 **`store-bound` still costs about a third more than the release.** Each watch holds an HTTP connection of its own, and a trial of sharing opens 20
 and then closes them. One stream for each pair of nodes would save those handshakes and merge the batches. It has not been built.
 
@@ -68,5 +69,7 @@ The whole `plan` command takes 4.8 to 5.0 user CPU-s.
 
 - **Idle CPU.** A host calls its five witnesses every second, which the idle profile shows as the new work. Timing those calls to coincide with heartbeats gained nothing
   (0.83 to 0.88% against 0.76 to 0.78%). Calling less often would lengthen the time in which [a second restart blocks a shard](one-absent-machine.md).
+- **Moves in `many-shards`.** At 0.1 scale the job moved 219 and 676 replicas, against the release's none, and took 9.7 and 10.9 s against 9.0. Its idle nodes then
+  used **2.5 and 3.2%** of a core, against 0.6%. The profile of that time shows snapshots being sent, so the cluster was still moving replicas, probably to even out those moves.
 - **Memory.** A node peaks 15 to 20 MB higher (91 against 71 MB in `memory/base`). In an idle node, 10 MB of the difference is mapped pages of the program. The rest was not traced.
 - **Catalog bytes per table** rose from 38 to 60 at 64,000 tables. Eight of those are the hashes that reserve the names; the rest was not traced.
