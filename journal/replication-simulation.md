@@ -68,8 +68,16 @@ last holder at the moment of the second spawn. The 200 seeds that CI runs would 
 
 - **A late split stopped a healthy replica.** A parent that had missed a merge and a later split found its child already filled. It stopped that child
   before it looked, and nothing started it again. One seed in about 22,000; the first release has the same code.
+- **A follower slept under a leader that had restarted** (seed 2,072,002). The leader's disk was rolled back to before a split, so it joined the new group empty.
+  Its one filled follower noticed the restart, then read a late append of the old run and followed it again. The answer to that append would normally draw a
+  resignation, but it set off the joiner's recovery and was dropped. The third member was empty too, so nobody could campaign. No write was lost, but the group never served again.
+  Answering that one message would have closed one path. Instead, a follower that hears its own leader look for a leader now asks whether it still leads, as it
+  does on a pre-vote. Such a member repeats its hello, so it does not matter how the resignation went missing. The rules for votes and commits are unchanged.
+  The first guess, a commit held back for witnesses, was wrong: the group one entry short in the report only had a write in flight.
+  `TestFollowersLeaveALeaderThatLooksForOne` failed before the change.
 - **Witnesses crowded into one zone** too readily; see [One absent machine](one-absent-machine.md#the-simulation).
 
 It runs about 12,000 seeds a minute on eight cores. Seeds 1,000,000 to 1,099,999 passed, with 17 million operations, 680,380 crashes,
 131,384 rollbacks, 442,203 snapshots, 116,914 moves, 40,110 splits, 11,169 merges and 40,645 fills.
 
+A second run, of 105,000 seeds from 2,007,000 on, failed in one: seed 2,072,002, above. After the fix, seeds 2,070,000 to 2,075,000 passed; the rest were not run again.

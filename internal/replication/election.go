@@ -134,12 +134,17 @@ func (r *replica) retrySoon() {
 	}
 }
 
+// receiveHello answers a member that looks for a leader or, if the hello has a term, checks that this replica leads.
 func (r *replica) receiveHello(l letter) {
 	switch {
 	case r.leadership != nil && r.seat(l.From) != nil:
 		r.leadership.heartbeat = true
 	case l.Term != 0:
 		r.send(l.From, &wire.Envelope{Kind: wire.Envelope_RESIGN, Term: l.Term})
+	case l.From == r.leader:
+		// A leader looks for no leader. If it cannot campaign either, nothing else would wake this replica.
+		// The hello may be older than its election, so it is asked, and answers with a heartbeat or a resignation.
+		r.hello(r.leader, r.term)
 	case r.leader == raft.None && r.standing == trusted:
 		r.retrySoon()
 	}
