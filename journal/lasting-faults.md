@@ -54,4 +54,7 @@ Of the first 128 seeds on the code that was meant to pass, four at a time on mac
 Later, seed 101007 (`rot`) found that the background check rested nine times as long as a pass had taken, including the time in which it had yielded to a restore.
 A pass of 14.7 s over 30 MB thus put the next one off for 132 s, and a restore of four hours would have added a day and a half. The rest now follows the bytes that were read.
 
-After the fixes, all 14 of those seeds passed once more, on one busy machine. A seed does not fix the interleaving, so that alone proves little.
+Seeds 300031 and 300155 (`forgotten connections`) had no write acknowledged amid their faults. The test was wrong: forgetting stops everything for about 4 s, and
+the one calm that a schedule guaranteed was under 2 s. That trial now adds 5 s to its first calm.
+
+After the fixes, the 14 seeds up to 101007 passed once more, on one busy machine. A seed does not fix the interleaving, so that alone proves little.

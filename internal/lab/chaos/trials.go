@@ -34,6 +34,9 @@ type trial struct {
 
 const lateBytes = 24 << 20
 
+// forgetRecovery covers the promised wait of about 4 s after connections are forgotten.
+const forgetRecovery = 5 * time.Second
+
 var trials = []trial{
 	{name: "small disks", evenZones: true, lateBytes: 4 * lateBytes, beside: (*nemesis).shrinkDisks, alone: (*nemesis).restoreOnSmallDisks},
 	{name: "frozen disk", kind: freeze, evenZones: true, grow: true, lateBytes: lateBytes, alone: (*nemesis).restoreBesideFrozenDisk},
@@ -81,6 +84,10 @@ func (t trial) adapt(s schedule, seed uint64) schedule {
 			kind: t.kind, aim: aims[random.IntN(len(aims))], choice: random.Uint64(),
 			after: upTo(random, time.Second), lasts: 100*time.Millisecond + upTo(random, 3*time.Second),
 		})
+		if i == 0 && t.kind == forget { // a run must have a calm in which writes can be acknowledged
+			s.rounds[i].calm += forgetRecovery
+			s.length += forgetRecovery
+		}
 	}
 	return s
 }
