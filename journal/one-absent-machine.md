@@ -138,6 +138,19 @@ left none of 100 sampled keys unavailable on one machine.
 
 `lab chaos --trial 'absent process'` passed all 10 seeds that were run. None of them ended in a state that must wait. How often other seeds pass through one is not counted.
 
+### A drained witness
+
+In 2 of 14 seeds of `zone outage` (91221 and 91226), a shard did not serve for 15 s. A node had been drained, removed and stopped, and another zone was paused
+half a second later. Processes only began to replace a witness once it was removed. That change needs three of the old five, and two were left.
+
+Now a node stops being a candidate once it is drained, and `node drain` and `node remove` return when no live process relies on it.
+
+| Other option | Why not |
+|---|---|
+| Stop offering it when the drain begins | An empty node drains at once, so the race stays. And six nodes would have no witnesses for all of a long drain |
+| Let a removed witness lower the quorum of its set | That weakens the proof of old disks, and would need the models again |
+| Wait without a limit | A process that is recovering does not change witnesses, so another fault could block a removal. The wait ends after 5 s |
+
 ## Where a group still waits
 
 | State | Why | `status` says |

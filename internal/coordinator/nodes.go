@@ -83,7 +83,10 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 	unlock := l.rlock()
 	left := len(l.view.Holding(r.Name).Shards)
 	unlock()
-	if left == 0 && remove {
+	if left == 0 {
+		err = l.replaceWitness(ctx, r.Name)
+	}
+	if err == nil && left == 0 && remove {
 		err = l.setNodeState(r.Name, pb.NodeRecord_GONE)
 	}
 	return &api.ChangeNodeResponse{ReplicasLeft: int64(left)}, err

@@ -36,7 +36,8 @@ type session struct {
 
 	witnesses        *pb.Witnesses // as last sent
 	witnessesCurrent bool          // no node has changed since
-	missingWitnesses []string      // as the node last reported them
+	// As the node last reported them: the witnesses that it relies on, and those that are missing.
+	reliesOn, missingWitnesses []string
 }
 
 func newSession(v *health.View, h *pb.Hello, end func()) *session {
@@ -99,7 +100,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	s.stale, s.probes = false, nil
 	s.collectJobs(v, jobs, orders)
 	if !s.witnessesCurrent {
-		if now := witnessesFor(s.hello, v.Nodes()); !proto.Equal(now, s.witnesses) {
+		if now := witnessesFor(s.hello, v.Catalog); !proto.Equal(now, s.witnesses) {
 			s.witnesses, orders.Witnesses = now, now
 		}
 		s.witnessesCurrent = true

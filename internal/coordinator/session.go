@@ -139,7 +139,7 @@ func (l *leader) take(s *session, report *pb.Report) {
 		return
 	}
 	l.view.Take(s.node, report)
-	s.missingWitnesses = report.MissingWitnesses
+	s.reliesOn, s.missingWitnesses = report.Witnesses, report.MissingWitnesses
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity
 	}

@@ -2,9 +2,12 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -16,12 +19,17 @@ import (
 // offerDelay is how often a coordinator looks for a change in its own candidates.
 const offerDelay = 500 * time.Millisecond
 
+// replacePatience bounds the wait for processes to replace a drained witness. That takes under two
+// seconds, unless a process is recovering or has lost other witnesses, which must not block a removal.
+const replacePatience = 5 * time.Second
+
 // candidatesFor returns the nodes that may witness a process's disk, and those that will never return.
-func candidatesFor(self replication.Candidate, nodes []*pb.NodeRecord) (candidates []replication.Candidate, gone []string) {
-	for _, n := range nodes {
+// A drained node is neither, since it may be stopped at any time.
+func candidatesFor(self replication.Candidate, c *catalog.Catalog) (candidates []replication.Candidate, gone []string) {
+	for _, n := range c.Nodes() {
 		if n.State == pb.NodeRecord_GONE {
 			gone = append(gone, n.Name)
-		} else {
+		} else if n.State != pb.NodeRecord_DRAINING || len(c.Holding(n.Name).Shards) > 0 {
 			candidates = append(candidates, replication.Candidate{Name: n.Name, Address: n.Address, Zone: n.Zone})
 		}
 	}
@@ -29,11 +37,11 @@ func candidatesFor(self replication.Candidate, nodes []*pb.NodeRecord) (candidat
 }
 
 // witnessesFor returns a node's candidates, as they go in its orders.
-func witnessesFor(h *pb.Hello, nodes []*pb.NodeRecord) *pb.Witnesses {
-	candidates, gone := candidatesFor(replication.Candidate{Name: h.Name, Address: h.Address, Zone: h.Zone}, nodes)
+func witnessesFor(h *pb.Hello, c *catalog.Catalog) *pb.Witnesses {
+	candidates, gone := candidatesFor(replication.Candidate{Name: h.Name, Address: h.Address, Zone: h.Zone}, c)
 	witnesses := &pb.Witnesses{Gone: gone}
-	for _, c := range candidates {
-		witnesses.Candidates = append(witnesses.Candidates, &pb.Peer{Name: c.Name, Address: c.Address, Zone: c.Zone})
+	for _, n := range candidates {
+		witnesses.Candidates = append(witnesses.Candidates, &pb.Peer{Name: n.Name, Address: n.Address, Zone: n.Zone})
 	}
 	return witnesses
 }
@@ -42,10 +50,40 @@ func witnessesFor(h *pb.Hello, nodes []*pb.NodeRecord) *pb.Witnesses {
 func (c *coordinator) offerWitnesses(ctx context.Context) {
 	for parallel.Sleep(ctx, offerDelay) {
 		c.mu.RLock()
-		candidates, gone := candidatesFor(replication.Candidate{Name: c.Name, Address: c.Advertise, Zone: c.Zone}, c.catalog.Nodes())
+		candidates, gone := candidatesFor(replication.Candidate{Name: c.Name, Address: c.Advertise, Zone: c.Zone}, c.catalog)
 		c.mu.RUnlock()
 		c.quorum.SetCandidates(candidates, gone)
 	}
+}
+
+// replaceWitness has every process replace a drained node as its witness, and waits for that. A change
+// of witnesses needs three of the old five. If the node stopped first, the loss of another zone could
+// leave two, and the process's writes would wait for that zone.
+func (l *leader) replaceWitness(ctx context.Context, name string) error {
+	unlock := l.lock()
+	for _, s := range l.sessions {
+		s.witnessesCurrent = false
+		s.wake.Send()
+	}
+	unlock()
+	limited, cancel := context.WithTimeout(ctx, replacePatience)
+	defer cancel()
+	err := l.await(limited, func() bool { return l.view.Informed() && (l.sessions[name] == nil || !l.reliedOn(name)) })
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		l.Log.Warn("some process still relies on a drained node as a witness", "node", name)
+		return nil
+	}
+	return err
+}
+
+// reliedOn reports whether a live process has a node as a witness. The caller holds the lock.
+func (l *leader) reliedOn(name string) bool {
+	for _, s := range l.sessions {
+		if slices.Contains(s.reliesOn, name) {
+			return true
+		}
+	}
+	return l.quorum.WitnessedBy(name)
 }
 
 // missingWitnesses returns the silent witnesses of each process that has too few left. The caller holds the lock.

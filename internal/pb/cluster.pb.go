@@ -307,8 +307,10 @@ type Report struct {
 	Connectivity *Connectivity `protobuf:"bytes,50,opt,name=connectivity,proto3" json:"connectivity,omitempty"`
 	// In each timed report: the witnesses of the node's disk that do not answer, if too few do.
 	MissingWitnesses []string `protobuf:"bytes,60,rep,name=missing_witnesses,json=missingWitnesses,proto3" json:"missing_witnesses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In every report: all the nodes that its disk relies on as witnesses.
+	Witnesses     []string `protobuf:"bytes,63,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -393,6 +395,13 @@ func (x *Report) GetConnectivity() *Connectivity {
 func (x *Report) GetMissingWitnesses() []string {
 	if x != nil {
 		return x.MissingWitnesses
+	}
+	return nil
+}
+
+func (x *Report) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -2138,7 +2147,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04disk\x18\x04 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acluster\x18\x06 \x01(\x06R\acluster\"\xaa\x03\n" +
+	"\acluster\x18\x06 \x01(\x06R\acluster\"\xc8\x03\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -2148,7 +2157,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04jobs\x18\x04 \x03(\v2\x1d.longshore.internal.JobReportR\x04jobs\x127\n" +
 	"\x06probes\x18\x05 \x03(\v2\x1f.longshore.internal.ProbeResultR\x06probes\x12D\n" +
 	"\fconnectivity\x182 \x01(\v2 .longshore.internal.ConnectivityR\fconnectivity\x12+\n" +
-	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\"\xa8\x01\n" +
+	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\x12\x1c\n" +
+	"\twitnesses\x18? \x03(\tR\twitnesses\"\xa8\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +

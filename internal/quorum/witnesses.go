@@ -1,6 +1,10 @@
 package quorum
 
-import "github.com/longshore-db/longshore/internal/replication"
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/replication"
+)
 
 // SetCandidates names the nodes that may witness this coordinator's disk, and those that will never
 // return. They come from the replicated state, so they are ignored while that may be far behind.
@@ -24,4 +28,14 @@ func (q *Quorum) MissingWitnesses() map[string][]string {
 		}
 	}
 	return missing
+}
+
+// WitnessedBy reports whether any coordinator that answered the last greeting relies on a node as a witness.
+func (q *Quorum) WitnessedBy(node string) bool {
+	for _, seat := range q.store.Roster().GetMembers() {
+		if slices.Contains(q.peers.outcome(q.addressOf(seat.Name)).answer.GetWitnesses(), node) {
+			return true
+		}
+	}
+	return false
 }

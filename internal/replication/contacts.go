@@ -47,6 +47,14 @@ func (h *Host) Relocate(name, address string) {
 	})
 }
 
+// Witnesses names the hosts that the disk relies on: its witnesses, and during a change the former ones.
+func (h *Host) Witnesses() []string {
+	s := &h.stamps
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return witnessNames(slices.Concat(s.witnesses, s.former))
+}
+
 // MissingWitnesses names the witnesses that do not answer, if too few do to have a stamp witnessed.
 // The host's groups then commit only while all their members are present.
 func (h *Host) MissingWitnesses() (missing []string) {

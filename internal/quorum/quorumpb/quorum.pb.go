@@ -220,8 +220,10 @@ type Greeting struct {
 	WaitingFor []string `protobuf:"bytes,6,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// The witnesses of its disk that do not answer, if too few do.
 	MissingWitnesses []string `protobuf:"bytes,7,rep,name=missing_witnesses,json=missingWitnesses,proto3" json:"missing_witnesses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// All the nodes that its disk relies on as witnesses.
+	Witnesses     []string `protobuf:"bytes,8,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -299,6 +301,13 @@ func (x *Greeting) GetWaitingFor() []string {
 func (x *Greeting) GetMissingWitnesses() []string {
 	if x != nil {
 		return x.MissingWitnesses
+	}
+	return nil
+}
+
+func (x *Greeting) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -461,7 +470,7 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\aleaving\x18\x04 \x03(\v2\x1f.longshore.internal.quorum.SeatR\aleaving\x12;\n" +
 	"\bfounders\x18\x05 \x03(\v2\x1f.longshore.internal.quorum.SeatR\bfounders\x129\n" +
 	"\aremoved\x18\x06 \x03(\v2\x1f.longshore.internal.quorum.SeatR\aremoved\x12\x18\n" +
-	"\arebuilt\x18\a \x01(\x04R\arebuilt\"\x90\x02\n" +
+	"\arebuilt\x18\a \x01(\x04R\arebuilt\"\xae\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
@@ -470,7 +479,8 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\arunning\x18\x05 \x01(\bR\arunning\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x03(\tR\n" +
 	"waitingFor\x12+\n" +
-	"\x11missing_witnesses\x18\a \x03(\tR\x10missingWitnesses\"k\n" +
+	"\x11missing_witnesses\x18\a \x03(\tR\x10missingWitnesses\x12\x1c\n" +
+	"\twitnesses\x18\b \x03(\tR\twitnesses\"k\n" +
 	"\fAdmitRequest\x123\n" +
 	"\x04seat\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04seat\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
