@@ -108,11 +108,12 @@ are only in the simulation, as is the leader's sending before its sync.
 | Three members, three terms, one holding only the log; serves without any one | 7,398,517 | 7,337,733 | Holds |
 | Two terms of two entries; the same | 1,537,878 | 1,493,348 | Holds |
 | A move in joint consensus, two terms | 12,863,998 | 8,324,372 | Holds |
+| A whole move, two terms of two entries; only the new member's disk may be old | 67,977,159 | 44,930,767 | Holds |
 | Five witnesses, two restarts, one old witness | 32,479,855 | | Holds |
 | The old rule, three terms | 1,460,273 | | Safe, and fails to serve |
 | Ten planted bugs | | | All fail |
 
-A move that runs to its end needs two entries in a term. That search was stopped after 77 million states with no error, so it is not a proof.
+The search of a whole move in which any disk may be old was stopped after 77 million states with no error, so it is not a proof.
 
 ### The simulation
 
@@ -136,7 +137,7 @@ wrong in 120,000, and no operator acted.
 A restore of 600 MB that was running at the first power cut succeeded, and every key read back. The rolling case, in which 11 nodes restart in turn beside a dead one,
 left none of 100 sampled keys unavailable on one machine.
 
-`lab chaos --trial 'absent process'` passed all 10 seeds that were run. None of them ended in a state that must wait. How often other seeds pass through one is not counted.
+`lab chaos --trial 'absent process'` passed all 24 seeds that were run. None of them ended in a state that must wait. How often other seeds pass through one is not counted.
 
 ### A drained witness
 
