@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -31,7 +32,8 @@ import (
 // cluster's dialer turns them into whichever ports the test was given. Every set depends on them.
 var (
 	coordinators = []string{"coordinator-1", "coordinator-2", "coordinator-3"}
-	nodes        = []string{"node-1", "node-2", "node-3"}
+	// A new set has six nodes, the fewest whose disks have witnesses.
+	newNodes = []string{"node-1", "node-2", "node-3", "node-4", "node-5", "node-6"}
 )
 
 const storeAddress = "localhost:0"
@@ -53,6 +55,7 @@ type cluster struct {
 	*testing.T
 	ctx     context.Context
 	dir     string // holds each process's data folder
+	nodes   []string
 	store   objstoretest.Emulated
 	folders trusttest.Set
 	ports   sync.Map // by stored address, the real one
@@ -90,8 +93,9 @@ func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, 
 	return new(net.Dialer).DialContext(ctx, network, port.(string))
 }
 
-// start runs every process, with new credentials, until stop is called or the test ends.
-func (c *cluster) start() {
+// start runs every process but the absent nodes, with new credentials, until stop is called or the test ends.
+func (c *cluster) start(absent ...string) {
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(name string) bool { return slices.Contains(absent, name) })
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	serve := func(names []string, run func(context.Context, process.Config) error) {
@@ -177,18 +181,28 @@ func (c *cluster) write(table, key string, value ...string) {
 	c.must(err)
 }
 
-// read returns every pair, once all replicas are known to agree.
-func (c *cluster) read() tables {
+// scan returns every pair of the tables that are not being restored.
+func (c *cluster) scan() tables {
 	c.Helper()
 	all := tables{}
 	for table, err := range c.client.Tables(c.ctx) {
 		c.must(err)
+		if table.State == "restoring" {
+			continue
+		}
 		all[table.Name] = map[string]string{}
 		for pair, err := range c.client.Scan(c.ctx, table.Name, client.Range{}) {
 			c.must(err)
 			all[table.Name][string(pair.Key)] = string(pair.Value)
 		}
 	}
+	return all
+}
+
+// read returns every pair, once all replicas are known to agree.
+func (c *cluster) read() tables {
+	c.Helper()
+	all := c.scan()
 	stream, err := c.admin.Verify(c.ctx, &api.VerifyRequest{})
 	c.must(err)
 	verified := 0

@@ -28,6 +28,7 @@ type contents struct {
 	Backups map[string]tables
 	Cluster tables
 	Jobs    map[string]string // by id, the state
+	Records *records          // nil in format 1
 }
 
 func TestEverySavedSetOpens(t *testing.T) {
@@ -48,7 +49,11 @@ func checkSet(t *testing.T, path string) {
 		c.wantTables("backup "+name, backuptest.Read(t, c.openBackup(name)), pairs)
 	}
 
-	c.start()
+	if want.Records != nil {
+		c.checkRecords(want)
+	} else {
+		c.start()
+	}
 	c.wantTables("the cluster", c.read(), want.Cluster)
 	for id, state := range want.Jobs {
 		if job, err := c.admin.GetJob(c.ctx, &api.GetJobRequest{Id: id}); err != nil || job.State != state {
@@ -80,6 +85,9 @@ func (c *cluster) unpack(path string) (want contents) {
 		files, err := fs.Sub(archive, from)
 		c.must(errors.Join(err, os.CopyFS(to, files)))
 	}
+	folders, err := fs.Glob(os.DirFS(c.dir), "node-*")
+	c.must(err)
+	c.nodes = folders
 	file, err := archive.Open(contentsFile)
 	c.must(err)
 	defer file.Close()

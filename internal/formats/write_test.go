@@ -28,6 +28,9 @@ var save = flag.String("save", "", "keep the set that TestANewSet writes as test
 // Values by which the forms that a set must hold are found in its files.
 const flushedValue, loggedValue = "BEFORE-THE-RESTART", "after/that"
 
+// zstandardMagic begins every Zstandard frame.
+const zstandardMagic = "\x28\xb5\x2f\xfd"
+
 // TestANewSet writes a set with this version, and checks it as the saved ones are.
 func TestANewSet(t *testing.T) {
 	c := newCluster(t)
@@ -49,6 +52,8 @@ func TestANewSet(t *testing.T) {
 func (c *cluster) fill() contents {
 	large, small := tables{"attached": numbered(400)}, tables{"rewritten": numbered(40), "empty": {}, "dropped": numbered(1)}
 	large["attached"]["\x00\xff binary"], large["attached"]["no value"] = "\xff\x00", ""
+	large["attached"]["zstandard"] = strings.Repeat("a file under 32 KiB would use Snappy. ", 2000)
+	c.nodes = newNodes
 	c.importTables("large", large, 4<<10)
 	c.importTables("small", small, 1)
 	now := clone(large)
@@ -79,6 +84,8 @@ func (c *cluster) fill() contents {
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "créée", "")
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "créée", "created")
 	edit(flushedValue, 3)
+	want.Records = &records{Paused: map[string]pausedJob{}, Refusals: map[uint64]string{}}
+	c.addRecords(want.Records, "checkpointed")
 	c.forceCheckpoint()
 	c.stop()
 
@@ -88,15 +95,23 @@ func (c *cluster) fill() contents {
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")
 	c.change(now, api.ChangeTableRequest_ACTION_CREATE, "never written", "")
-	_, err := c.admin.Backup(c.ctx, &api.BackupRequest{Url: urlOf("live"), Id: "live"})
-	c.must(err)
-	c.succeeds("live")
-	want.Backups["live"] = clone(now)
+	c.addRecords(want.Records, "uncheckpointed")
+	c.backUp(&api.BackupRequest{Url: urlOf("live"), Id: "live", Tables: []string{"attached", "created", "empty", "logged/*", "never*", "rewritten"}})
+	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true})
+	want.Backups["live"], want.Backups[partialBackup] = clone(now), clone(now)
 	edit(loggedValue, 1) // deletes a key that was written before the restart
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "rewritten", "rewritten, renamed")
-	c.wantTables("the cluster", c.read(), now)
+	c.wantTables("the cluster", c.scan(), now)
+	c.addSettings(want.Records)
 	c.stop()
 	return want
+}
+
+func (c *cluster) backUp(r *api.BackupRequest) {
+	c.Helper()
+	_, err := c.admin.Backup(c.ctx, r)
+	c.must(err)
+	c.succeeds(r.Id)
 }
 
 func keyOf(n int) string { return fmt.Sprintf("key-%04d", n) }
@@ -183,13 +198,17 @@ func (c *cluster) checkForms() {
 			c.Errorf("%s has no %s", name, form)
 		}
 	}
-	for _, name := range nodes {
-		packs, log := c.files(c.dir, name, "packs", "*"), c.files(c.dir, name, "data", "*.log")
-		want(name, "attached file", len(dataFile("large", 1)) > 0 && bytes.Contains(packs, dataFile("large", 1)))
-		want(name, "rewritten files", !bytes.Contains(packs, dataFile("small", 20))) // they read back, so they are elsewhere
-		want(name, "writes in its tables", bytes.Contains(c.files(c.dir, name, "data", "*.sst"), []byte(flushedValue)))
-		want(name, "writes in its write-ahead log", bytes.Contains(log, []byte(loggedValue)))
-		want(name, "writes in its Raft log", bytes.Contains(c.files(c.dir, name, "log", "*.log"), []byte(loggedValue)))
+	const nodes = "node-*" // a shard is on only some of them
+	packs, log := c.files(c.dir, nodes, "packs", "*"), c.files(c.dir, nodes, "log", "*.log")
+	want(nodes, "attached file", len(dataFile("large", 1)) > 0 && bytes.Contains(packs, dataFile("large", 1)))
+	want(nodes, "attached Zstandard block", bytes.Contains(packs, []byte(zstandardMagic)))
+	want(nodes, "rewritten files", !bytes.Contains(packs, dataFile("small", 20))) // they read back, so they are elsewhere
+	want(nodes, "writes in its tables", bytes.Contains(c.files(c.dir, nodes, "data", "*.sst"), []byte(flushedValue)))
+	want(nodes, "writes in its write-ahead log", bytes.Contains(c.files(c.dir, nodes, "data", "*.log"), []byte(loggedValue)))
+	want(nodes, "writes in its Raft log", bytes.Contains(log, []byte(loggedValue)))
+	for _, name := range slices.Concat(coordinators, c.nodes) {
+		_, err := os.Stat(filepath.Join(c.dir, name, "FORMAT-2"))
+		want(name, "format file", err == nil)
 	}
 	for _, name := range coordinators {
 		want(name, "checkpoint", len(c.files(c.dir, name, engine.CheckpointDir, "*")) > 0)
