@@ -94,13 +94,16 @@ func TestRepairKeepsToItsLimit(t *testing.T) {
 		t.Fatalf("megabytes moved at 1 kB/s: %s", drain)
 	}
 	// Table changes do not wait for the copies.
-	for _, name := range s.names()[1:] {
-		o.run("table", "drop", name)
+	kept := s.largest()
+	for _, name := range s.names() {
+		if name != kept {
+			o.run("table", "drop", name)
+		}
 	}
-	o.run("table", "rename", s.names()[0], "renamed")
-	o.fail("get", s.names()[0], "key").says("no such table")
-	o.run("table", "rename", "renamed", s.names()[0])
+	o.run("table", "rename", kept, "renamed")
+	o.fail("get", kept, "key").says("no such table")
+	o.run("table", "rename", "renamed", kept)
 	o.run("repair", "limit", "0")
 	drain.exits(0)
-	o.checkExport(s.only(s.names()[0]))
+	o.checkData(s.only(kept))
 }
