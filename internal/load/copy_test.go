@@ -57,12 +57,20 @@ func TestReplicasShareOneDownload(t *testing.T) {
 func TestCopyingStartsBeforeTheLeaderHasFinished(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	s := w.shard(1, 1, 5, 2)
-	var stuck atomic.Bool
-	stuck.Store(true)
+	s := w.shard(1, 1, 5, 20)
+	var cured atomic.Bool
+	// One file would take minutes. It keeps moving, as a follower rightly reads for a leader whose store is silent.
 	w.setFault(func(ctx context.Context, name string, _ int, body []byte) (io.Reader, error) {
-		if name == fileName(100, 0) && stuck.Load() {
-			return hang(ctx, body), nil
+		if name == fileName(100, 0) {
+			rest := bytes.NewReader(body)
+			return readerFunc(func(p []byte) (int, error) {
+				if !cured.Load() && parallel.Sleep(ctx, 10*time.Millisecond) {
+					p = p[:1]
+				} else if ctx.Err() != nil {
+					return 0, ctx.Err()
+				}
+				return rest.Read(p)
+			}), nil
 		}
 		return nil, nil
 	})
@@ -70,10 +78,10 @@ func TestCopyingStartsBeforeTheLeaderHasFinished(t *testing.T) {
 	leader.share(s)
 	follower.share(s)
 	eventually(t, "the other files are copied", func() bool { return follower.last(1).Fetched > s.StoredBytes*3/4 })
-	stuck.Store(false)
+	cured.Store(true)
 	follower.seal(s)
 	leader.seal(s)
-	if got := follower.traffic(); got.Requests > 0 || leader.traffic().Hedged == 0 {
+	if got := follower.traffic(); got.Requests > 0 || got.PeerBytes != s.StoredBytes {
 		t.Errorf("the follower's traffic is %v and the leader's %v", got, leader.traffic())
 	}
 }
@@ -140,7 +148,8 @@ func TestFollowersOutliveTheirLeader(t *testing.T) {
 			s := w.shard(1, 1, 4, 2)
 			leader, follower := w.node(1), w.node(2)
 			w.setFault(func(ctx context.Context, name string, _ int, body []byte) (io.Reader, error) {
-				if name == fileName(100, 3) && follower.traffic().Requests == 0 {
+				// The leader may still be asking when the follower has closed and has no job to report.
+				if jobs := follower.JobReports(); name == fileName(100, 3) && (len(jobs) == 0 || jobs[0].Traffic.Requests == 0) {
 					return hang(ctx, body), nil
 				}
 				return nil, nil

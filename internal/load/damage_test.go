@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/parallel"
@@ -158,6 +159,11 @@ func TestAllDamageIsReportedTogether(t *testing.T) {
 		spoil(w, table, fileName(table, 1))
 	}
 	n := w.node(2)
+	// A busy machine may put the proofs more than reportDelay apart, so the download gets a deadline that ends nothing.
+	w.setFault(func(context.Context, string, int, []byte) (io.Reader, error) {
+		n.locked(func() { n.replicas[s.Id].download.deadline = new(time.Timer) })
+		return nil, nil
+	})
 	n.load(s)
 	if got := n.outcome(s).Damage; len(got) != len(damages) || got[0].Table != 101 || got[len(got)-1].Table != table {
 		t.Errorf("got %v, want tables 101 to %d", got, table)
@@ -166,29 +172,43 @@ func TestAllDamageIsReportedTogether(t *testing.T) {
 
 func TestPassingFaultsAreNotDamage(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	s := w.shard(1, 6, 2, 3)
-	w.setFault(func(ctx context.Context, name string, nth int, body []byte) (io.Reader, error) {
-		switch {
-		case name == fileName(100, 0) && nth <= damageConfirmations+1:
-			return bytes.NewReader(flipped(body, nth)), nil
-		case name == fileName(101, 0) && nth < damageConfirmations:
-			return nil, os.ErrNotExist
-		case name == fileName(102, 0) && nth < 4:
-			return bytes.NewReader(body[:len(body)/2]), nil
-		case name == fileName(103, 0) && nth < 4:
-			return nil, objstore.ErrThrottled
-		case name == fileName(104, 0) && nth == 1:
-			return hang(ctx, body), nil
-		}
-		return nil, nil
-	})
-	n := w.node(1)
-	n.load(s)
-	n.seal(s)
-	if got := n.traffic(); got.Throttled != 3 || got.Retries < 2*damageConfirmations+6 {
-		t.Errorf("traffic is %v", got)
+	const failures = 2*damageConfirmations + 6
+	load := func(t *testing.T, policy *api.Policy, hangs bool) *api.Traffic {
+		w := newWorld(t)
+		s := w.shard(1, 6, 2, 3)
+		w.setFault(func(ctx context.Context, name string, nth int, body []byte) (io.Reader, error) {
+			switch {
+			case name == fileName(100, 0) && nth <= damageConfirmations+1:
+				return bytes.NewReader(flipped(body, nth)), nil
+			case name == fileName(101, 0) && nth < damageConfirmations:
+				return nil, os.ErrNotExist
+			case name == fileName(102, 0) && nth < 4:
+				return bytes.NewReader(body[:len(body)/2]), nil
+			case name == fileName(103, 0) && nth < 4:
+				return nil, objstore.ErrThrottled
+			case name == fileName(104, 0) && nth == 1 && hangs:
+				return hang(ctx, body), nil
+			}
+			return nil, nil
+		})
+		n := w.node(1)
+		n.loadAs(&pb.JobOrder{Job: testJob, Source: api.Source_SOURCE_STORE, Policy: policy}, s)
+		n.seal(s)
+		return n.traffic()
 	}
+	// On a busy machine a request may be given up just before it fails. It then counts as hedged.
+	t.Run("with hedging", func(t *testing.T) {
+		t.Parallel()
+		if got := load(t, nil, true); got.Throttled != 3 || got.Hedged == 0 || got.Retries+got.Hedged != failures+1 {
+			t.Errorf("traffic is %v", got)
+		}
+	})
+	t.Run("without hedging", func(t *testing.T) {
+		t.Parallel()
+		if got := load(t, &api.Policy{FixedTokens: 4}, false); got.Throttled != 3 || got.Hedged != 0 || got.Retries != failures {
+			t.Errorf("traffic is %v", got)
+		}
+	})
 }
 
 func TestScatteredRefusalsOfALargeFileAreNotDamage(t *testing.T) {

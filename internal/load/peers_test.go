@@ -2,12 +2,12 @@ package load
 
 import (
 	"context"
-	"io"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -75,15 +75,11 @@ func TestASharingNodeReadsForALeaderThatHasNotBegun(t *testing.T) {
 	w := newWorld(t)
 	s := w.shard(1, 10, 10, 1)
 	leader, followers := w.node(1), []*node{w.node(2), w.node(3)}
-	// Refusals make the followers share. The leader has no order yet.
-	w.setFault(func(_ context.Context, _ string, nth int, _ []byte) (io.Reader, error) {
-		if nth == 1 {
-			return nil, objstore.ErrThrottled
-		}
-		return nil, nil
-	})
+	// The followers share from their first file on, as after a time of throttling. The leader has no order yet.
 	for _, n := range followers {
-		n.loadAs(&pb.JobOrder{Job: testJob}, s)
+		n.loadAs(&pb.JobOrder{Job: testJob})
+		n.locked(func() { n.jobs[testJob].chooser.Tick(pace.Sample{Throttled: true}) })
+		n.Want(s, n.id)
 	}
 	for _, n := range followers {
 		n.outcome(s)
