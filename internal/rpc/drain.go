@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"github.com/longshore-db/longshore/internal/parallel"
 )
 
@@ -34,4 +36,10 @@ func (s *Server) Drain(ctx context.Context) {
 
 // Reconnect ends the pause before the next try to connect to addr, if the last has failed. It is for a
 // caller that has just heard that the process there is up.
-func (p *Pool) Reconnect(addr string) { p.link(addr).channel.Load().ResetConnectBackoff() }
+func (p *Pool) Reconnect(addr string) {
+	// ResetConnectBackoff reads the channel's connections without their lock. That is safe only
+	// while none is being added or removed, as in this state, which is also the only one with a pause.
+	if channel := p.link(addr).channel.Load(); channel.GetState() == connectivity.TransientFailure {
+		channel.ResetConnectBackoff()
+	}
+}
