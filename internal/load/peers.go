@@ -91,8 +91,9 @@ func (l *Loader) steerPeers(j *job, now time.Time) {
 		}
 		for _, p := range slices.Backward(d.peers) { // forget moves only those after p
 			member := slices.ContainsFunc(d.replica.shard.Replicas, func(r *pb.Replica) bool { return r.Node == p.node })
-			// A peer that ended without all the files may have started again since.
-			stale := !p.ended.IsZero() && p.checked < len(d.files) && now.Sub(p.ended) > l.grace
+			// A cancelled peer sends no more files, and the time for which it was shunned may be over by now.
+			// One that ended without all the files may have started again since.
+			stale := !p.ended.IsZero() && (p.ctx.Err() != nil || p.checked < len(d.files) && now.Sub(p.ended) > l.grace)
 			if !member || j.shunned[p.node].until.After(now) || (!wanted || stale) && p.copies == 0 {
 				d.forget(p)
 			}

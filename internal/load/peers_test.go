@@ -2,6 +2,8 @@ package load
 
 import (
 	"context"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,4 +91,25 @@ func TestASharingNodeReadsForALeaderThatHasNotBegun(t *testing.T) {
 	if got := leader.traffic(); got.PeerBytes < s.StoredBytes/2 {
 		t.Errorf("the leader copied %d of the %d bytes that its followers had", got.PeerBytes, s.StoredBytes)
 	}
+}
+
+// A node that is held up for longer than a failed peer is shunned never sees that peer as shunned.
+func TestAFailedPeerIsReplacedEvenIfItIsNoLongerShunned(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.shard(1, 2, 2, 2)
+	leader, follower := w.node(1), w.node(2)
+	leader.share(s)
+	leader.outcome(s)
+	var failed atomic.Bool
+	leader.serveWith(func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == watchPath || failed.Swap(true) {
+			leader.ServeHTTP(out, r)
+			return
+		}
+		// This cause ends the copy and shuns nobody.
+		follower.locked(func() { follower.replicas[s.Id].download.peer("n1").cancel(context.Canceled) })
+	})
+	follower.share(s)
+	follower.seal(s)
 }
