@@ -57,4 +57,8 @@ A pass of 14.7 s over 30 MB thus put the next one off for 132 s, and a restore o
 Seeds 300031 and 300155 (`forgotten connections`) had no write acknowledged amid their faults. The test was wrong: forgetting stops everything for about 4 s, and
 the one calm that a schedule guaranteed was under 2 s. That trial now adds 5 s to its first calm.
 
+Seed 320159 (`rot`) kept its damaged file through two whole background checks, which reported nothing. The trial is probably wrong. It overwrites the bytes a quarter
+of the way into a pack, but a pack stays on disk after Pebble has compacted some of its files, while about half of it is in use. Damage to the unused part harms nothing and is never read.
+Two reruns passed, and at their ends 5 of 106 large packs were unused at that place. The failed run's disks were not kept, so this is not proven, and the trial is unchanged.
+
 After the fixes, the 14 seeds up to 101007 passed once more, on one busy machine. A seed does not fix the interleaving, so that alone proves little.
