@@ -158,10 +158,11 @@ Now a node stops being a candidate once it is drained, and `node drain` and `nod
 |---|---|---|
 | A member is absent, and another's disk is old or empty and not yet repaired | Only the absent one may hold a write | `shard_waiting` |
 | A power cut from which a whole zone does not return | Three witnesses answer and none is sure. One may be old, and the other two may have missed the stamp | `shard_waiting` |
+| A zone is away, and a process restarts before a restarted witness has heard from it, which takes about a second | Three witnesses answer and one is not sure. Only a proven process can make it sure | `shard_waiting` |
 | A member is absent, and so are three witnesses of another | A write could not be witnessed. Reads go on. The old rule had no such wait | `witnesses_away` |
 | Fewer than six nodes, or three zones of which one has a single node | There are no witnesses. Coordinators need five nodes | `shard_waiting` |
 
-The third can also follow if a second zone fails within about a second of the end of a long outage of the first, before the witnesses have spread out again.
+The wait for three absent witnesses can also follow if a second zone fails within about a second of the end of a long outage of the first, before the witnesses have spread out again.
 
 One case is only made unlikely. A disk is rolled back, runs, and is then given another copy that names other witnesses. Every run calls all of its
 dozen candidates, so that copy is disproved unless its witnesses could not be reached during the whole run in between.

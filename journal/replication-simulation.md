@@ -81,3 +81,17 @@ It runs about 12,000 seeds a minute on eight cores. Seeds 1,000,000 to 1,099,999
 131,384 rollbacks, 442,203 snapshots, 116,914 moves, 40,110 splits, 11,169 merges and 40,645 fills.
 
 A second run, of 105,000 seeds from 2,007,000 on, failed in one: seed 2,072,002, above. After the fix, seeds 2,070,000 to 2,075,000 passed; the rest were not run again.
+
+A third run, of 100,800 seeds from 3,000,000 on at commit bd769f8, failed in two. Both were errors in the simulation, so the replication code is unchanged.
+
+- **Seed 3,060,488: the stand-in for a node did not start leaving members.** One voter of a split's new group was cut off before the split, and another's disk was rolled
+  back to before it. Both were then moved away, and caught up on the parent by a snapshot, so neither ever applied the split. The stand-in started missing replicas
+  only for wanted members, which left one voter of three and no leader to carry out the moves. A real node starts leaving members too, and now the stand-in does.
+  The check is unchanged. `TestLeavingReplicasThatMissedASplitStillVote` in `internal/node` covers the real node in that state, and fails if the node is made to skip them.
+- **Seed 3,090,487: a restart from one spell fell into the next.** The spell that loses a zone restarts one process at a time, each once its witnesses are sure again.
+  A clean stop from the spell before was still under way, and restarted its process 0.36 s after one of its witnesses. With two more witnesses in the lost zone,
+  three answered and one was not sure, so the disk was rightly not proven: that witness's disk might have been old. The spell now lets a clean stop finish
+  before it takes the zone away. Its demands and time limits are unchanged. Real processes can reach this wait, and it lasts until the zone returns or an operator acts.
+  It was missing from [the list of waits](one-absent-machine.md#where-a-group-still-waits) and from the promises, and is now in both. Removing it would weaken the proof of old disks.
+
+`TestSeedsThatOnceFailed` replays both, and failed before these changes. Afterwards 5,000 seeds from 3,200,000 on passed; the 100,800 were not run again.

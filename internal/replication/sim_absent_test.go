@@ -40,6 +40,11 @@ func (w *world) spread() bool {
 	})
 }
 
+// stopping reports whether some process has begun a clean stop, and so is about to restart.
+func (w *world) stopping() bool {
+	return slices.ContainsFunc(w.nodes, func(n *simNode) bool { return n.process != nil && n.process.host.stopping.Load() })
+}
+
 // absentSpell keeps one machine or one zone away, and demands that every key serves without it.
 func (w *world) absentSpell() {
 	if !w.hasWitnesses() {
@@ -53,7 +58,7 @@ func (w *world) absentSpell() {
 		w.strike(w.random.IntN(6), w.harmlessFaults())
 		w.maybe(0.5, w.powerCut)
 	} else {
-		if !w.runUntil(servesWithin, func() bool { return w.witnessed() && w.spread() }) {
+		if !w.runUntil(servesWithin, func() bool { return !w.stopping() && w.witnessed() && w.spread() }) {
 			w.failf("some zone keeps a quorum of a disk's witnesses")
 		}
 		w.loseZone(away.zone)

@@ -58,10 +58,11 @@ func (p *simProcess) reconcile() {
 		p.machines = slices.DeleteFunc(slices.Clone(p.machines), func(o *simMachine) bool { return o == m })
 	}
 	for _, r := range p.w.catalog.records {
-		for _, member := range r.want.Members {
-			if n := (name{r.group, member.ID}); member.Node == p.name && p.machineOf(n) == nil {
-				p.join(n, r)
-			}
+		// A leaving member is started too, since the group may need its vote to remove it.
+		members := slices.Concat(r.want.Members, r.want.Leaving)
+		i := slices.IndexFunc(members, func(m Member) bool { return m.Node == p.name })
+		if i >= 0 && !slices.ContainsFunc(p.machines, func(m *simMachine) bool { return m.group == r.group }) {
+			p.join(name{r.group, members[i].ID}, r)
 		}
 	}
 	if !p.introduced {

@@ -71,6 +71,19 @@ func TestSimulation(t *testing.T) {
 	t.Logf("%d of %d seeds failed %v; %+v", len(failed), ran, failed, total)
 }
 
+// TestSeedsThatOnceFailed replays rare seeds from long runs. journal/replication-simulation.md has their causes.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for seed, what := range map[uint64]string{
+		3060488: "two voters are moved away before they have started their half of a split",
+		3090487: "a clean stop is under way when a zone is about to be lost",
+	} {
+		if _, failure := simulate(seed, nil); failure != "" {
+			t.Errorf("seed %d, in which %s: %s", seed, what, failure)
+		}
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}
