@@ -55,10 +55,16 @@ Later, seed 101007 (`rot`) found that the background check rested nine times as 
 A pass of 14.7 s over 30 MB thus put the next one off for 132 s, and a restore of four hours would have added a day and a half. The rest now follows the bytes that were read.
 
 Seeds 300031 and 300155 (`forgotten connections`) had no write acknowledged amid their faults. The test was wrong: forgetting stops everything for about 4 s, and
-the one calm that a schedule guaranteed was under 2 s. That trial now adds 5 s to its first calm.
+the one calm that a schedule guaranteed was under 2 s. That trial now adds 5 s to its last calm. Adding it to the first was tried and
+withdrawn in review: it ended the overlap of the first forgetting with the second round, and slowed the workload.
 
 Seed 320159 (`rot`) kept its damaged file through two whole background checks, which reported nothing. The trial is probably wrong. It overwrites the bytes a quarter
 of the way into a pack, but a pack stays on disk after Pebble has compacted some of its files, while about half of it is in use. Damage to the unused part harms nothing and is never read.
 Two reruns passed, and at their ends 5 of 106 large packs were unused at that place. The failed run's disks were not kept, so this is not proven, and the trial is unchanged.
 
 After the fixes, the 14 seeds up to 101007 passed once more, on one busy machine. A seed does not fix the interleaving, so that alone proves little.
+
+Seed 91223 (`zone outage`) was flagged for a shard with two replicas in one zone, and is not fixed. The recorded layouts show the likely cause. With 13 shards on seven nodes,
+a zone of two nodes can hold only 12 within P5's maximum, so the balancer rightly doubled shards up, and the check excused that. A split then made it 14, which the check no longer excuses,
+while the zone was paused and nothing could be moved back. The flagged layout was not recorded, so this is unproven, and the check is unchanged. A first guess, that evening out leaders
+doubles shards up without need, found no case in 640 simulated runs of 4 to 19 MB, so that change was dropped.

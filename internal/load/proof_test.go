@@ -4,9 +4,12 @@ import (
 	"context"
 	"io"
 	"maps"
+	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/backup"
 )
@@ -41,12 +44,22 @@ func TestDamageIsReportedWhileOtherFilesAreOutstanding(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 3, 2, 1)
-	delete(w.objects, fileName(100, 1))
-	w.setFault(failing(fileName(102, 0)))
+	var missed atomic.Pointer[time.Time]
+	w.setFault(func(ctx context.Context, name string, try int, data []byte) (io.Reader, error) {
+		if name == fileName(100, 1) {
+			now := time.Now()
+			missed.Store(&now)
+			return nil, os.ErrNotExist
+		}
+		return failing(fileName(102, 0))(ctx, name, try, data)
+	})
 	n := w.node(1)
 	n.load(s)
 	if got := n.outcome(s).Damage; len(got) != 1 || got[0].Table != 100 || !strings.Contains(got[0].Reason, "missing") {
 		t.Fatalf("got %v, want only table 100 to be missing a file", got)
+	}
+	if waited := time.Since(*missed.Load()); waited < 2*time.Second {
+		t.Errorf("the report left the other files only %v to show their damage", waited)
 	}
 	w.setFault(nil)
 	s = w.leaveOut(1, 100)

@@ -10,8 +10,8 @@ func TestTrialsOnlyAddToASeedsFaults(t *testing.T) {
 	for _, trial := range trials {
 		for seed := range uint64(50) {
 			plain, adapted := newSchedule(seed, DefaultDuration, nil), trial.adapt(newSchedule(seed, DefaultDuration, nil), seed)
-			if faults := adapted.rounds[0].faults; faults[len(faults)-1].kind == forget {
-				plain.rounds[0].calm += forgetRecovery
+			if trial.kind == forget {
+				plain.rounds[len(plain.rounds)-1].calm += forgetRecovery
 			}
 			for i, r := range adapted.rounds {
 				adapted.rounds[i].faults = slices.DeleteFunc(r.faults, func(f fault) bool { return f.kind == trial.kind })

@@ -84,10 +84,9 @@ func (t trial) adapt(s schedule, seed uint64) schedule {
 			kind: t.kind, aim: aims[random.IntN(len(aims))], choice: random.Uint64(),
 			after: upTo(random, time.Second), lasts: 100*time.Millisecond + upTo(random, 3*time.Second),
 		})
-		if i == 0 && t.kind == forget { // a run must have a calm in which writes can be acknowledged
-			s.rounds[i].calm += forgetRecovery
-			s.length += forgetRecovery
-		}
+	}
+	if t.kind == forget { // a run must have a calm in which writes can be acknowledged
+		s.rounds[len(s.rounds)-1].calm += forgetRecovery
 	}
 	return s
 }
