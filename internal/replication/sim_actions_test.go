@@ -159,6 +159,7 @@ func (w *world) replaceDisk(n *simNode) {
 	w.logf("%s gets a new disk", n.name)
 	n.disk, n.old = simImage{}, true
 	for _, r := range w.catalog.records {
+		n.erased = slices.Concat(n.erased, r.want.Members, r.want.Leaving)
 		if i := slices.IndexFunc(r.want.Members, func(m Member) bool { return m.Node == n.name }); i >= 0 {
 			w.replace(r, r.want.Members[i].ID, n.name)
 		}

@@ -59,7 +59,8 @@ func (p *simProcess) reconcile() {
 	}
 	for _, r := range p.w.catalog.records {
 		// A leaving member is started too, since the group may need its vote to remove it.
-		members := slices.Concat(r.want.Members, r.want.Leaving)
+		leaving := slices.DeleteFunc(slices.Clone(r.want.Leaving), func(m Member) bool { return slices.Contains(p.erased, m) })
+		members := slices.Concat(r.want.Members, leaving)
 		i := slices.IndexFunc(members, func(m Member) bool { return m.Node == p.name })
 		if i >= 0 && !slices.ContainsFunc(p.machines, func(m *simMachine) bool { return m.group == r.group }) {
 			p.join(name{r.group, members[i].ID}, r)

@@ -17,6 +17,8 @@ type simNode struct {
 	old bool
 	// absent keeps the power off.
 	absent bool
+	// erased is the members that were on a disk since replaced. A node starts only those of its present disk.
+	erased []Member
 }
 
 // A simProcess is one run of a Host, and that Host's environment.
