@@ -453,3 +453,74 @@ The needless warning about a compaction that Pebble will retry appeared once.
 
 Not checked: the 15 s wait itself, since neither the record nor the logs say when or why the capped node's replicas moved; its refilling afterwards; harm to single files;
 a destroyed coordinator's machine; and the rest of the ninth pass's list. The destroyed node's log was lost with it, but showed no error just before. These few runs say little about rare faults.
+
+## Twelfth pass
+
+At bd769f8, **no run lost an acknowledged write, gave a wrong answer or a false exit status, or showed part of a table or group**. One hang and three smaller
+faults remain, and are listed below. Earlier commits of this round broke three promises.
+Another model wrote a fourth harness from the requirements, the manual, `--help`, the client's `go doc` and this page. It wrote none of Longshore and read none of its
+product source. Once the harness ran, it also reviewed the tests that had changed since the first release.
+
+**Method.** One program records what the Go client and the command line send and get back, and another judges the record.
+
+| Promise | Checked by |
+|---|---|
+| P1, P3 | Restores of new heavy-tailed data follow each other, and are paused, cancelled or interrupted. Whole scans and the job's totals must equal checksums computed from the source. Clients' writes to a newly opened table must survive |
+| P2, `--group-by`, `table wait` | Once any read, write, listing, wait or exit status shows a table open, no later request may find it, or a table of its group, hidden |
+| P4, P5, zones | The list of shards at success in runs without faults, and at the end of every run. Every 2 s, each shard with two replicas in a zone must say so |
+| P6, partial backups | Each name is created, renamed and dropped once, sometimes with Ctrl-C. The last listings of tables and jobs must agree with every success and refusal. A damaged file must fail only its group, and then `backup` and `export` must need `--allow-partial` |
+| P7 | Porcupine checks 240 keys, and a refused write counts as not applied. Each backup is restored, and must be one cut of two writers' numbered keys |
+| P9, P10, Zstandard | Scripted sessions: the 85% limit, `--emergency`, restarts and drops on full disks, a flipped bit that no client reads, `recover --shard`, and files exchanged with the first release |
+| P11, P12, clean stops, `status` | 48 keys are each read and written every 0.4 s. The longest gap in a fault is held to a limit, and `status` must name the node or path |
+
+On one machine, clusters of 3 to 18 nodes ran in a network namespace. Each process had its own ext4 image in memory, 70% filled by another file. A power cut shut that
+file system down without flushing it. The machine's load average was 40 to 200. The thirteen virtual machines were three coordinators, nine nodes in three zones, and one
+for the store and the clients. Their nodes' 8 GB disks were 72% full, of which 68 points were another file.
+
+To test old disks, one member is cut off while the other two take writes. One of those two is then rolled back or emptied, and the other stays away.
+The old disk may be a second old, or restarted several times in isolation. In each such trial the keys or the catalog concerned stayed unavailable, and no answer was wrong.
+
+23 doctored records, such as a stale read, half a group, a refused drop that happened and a silent partial backup, must each fail the checker. All did.
+
+| What | One machine, 61fa30e to 5aa86e9, seven runs | Thirteen machines, 05a8005 | One machine, bd769f8, three runs | Thirteen machines, bd769f8 |
+|---|---|---|---|---|
+| Periods of faults | 94 | 13 | 35 | 13 |
+| Reads, writes and deletes, all linearizable | 1,459,183 | 296,045 | 561,208 | 252,212 |
+| Whole scans, all exact | 10,023 | 1,379 | 4,106 | 1,153 |
+| Restores that succeeded; were cancelled; had a damaged file | 277; 107; 109 | 38; 15; 18 | 129; 41; 48 | 33; 9; 14 |
+| Backups whose cut was checked | 423 | 78 | 159 | 64 |
+| Table commands that succeeded; were refused; had an unknown outcome | 15,179; 402; 550 | 2,071; 118; 108 | 6,222; 109; 156 | 1,915; 109; 94 |
+
+Each run on the thirteen had six power cuts of all twelve servers and three of one. The scripted sessions' 46 checks passed at bd769f8, and nodes on the thirteen peaked at 147 MiB in their last start.
+
+| Longest gap for a key at bd769f8, in seconds | One machine | Thirteen machines |
+|---|---|---|
+| After a power cut of everything, with one machine absent, from the restart | 3.7 | 3.4 |
+| A zone away, also while others restart | 4.8 | 5.0 |
+| One broken path | Under 1 | 3.7, when it also cut the clients from a node |
+| A clean stop; one full disk | Under 1 | Under 1 |
+| A node's frozen disk | 7.1 | Not tried |
+
+**Found on earlier commits**
+
+1. **P9: drops waited for a move that full disks had stopped.** All disks filled while a shard was moving. Four drops and two renames hung for 34 to 44 s, until space was freed. After the fix it did not recur in six trials, but only one of the two before it had shown it.
+2. **P6: `table wait` succeeded after its restore was cancelled,** on the tables that were left. This happened twice under load, and then in 8 of 96 waits of a session written for it. After b76c404, none of 96 did, in each of two sessions.
+3. **P12: `status` did not name a silent path from a node to the store** during 45 s of short jobs. With a long job on a later commit, it did in 3 s.
+
+**Still open at bd769f8.** The checker's rules flag none of these. They were found by reading its records, and the first two were then repeated alone.
+
+1. **P6: `restore` hangs without a word if it is submitted just as the leading coordinator's disk freezes.** Another coordinator leads after 3 s, but the command waited until
+   the disk thawed: 30 s once, and 85 s when repeated. It then ran normally.
+2. **P12: one node's silent path to the store pauses a backup for about 44 s.** The job names the node, and in the repeat it then ended by itself.
+3. **P12: `status` names a path to the store only while that node has downloads.** In another 45 s of that fault it named no path.
+4. `status` exits with 0 while a coordinator's disk is frozen or full.
+
+**Faults of the harness.** It restarted one virtual machine's node before the old process had freed its port, so that run never reached its closing `verify` and balance checks.
+Two runs failed the closing balance check, which came 8 s after the last repair and not at a job's success; it now waits up to 90 s for the balancer. One rule expected the tables of a restore that had been rightly refused.
+One session was too slow, and was stopped and rewritten.
+
+**The changed tests.** Three were weaker than the promises. Plans were held only to 1.25, and a simulation's bound on bytes had become one on counts that success implies. Both were tightened.
+The third remains: `lab chaos` never breaks the path to the store under `--source store`. A test of `internal/load` and this harness cover that case.
+
+Not checked: speeds, P8 beyond peak memory, `ui`, certificates, plain gRPC clients, read-only disks, `recover --gone` and `--catalog`, the order of `--first`, destroyed machines, torn blocks, and disks that are
+72% full of Longshore's own data. Beside faults, P4 and P5 were not judged at each success, and doubling up was checked for being reported, not for being necessary. These few runs say little about rare faults.
