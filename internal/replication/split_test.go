@@ -6,7 +6,7 @@ import (
 )
 
 func TestALateSplitLeavesAFilledChildRunning(t *testing.T) {
-	c := three(t, 3, manual)
+	c := three(t, 3, manual, longBeat) // without orders, nothing gives back a lead that a short beat lost
 	c.found(2, keyRange{}, "abc")
 	c.awaitLeader(2, "a")
 	parent, child := c.replica("a", 1).handle, c.replica("a", 2).handle

@@ -215,9 +215,13 @@ func TestClientsCannotTakeTheConnectionsOfOthers(t *testing.T) {
 	s := newLimitedServer(t)
 	var pools []*Pool
 	get := func(folder *trust.Folder) error {
-		pools = append(pools, NewPool(folder, nil))
-		t.Cleanup(pools[len(pools)-1].Close)
-		_, err := api.NewKVClient(pools[len(pools)-1].Conn(s.addr)).Get(t.Context(), &api.GetRequest{})
+		pool := NewPool(folder, nil)
+		pools = append(pools, pool)
+		t.Cleanup(pool.Close)
+		_, err := api.NewKVClient(pool.Conn(s.addr)).Get(t.Context(), &api.GetRequest{})
+		if err != nil {
+			pool.Close() // or it would connect again by itself, and take the slot that is freed below
+		}
 		return err
 	}
 	for range 64 / clientShare {
