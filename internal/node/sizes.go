@@ -10,7 +10,7 @@ import (
 )
 
 // Measuring a shard reads its tables' metadata, and a few MiB of it if it may be small. Only one
-// that is due for a split is read whole.
+// that is due for a split, or seems due for a merge, is read whole.
 const (
 	// A shard that is written to is measured after this long, or, until the writes
 	// reach a quarter of its size, after a second for each 4 MiB that it holds.
@@ -151,10 +151,14 @@ func (r *replica) measure(record *pb.Shard) error {
 		return err
 	}
 	known := &pb.Sizes{Stored: size.Stored, Logical: size.Logical}
-	if oversize(record, size.Stored) {
-		if known.Middle, err = r.fairMiddle(); err != nil {
-			return err
-		}
+	switch {
+	case oversize(record, size.Stored):
+		known.Middle, err = r.fairMiddle()
+	case size.Stored < leastHalf && size.Logical >= leastHalf:
+		known.Stored, err = r.confirmSmall(size.Stored)
+	}
+	if err != nil {
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -163,6 +167,21 @@ func (r *replica) measure(record *pb.Shard) error {
 		s.written, s.since = max(s.written-written, 0), time.Now()
 	}
 	return nil
+}
+
+// confirmSmall returns a small estimate of the stored size, unless fairMiddle would accept the shard as a half.
+// If the two disagreed, the shard would be merged and split again without end.
+func (r *replica) confirmSmall(estimate int64) (int64, error) {
+	view, err := r.view()
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	size, err := view.Measure(r.n.ctx, view.Span())
+	if size.Stored >= leastHalf {
+		return leastHalf, err
+	}
+	return estimate, err
 }
 
 // fairMiddle returns the key that halves the shard, or nil if a half would be small, and so be merged back. Each half
