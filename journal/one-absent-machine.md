@@ -88,7 +88,8 @@ The third row missed the limit, and two changes followed.
 - **Let followers sync while the leader does.** The rule for old disks had made the leader sync first. All it needs is that the leader's answer to a recovering
   member covers every entry that it has sent. That takes one sync out of every write.
 
-With both, nine nodes on one busy machine gave these medians, in four alternating runs. They have not been measured on separate machines.
+With both, nine nodes on one busy machine gave these medians, in four alternating runs. On twelve four-core virtual machines, three alternating runs at 2fbb937
+gave a median put of 13.1, 12.0 and 13.1 ms, against the release's 13.9, 13.2 and 12.5.
 
 | Load, 24 tables | First release, ms | Now |
 |---|---|---|
@@ -137,7 +138,7 @@ wrong in 120,000, and no operator acted.
 A restore of 600 MB that was running at the first power cut succeeded, and every key read back. The rolling case, in which 11 nodes restart in turn beside a dead one,
 left none of 100 sampled keys unavailable on one machine.
 
-`lab chaos --trial 'absent process'` passed all 24 seeds that were run. None of them ended in a state that must wait. How often other seeds pass through one is not counted.
+`lab chaos --trial 'absent process'` passed 24 seeds, and then 216 from 310000 on at 5aa86e9. None of them ended in a state that must wait. How often other seeds pass through one is not counted.
 
 ### A drained witness
 

@@ -95,3 +95,7 @@ A third run, of 100,800 seeds from 3,000,000 on at commit bd769f8, failed in two
   It was missing from [the list of waits](one-absent-machine.md#where-a-group-still-waits) and from the promises, and is now in both. Removing it would weaken the proof of old disks.
 
 `TestSeedsThatOnceFailed` replays both, and failed before these changes. Afterwards 5,000 seeds from 3,200,000 on passed; the 100,800 were not run again.
+
+A fourth run, of 100,800 seeds from 4,000,000 on at 8696c6a, failed in one, which is **not fixed**. By then the stand-in no longer started leaving members of a replaced disk, which review had found too generous.
+In seed 4,014,992 all nine processes lose power 0.35 s after one has begun to change its witnesses, and another does not return. The first one's replicas
+then wait for the absent process. No answer is wrong. The run had also rolled one disk back, and whether safety demands this wait was not worked out.

@@ -118,3 +118,18 @@ restarted left shard, `shards` and `tables` would say "has lost its majority; dr
 | Only lower the log level | Leaves the false advice |
 | The coordinator never counts a shard as lost while it is being absorbed | No: if both shards really are lost, their tables could never be dropped |
 | **The node reports the replica as recovering while a sound left replica, at a later gen, holds its keys** | Chosen. It names the nodes that the left one waits for, and warns of nothing |
+
+## Two measures of one size
+
+Three of 216 chaos seeds (340059, 340199 and 340213) never became compact and balanced. Their shard ids had passed 300 in a cluster of a few dozen shards: one range was split and merged
+without end, and a pending merge holds up all other balancing.
+
+Sizes had come to be read from the tables' metadata, to avoid scans, while a split still measured its halves by encoding their pairs. In seed 340213 the split
+accepted two halves of at least 1,024 KiB, which the metadata then put at 924 and 1,283. The first was small, so it was merged back, and the result was too large again.
+It needs a shard of about twice the least size, so only small split sizes meet it. The cycle had been seen once before and left, as it seemed to cost nothing.
+
+| Option | Verdict |
+|---|---|
+| Demand halves well above the least size | A margin that the estimate can still cross, and shards of 2 to 3 MiB would never split |
+| Estimate the halves from metadata too | Unflushed writes are counted by replica, not by range, so a half's share is unknown |
+| **Before calling a shard small by its stored size, measure it as a split would** | Chosen. It reads only shards that are about to be copied for a merge anyway |
