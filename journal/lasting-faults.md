@@ -68,3 +68,19 @@ Seed 91223 (`zone outage`) was flagged for a shard with two replicas in one zone
 a zone of two nodes can hold only 12 within P5's maximum, so the balancer rightly doubled shards up, and the check excused that. A split then made it 14, which the check no longer excuses,
 while the zone was paused and nothing could be moved back. The flagged layout was not recorded, so this is unproven, and the check is unchanged. A first guess, that evening out leaders
 doubles shards up without need, found no case in 640 simulated runs of 4 to 19 MB, so that change was dropped.
+
+## Runs of 216 seeds
+
+Each run used new seeds, three at a time on 36 machines of eight cores. No seed lost a write or gave a wrong answer, but no run was clean.
+
+| Seeds from | Commit | Passed | Failures |
+|---|---|---|---|
+| 300000 | 5aa86e9 | 210 | Four where a copy to a frozen disk blocked all balancing (fixed), and two with no calm after forgotten connections (above) |
+| 320000 | bd769f8 | 215 | `rot` seed 320159 (above; not fixed) |
+| 340000 | 8696c6a | 212 | Three [endless splits and merges](split-merge.md#two-measures-of-one-size) (fixed). `zone outage` seed 340096, which looks like 91223 (not fixed) |
+| 350000 | 01a3990 | 214 | Two of `forgotten connections`, below (not fixed) |
+
+- **Seed 350060** had no write acknowledged before the healing, though its last calm was over 5 s. So under other faults, recovery may take longer than the 4 s that the manual gives.
+- **Seed 350082** still had a shard doubled up in a zone, and marked as copying, 60 s after its job. Six nodes in even zones did not force that. Its logs were not kept, and the cause is unknown.
+
+Eight seeds of `--commands`, from 330000 on, passed at bd769f8.
