@@ -115,4 +115,23 @@ Each run had a new seed. All 48 runs passed their checks. Each cell lists the ru
 - The time left is less accurate than the release's in `even` and `slow-node`, and `store-bound` moves 42 to 60 replicas between equal nodes. Neither was traced.
 - 05ac6df comes before [the CPU fixes](cpu-regressions.md), and 7d5322c after them.
 - The jobs named one of the two slow nodes in `slow-node`, where the release named both, and none in `brownout`, where it named 3 to 14.
-- `request-bound`, `throttle-burst`, `disk/large` and `flaky-store` were to be a third set, which was not run.
+- `request-bound`, `throttle-burst`, `disk/large` and `flaky-store` were a third set, below.
+
+### The third set, mostly cut short
+
+The same method, with 8696c6a (with cgo; the release without). To fit the time we had, each run was stopped after 95 s, set-up and read-back included. That was too short:
+**15 of the 24 runs were stopped before their check ended**, so they are unverified. The other nine passed. The vCPUs waited 499, 169 and 231 s for their host in the release's
+rounds, and 368, 84 and 178 s in the others. The limit favours fast runs, so the set should be repeated without it. "Cut" gives the last progress line's time and share.
+
+| Row | Code | Seconds | Over the floor | Copies received | Replicas moved | Error in the time left, % | CPU-s/GB |
+|---|---|---|---|---|---|---|---|
+| `request-bound` | 773a026 | cut (48, 97%), 39.47, cut (41, 99%) | 1.085 | 3.116 | 0 | 10.5 | 105.1 |
+| | 8696c6a | cut (45, 99%), 40.13, cut (44, 99%) | 1.103 | 3.163 | 49 | 23.1 | 116.3 |
+| `throttle-burst` | 773a026 | cut (58, 99%), 56.86, cut (56, 99%) | 1.282 | 3.015 | 7 | 698 | 32.9 |
+| | 8696c6a | cut (46, 99%), 48.95, cut (49, 99%) | 1.104 | 3.052 | 19 | 100 | 35.2 |
+| `flaky-store` | 773a026 | cut (41, 98%), 41.19, 42.24 | 1.021, 1.047 | 3.009, 3.010 | 0, 0 | 6.3, 7.1 | 37.3, 41.9 |
+| | 8696c6a | cut (45, 100%), 42.43, 42.32 | 1.052, 1.049 | 3.016, 3.016 | 0, 0 | 9.5, 15.1 | 34.9, 46.0 |
+| `disk/large` | 773a026 | cut (50, 100%), 39.77, cut (39, 99%) | 1.026 | | 0 | 31.9 | 4.6 |
+| | 8696c6a | cut (39, 99%) all three times | | | | | |
+
+In `throttle-burst`, the full rate returned after 12.44 s for the release and 0.10 s for 8696c6a. The manual keeps its earlier figures for `disk/large`.
