@@ -202,7 +202,8 @@ func (c *cluster) checkForms() {
 	packs, log := c.files(c.dir, nodes, "packs", "*"), c.files(c.dir, nodes, "log", "*.log")
 	want(nodes, "attached file", len(dataFile("large", 1)) > 0 && bytes.Contains(packs, dataFile("large", 1)))
 	want(nodes, "attached Zstandard block", bytes.Contains(packs, []byte(zstandardMagic)))
-	want(nodes, "rewritten files", !bytes.Contains(packs, dataFile("small", 20))) // they read back, so they are elsewhere
+	// Three replicas read back, so with fewer copies in packs one is rewritten. A shared pack may keep a dead copy.
+	want(nodes, "rewritten files", bytes.Count(packs, dataFile("small", 20)) < 3)
 	want(nodes, "writes in its tables", bytes.Contains(c.files(c.dir, nodes, "data", "*.sst"), []byte(flushedValue)))
 	want(nodes, "writes in its write-ahead log", bytes.Contains(c.files(c.dir, nodes, "data", "*.log"), []byte(loggedValue)))
 	want(nodes, "writes in its Raft log", bytes.Contains(log, []byte(loggedValue)))
