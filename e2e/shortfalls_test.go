@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -27,33 +26,6 @@ func TestAnEmptyTableThatTheSurvivorMissedComesBack(t *testing.T) {
 	o.up(3)
 	o.awaitWhole()
 	o.soon(func() error { return unless(len(o.tables()) == 2, "the tables are %+v", o.tables()) })
-}
-
-func TestATableOnNodesThatTheSurvivorNeverKnewOutlastsMerges(t *testing.T) {
-	knownbug.Open(t, unknownTableLost)
-	o := newTidyOperator(t)
-	late := contents{"late": {"k": string(incompressible(mib)), "l": string(incompressible(mib))}}
-	first, second := o.importData("a", contents{"known": {"k": string(incompressible(2 * mib))}}), o.importData("b", late)
-	o.up(3)
-	o.restore(first.url)
-	o.kill("coordinator-3")
-	rollBack := o.copyDisk("coordinator-3")
-	o.up(6)
-	o.restore(second.url)
-	if shards := o.shards(); len(shards) != 2 || slices.Min(shards[1].Replicas) != "node-4" {
-		t.Skipf("the second table is not on the new nodes alone: %+v", shards)
-	}
-	o.kill()
-	rollBack()
-	o.rebuildFrom("coordinator-3")
-	for _, name := range append(nodeNames(3), "coordinator-1", "coordinator-2", "coordinator-3") {
-		o.must(o.processes().Start(name))
-	}
-	o.eventually(func() error { return unless(o.start("table", "create", "new").status() == 0, "no table can be made") })
-	o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards have not merged") })
-	o.up(6)
-	o.soon(func() error { return unless(len(o.tables()) == 3, "the tables are %+v", o.tables()) })
-	o.awaitRecovered(late)
 }
 
 func TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes(t *testing.T) {

@@ -9,6 +9,10 @@
 **Fix.** An unconfirmed shard with a replica that is absent from an unchanged disk was deleted on purpose. `status` reports it as `shard_seems_dropped` and advises the drop, and `--shard all` leaves it out.
 It can still be recovered by its id, with a warning: the replica may instead have moved to a disk that was then lost, and nothing that is left can tell the two apart.
 
+**A move looks the same.** Reading raised the doubt that a missed move is misjudged. It is, if the last copy missed the move too and the new members are lost or have yet to start.
+A note on each node of why it deleted a replica was rejected on paper: the shard may have moved and then been dropped, so the answer would still be "either". Instead nothing rests on the guess.
+The catalog used to delete such a shard unasked if it knew none of its tables, and no longer does (`TestAShardThatSeemsDroppedIsNotDeletedUnasked`). The advice begins with starting the other nodes.
+
 **Tests.** `TestACopyThatMissedADropIsRecoveredOnlyByItsID`. `TestASurvivorThatMissedEveryKindOfChange` had been loosened to accept the wrong advice, and no longer does.
 
 **Cost.** One more step for a shard that had only moved. If both other disks are lost as well, no trace of the drop is left, and `--shard all` brings the table back.

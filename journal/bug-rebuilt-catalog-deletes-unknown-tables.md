@@ -15,7 +15,7 @@ and because a node could not tell a reported table from half a restore.
 | Nodes hear when a shard is published, and mark that on disk. A shard that no node has marked is let go | It is part of an unfinished restore, and has no client's writes |
 | Each copy lists its tables among the unknown ids, by one seek for each. A table at its edge counts even with no pair | The rest of it is in a neighbour, and confirming this shard would bury it |
 | Keys of such a table with no copy in sight get a record that no node has | It is then unavailable, and never served in part |
-| An id is known for good once it has a table, or its shard is confirmed or deleted | A node that returns with an old copy revives nothing |
+| An id is known for good once it has a table, or its shard is confirmed | A node that returns with an old copy revives nothing |
 | No shards merge across unknown ids while a node is away | That would bury what it holds |
 
 The first version lost every table whose shard had never had an order, and only the test on real processes showed it: the coordinator had spared the nodes the news that a shard is published.
@@ -23,6 +23,6 @@ The first version lost every table whose shard had never had an order, and only 
 **Cost.** One more record to each replica of a restored shard, and one unsynced write there. Data folder format 3 has one more kind of key in its log database, and the catalog one more field.
 A table that a running restore loads again is there twice until the operator drops one.
 
-**Still so.** An empty table leaves no trace. A table that is only on nodes which the catalog has never heard of comes back when they start, unless shards have merged across it by then.
+**Still so.** An empty table leaves no trace. See also bug-late-nodes-tables-lost.md.
 
 **Tests.** `TestASurvivorThatMissedEveryKindOfChange`, `TestARestoreThatTheSurvivorNeverHeardOfComesBack`, `internal/coordinator/unknown_test.go`.

@@ -60,7 +60,8 @@ func (c *census) viable(e *entry) bool {
 
 // mayJoin reports whether two shards can merge without burying any table that lies between them.
 func (c *census) mayJoin(left, right *pb.Shard) bool {
-	return c.View.Adjacent(left, right) && !c.View.MayHideTables(keys.Span{Start: left.End, End: right.Start})
+	return c.View.Adjacent(left, right) && !c.View.MayHideTables(keys.Span{Start: left.End, End: right.Start}) &&
+		!c.View.AwaitsRecord(keys.Span{Start: left.Start, End: right.End})
 }
 
 // better reports whether a is a better partner than b for e. One that is not doubled up in a zone

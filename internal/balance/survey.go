@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -26,9 +27,10 @@ func Survey(v *health.View) (commands []*pb.Command) {
 		newest[found.Shard] = newer(found, newest[found.Shard])
 	}
 	// The newest go first, as they may show that the others' shards are no more.
-	for _, found := range slices.SortedFunc(maps.Values(newest), func(a, b *pb.Copy) int {
+	copies := slices.SortedFunc(maps.Values(newest), func(a, b *pb.Copy) int {
 		return cmp.Or(cmp.Compare(b.Gen, a.Gen), cmp.Compare(b.Shard, a.Shard))
-	}) {
+	})
+	for _, found := range copies {
 		// Confirming a frozen shard thaws it, so its left neighbour must first show that it has not absorbed it.
 		if left := v.Shard(found.FrozenFor); newest[found.FrozenFor] != nil && (left == nil || left.Unconfirmed != nil) {
 			found = proto.CloneOf(found)
@@ -38,16 +40,47 @@ func Survey(v *health.View) (commands []*pb.Command) {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Adopt{Adopt: found}})
 		}
 	}
-	if v.Searched = len(commands) == 0 && len(v.Unsurveyed()) == 0; !v.Searched || !v.Surveying() {
+	v.Searched = len(commands) == 0 && len(v.Unsurveyed()) == 0
+	if len(commands) == 0 {
+		commands = uncover(v, copies)
+	}
+	if !v.Searched || !v.Surveying() {
 		return commands
 	}
 	for _, s := range v.Unhealthy() {
 		// A last copy may have unknown tables that are only in its log.
-		if s.Unconfirmed != nil && v.Lost(s) && !hasTables(v, s) && (v.LastCopy(s) == nil || !v.UnknownIn(s.Span()) || v.SeemsDropped(s)) {
+		if s.Unconfirmed != nil && v.Lost(s) && !hasTables(v, s) && (v.LastCopy(s) == nil || !v.UnknownIn(s.Span())) {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}}) // which deletes it
 		}
 	}
 	return commands
+}
+
+// uncover takes the next step in freeing the keys of a copy that came after shards had merged across it.
+// The shards split at the edges of those keys, and the parts between, which hold no table, are deleted.
+func uncover(v *health.View, copies []*pb.Copy) []*pb.Command {
+	for _, found := range copies {
+		if !v.Lacks(found) {
+			continue
+		}
+		shards, span := v.Covering(found)
+		if len(shards) == 0 || slices.ContainsFunc(shards, func(s *pb.Shard) bool { return !s.Settled }) {
+			continue
+		}
+		var deletions []*pb.Command
+		for _, s := range shards {
+			for _, edge := range [][]byte{span.Start, span.End} {
+				if s.Span().Contains(edge) && !bytes.Equal(edge, s.Start) {
+					split := &pb.BeginSplit{At: catalog.At(s), Key: edge}
+					split.StoredBytes, split.LogicalBytes = v.Sizes(s)
+					return []*pb.Command{{Kind: &pb.Command_BeginSplit{BeginSplit: split}}}
+				}
+			}
+			deletions = append(deletions, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
+		}
+		return deletions
+	}
+	return nil
 }
 
 // newer returns the copy that has got further, with what either knows of tables. b may be nil.

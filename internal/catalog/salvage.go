@@ -77,11 +77,7 @@ func (c *Catalog) fitSurvivor(cmd *pb.FitSurvivor) error {
 
 // fenceAgain puts every fence of its keys in the order of s, beside those that a change is waiting for.
 func (c *Catalog) fenceAgain(s *pb.Shard) {
-	span := s.Span()
-	if s.Absorb != nil {
-		span.End = s.Absorb.End
-	}
-	s.Fences = append(slices.DeleteFunc(s.Fences, (*pb.Fence).GetWaived), c.impliedFences(span)...)
+	s.Fences = append(slices.DeleteFunc(s.Fences, (*pb.Fence).GetWaived), c.impliedFences(reach(s))...)
 }
 
 // impliedFences returns the fences that the catalog's tables call for in a published shard: each table's

@@ -263,7 +263,7 @@ func (c *Catalog) deleteIfUnused(s *pb.Shard) {
 		}
 	}
 	c.deleteShard(s.Id)
-	c.markKnown(s.Span())
+	c.dismiss(s)
 	// A merge across the gap buries its ids, so no table may be created there.
 	if s.Span().Overlaps(keys.TableSpan(c.header.CreateNext)) {
 		c.header.CreateEnd = 0

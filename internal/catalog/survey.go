@@ -84,7 +84,7 @@ func (c *Catalog) adoptionOf(from *pb.Copy) (a adoption) {
 	}
 	agrees := bytes.Equal(own.GetEnd(), from.End)
 	if !agrees {
-		a.bounds = from.Published && c.Unrecorded(from.Span())
+		a.bounds = c.Lacks(from) && len(c.reaching(from.Span())) == 0
 		for s := range c.ShardsIn(from.Span()) {
 			// A split or merge leaves a gen. Without one, a copy takes only the place of records that await a copy.
 			if a.bounds = s.Unconfirmed != nil && s.Unconfirmed.Gen <= from.Gen && (from.Gen > 0 || s.Id > c.header.Leap); !a.bounds {

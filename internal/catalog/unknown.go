@@ -14,7 +14,10 @@ import (
 
 // A lost catalog may have created or reported tables that the rebuilt one never heard of. Their names are lost, but
 // their ids lie in the unknown keys. Each that a published copy holds comes back under a name made from its id.
-// An id is known for good once it has a table or its shard is confirmed or deleted, so no old copy revives a table.
+// An id is known for good once it has a table or its shard is confirmed, so no old copy revives a table.
+//
+// Nothing else makes an id known, because a node that the catalog has never heard of may bring a copy at any time.
+// If shards have merged across its keys by then, they give them up again: see Covering.
 
 // RecoveredPrefix begins the name of a table that a rebuilt catalog has learnt from its shards.
 const RecoveredPrefix = "recovered-"
@@ -29,12 +32,81 @@ func (c *Catalog) UnknownIn(span keys.Span) bool {
 	return i < len(all) && all[i].Span().Overlaps(span)
 }
 
-// Unrecorded reports whether span has unknown keys, and no shard has any of its keys.
-func (c *Catalog) Unrecorded(span keys.Span) bool {
-	for range c.ShardsIn(span) {
+// Lacks reports whether a copy may hold unknown tables, and neither has a record nor can take the place of one.
+// It is adopted once no shard is Covering it.
+func (c *Catalog) Lacks(from *pb.Copy) bool {
+	if !from.Published || c.shardByID[from.Shard] != nil || !c.UnknownIn(from.Span()) || c.isDismissed(from) {
 		return false
 	}
-	return c.UnknownIn(span)
+	unrecorded, mergedAcross := true, false
+	for _, s := range c.reaching(from.Span()) {
+		if unrecorded = false; s.Unconfirmed == nil {
+			shared := reach(s).Intersect(from.Span())
+			for range c.TablesIn(shared) {
+				return false // the copy is older than s
+			}
+			mergedAcross = mergedAcross || c.UnknownIn(shared)
+		}
+	}
+	return unrecorded || mergedAcross
+}
+
+// Covering returns the shards that have merged across a copy which the catalog Lacks, and the keys that they must give
+// up. Those are whole tables, of which the shards hold none, and include the unknown keys around the copy.
+func (c *Catalog) Covering(from *pb.Copy) (shards []*pb.Shard, span keys.Span) {
+	span = wholeTables(from.Span())
+	for _, unknown := range c.header.Unknown {
+		if unknown.Span().Overlaps(from.Span()) {
+			span.Start = slices.MinFunc([][]byte{span.Start, unknown.Start}, bytes.Compare)
+			span.End = slices.MaxFunc([][]byte{span.End, unknown.End}, bytes.Compare)
+		}
+	}
+	return slices.DeleteFunc(c.reaching(from.Span()), func(s *pb.Shard) bool { return s.Unconfirmed != nil }), span
+}
+
+// reaching returns the shards that have keys of span, or have been ordered to merge across some.
+func (c *Catalog) reaching(span keys.Span) (shards []*pb.Shard) {
+	c.shards.DescendLessOrEqual(&pb.Shard{Start: span.Start}, func(s *pb.Shard) bool {
+		if !s.Span().Overlaps(span) && reach(s).Overlaps(span) {
+			shards = append(shards, s)
+		}
+		return false
+	})
+	return slices.AppendSeq(shards, c.ShardsIn(span))
+}
+
+// reach returns the keys that s has once it has absorbed the neighbour in its order, if any.
+func reach(s *pb.Shard) keys.Span {
+	if s.Absorb != nil {
+		return keys.Span{Start: s.Start, End: s.Absorb.End}
+	}
+	return s.Span()
+}
+
+func wholeTables(span keys.Span) keys.Span {
+	first, last := span.Tables()
+	return keys.TablesSpan(first, last+1-first)
+}
+
+// dismiss keeps the copies that the record of s knew from giving it a new one, now that it is deleted.
+func (c *Catalog) dismiss(s *pb.Shard) {
+	if s.Unconfirmed == nil || !c.UnknownIn(s.Span()) {
+		return
+	}
+	d := &pb.Dismissed{Shard: s.Id}
+	for _, r := range s.Members() {
+		if !r.Abandoned {
+			d.NewestReplica = max(d.NewestReplica, r.Id)
+		}
+	}
+	c.header.Dismissed = append(slices.Clip(c.header.Dismissed), d)
+}
+
+// isDismissed reports whether a copy's shard was deleted, and the copy does not show that it had moved on.
+func (c *Catalog) isDismissed(from *pb.Copy) bool {
+	return slices.ContainsFunc(c.header.Dismissed, func(d *pb.Dismissed) bool {
+		return d.Shard == from.Shard && !slices.ContainsFunc(c.knownMembers(from), func(r *pb.Replica) bool { return r.Id > d.NewestReplica })
+	})
 }
 
 func (c *Catalog) isUnknown(table uint64) bool { return c.UnknownIn(keys.TableSpan(table)) }
@@ -52,8 +124,7 @@ func (c *Catalog) markUnknown(span keys.Span) {
 
 // markKnown takes out every table that span touches.
 func (c *Catalog) markKnown(span keys.Span) {
-	first, last := span.Tables()
-	if span = keys.TablesSpan(first, last+1-first); !c.UnknownIn(span) {
+	if span = wholeTables(span); !c.UnknownIn(span) {
 		return
 	}
 	var rest []*pb.KeySpan

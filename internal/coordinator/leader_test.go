@@ -29,12 +29,16 @@ func newTestLeader(t *testing.T) testLeader {
 	for i := range catalog.Copies {
 		l.join(fmt.Sprint("node-", i), 1)
 	}
-	s := l.create("first")
+	l.open(l.create("first"))
+	return l
+}
+
+// open seals and publishes a new, empty shard.
+func (l testLeader) open(s *pb.Shard) {
 	seal := &pb.Seal{Shard: s.Id, Replicas: s.Replicas, ReadBack: &pb.Totals{}}
 	l.apply(&pb.Command{Kind: &pb.Command_Seal{Seal: seal}})
 	publish := &pb.Publish{Shards: []*pb.ShardAt{catalog.At(l.view.Shard(s.Id))}}
 	l.apply(&pb.Command{Kind: &pb.Command_Publish{Publish: publish}})
-	return l
 }
 
 func (l testLeader) apply(commands ...*pb.Command) {

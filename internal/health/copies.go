@@ -118,7 +118,8 @@ func (v *View) lostNote(s *pb.Shard) string {
 	case last == nil:
 		return lost + ", and no whole copy is left; drop its tables and restore them again"
 	case v.SeemsDropped(s):
-		return fmt.Sprintf("%s, and was probably deleted with its tables; drop them again, or if they were never dropped run `longshore recover --shard %d`", lost, s.Id)
+		return fmt.Sprintf("%s, and was probably deleted with its tables, but may have moved; start any node that `longshore nodes` does not list, "+
+			"and then drop them again, or if they were never dropped run `longshore recover --shard %d`", lost, s.Id)
 	case !v.nodes[last.Node].Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
 	default:

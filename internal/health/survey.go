@@ -58,7 +58,7 @@ func (v *View) Unneeded(node string) map[uint64]uint64 {
 	// A shard that has yet to get a record may show that a copy which seems unpublished is part of its table.
 	learning := sync.OnceValue(func() bool {
 		for found := range v.Copies() {
-			if found.Published && v.Unrecorded(found.Span()) {
+			if v.Lacks(found) {
 				return true
 			}
 		}
@@ -66,7 +66,7 @@ func (v *View) Unneeded(node string) map[uint64]uint64 {
 	})
 	gens := map[uint64]uint64{}
 	for _, found := range copies {
-		if !v.UnconfirmedIn(found.Span()) && (!v.Unrecorded(found.Span()) || !learning()) {
+		if !v.UnconfirmedIn(found.Span()) && (!v.UnknownIn(found.Span()) || !learning()) {
 			gens[found.Shard] = found.Gen
 		}
 	}
@@ -78,6 +78,24 @@ func (v *View) MayHideTables(span keys.Span) bool {
 	return v.UnknownIn(span) && len(v.Unsurveyed()) > 0
 }
 
+// AwaitsRecord reports whether a copy that the catalog Lacks has keys of span.
+func (v *View) AwaitsRecord(span keys.Span) bool {
+	if v.UnknownIn(span) {
+		for found := range v.Copies() {
+			if found.Span().Overlaps(span) && v.Lacks(found) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// MayOverwrite reports whether a snapshot of span could replace a node's copy of tables that the catalog does not know.
+func (v *View) MayOverwrite(node string, span keys.Span) bool {
+	inventory := v.nodes[node].inventory
+	return v.UnknownIn(span) && (inventory == nil || slices.ContainsFunc(inventory.Copies, func(c *pb.Copy) bool { return c.Span().Overlaps(span) }))
+}
+
 // AwaitsSurvey reports whether a shard of a table may yet show that the table was dropped.
 func (v *View) AwaitsSurvey(table uint64) bool {
 	span := keys.TableSpan(table)
@@ -87,7 +105,7 @@ func (v *View) AwaitsSurvey(table uint64) bool {
 }
 
 // SeemsDropped reports whether a lost shard's last copy may be one that missed the drop of its tables:
-// the lost catalog has had a replica deleted from a disk that is still there.
+// the lost catalog has had a replica deleted from a disk that is still there. A move does that too, so it is only a hint.
 func (v *View) SeemsDropped(s *pb.Shard) bool {
 	if s.Unconfirmed == nil || s.Survivor != nil || !v.Lost(s) || v.LastCopy(s) == nil {
 		return false

@@ -30,10 +30,11 @@ func (r *replica) hasHadOrder() bool {
 	return state != nil && state.Gen > 0
 }
 
-// markPublished needs no sync of its own, as the log's next makes it durable.
+// markPublished syncs the mark, as an idle node may not write to its log again.
 func (r *replica) markPublished() {
-	if !r.marked && !r.hasHadOrder() {
-		r.marked = r.n.engine.LogDB().Set(r.publishedKey(), nil, pebble.NoSync) == nil
+	if !r.marked {
+		stored, _ := r.readMark()
+		r.marked = stored || r.n.engine.LogDB().Set(r.publishedKey(), nil, pebble.Sync) == nil
 	}
 }
 
@@ -45,14 +46,22 @@ func (r *replica) unmarkPublished() {
 
 // wasPublished errs on the side of keeping the replica.
 func (r *replica) wasPublished() bool {
+	stored, err := r.readMark()
+	return stored || err != nil
+}
+
+// readMark reports whether the disk shows that the shard was published.
+func (r *replica) readMark() (stored bool, err error) {
 	if r.hasHadOrder() {
-		return true
+		return true, nil
 	}
 	_, closer, err := r.n.engine.LogDB().Get(r.publishedKey())
-	if err == nil {
-		err = closer.Close()
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return !errors.Is(err, pebble.ErrNotFound)
+	return true, closer.Close()
 }
 
 // A tableSearch is for one rebuild of the catalog, and one value of replica.changes.

@@ -69,7 +69,7 @@ func (x NodeRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeRecord_State.Descriptor instead.
 func (NodeRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type TableRecord_State int32
@@ -127,7 +127,7 @@ func (x TableRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableRecord_State.Descriptor instead.
 func (TableRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type JobRecord_State int32
@@ -179,7 +179,7 @@ func (x JobRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobRecord_State.Descriptor instead.
 func (JobRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Record is one entry of a catalog checkpoint. The header comes first, and
@@ -380,7 +380,9 @@ type Header struct {
 	// The first claims of a job that is about to open. They reserve nothing yet.
 	StagedClaims []uint64 `protobuf:"fixed64,71,rep,packed,name=staged_claims,json=stagedClaims,proto3" json:"staged_claims,omitempty"`
 	// The keys of the tables that a lost catalog may have created or reported, until their shards have been heard from. In order.
-	Unknown       []*KeySpan `protobuf:"bytes,80,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown []*KeySpan `protobuf:"bytes,80,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// The shards with unknown keys that were deleted before they were confirmed.
+	Dismissed     []*Dismissed `protobuf:"bytes,81,rep,name=dismissed,proto3" json:"dismissed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,67 @@ func (x *Header) GetUnknown() []*KeySpan {
 	return nil
 }
 
+func (x *Header) GetDismissed() []*Dismissed {
+	if x != nil {
+		return x.Dismissed
+	}
+	return nil
+}
+
+// A Dismissed shard gets no new record from a copy that has only the members that the old record knew.
+type Dismissed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The highest id among those members.
+	NewestReplica uint64 `protobuf:"varint,2,opt,name=newest_replica,json=newestReplica,proto3" json:"newest_replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dismissed) Reset() {
+	*x = Dismissed{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dismissed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dismissed) ProtoMessage() {}
+
+func (x *Dismissed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dismissed.ProtoReflect.Descriptor instead.
+func (*Dismissed) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Dismissed) GetShard() uint64 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Dismissed) GetNewestReplica() uint64 {
+	if x != nil {
+		return x.NewestReplica
+	}
+	return 0
+}
+
 // Answer records that an operator's command was applied or refused.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +619,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	mi := &file_internal_pb_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +631,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	mi := &file_internal_pb_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +644,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Answer) GetToken() uint64 {
@@ -622,7 +685,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	mi := &file_internal_pb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +697,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	mi := &file_internal_pb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +710,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Refusal) GetReason() api.Reason {
@@ -684,7 +747,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[4]
+	mi := &file_internal_pb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +759,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[4]
+	mi := &file_internal_pb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +772,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -811,7 +874,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[5]
+	mi := &file_internal_pb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +886,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[5]
+	mi := &file_internal_pb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +899,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableRecord) GetId() uint64 {
@@ -1041,7 +1104,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[6]
+	mi := &file_internal_pb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1116,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[6]
+	mi := &file_internal_pb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1129,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobRecord) GetNumber() uint64 {
@@ -1398,7 +1461,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[7]
+	mi := &file_internal_pb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1473,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[7]
+	mi := &file_internal_pb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1486,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetTraffic() *api.Traffic {
@@ -1477,7 +1540,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[8]
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1552,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[8]
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1565,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetUnixMs() int64 {
@@ -1585,7 +1648,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1660,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1673,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2256,7 +2319,7 @@ type ShardAt struct {
 
 func (x *ShardAt) Reset() {
 	*x = ShardAt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2331,7 @@ func (x *ShardAt) String() string {
 func (*ShardAt) ProtoMessage() {}
 
 func (x *ShardAt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2344,7 @@ func (x *ShardAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAt.ProtoReflect.Descriptor instead.
 func (*ShardAt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardAt) GetShard() uint64 {
@@ -2311,7 +2374,7 @@ type BeginSurvey struct {
 
 func (x *BeginSurvey) Reset() {
 	*x = BeginSurvey{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2386,7 @@ func (x *BeginSurvey) String() string {
 func (*BeginSurvey) ProtoMessage() {}
 
 func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2399,7 @@ func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSurvey.ProtoReflect.Descriptor instead.
 func (*BeginSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BeginSurvey) GetRebuild() uint64 {
@@ -2366,7 +2429,7 @@ type FitSurvivor struct {
 
 func (x *FitSurvivor) Reset() {
 	*x = FitSurvivor{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2441,7 @@ func (x *FitSurvivor) String() string {
 func (*FitSurvivor) ProtoMessage() {}
 
 func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2454,7 @@ func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitSurvivor.ProtoReflect.Descriptor instead.
 func (*FitSurvivor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FitSurvivor) GetAt() *ShardAt {
@@ -2419,7 +2482,7 @@ type SetEnd struct {
 
 func (x *SetEnd) Reset() {
 	*x = SetEnd{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2494,7 @@ func (x *SetEnd) String() string {
 func (*SetEnd) ProtoMessage() {}
 
 func (x *SetEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2507,7 @@ func (x *SetEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEnd.ProtoReflect.Descriptor instead.
 func (*SetEnd) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetEnd) GetAt() *ShardAt {
@@ -2471,7 +2534,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2546,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2559,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -2523,7 +2586,7 @@ type Maintain struct {
 
 func (x *Maintain) Reset() {
 	*x = Maintain{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2598,7 @@ func (x *Maintain) String() string {
 func (*Maintain) ProtoMessage() {}
 
 func (x *Maintain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2611,7 @@ func (x *Maintain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintain.ProtoReflect.Descriptor instead.
 func (*Maintain) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Maintain) GetName() string {
@@ -2578,7 +2641,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2653,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2666,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -2638,7 +2701,7 @@ type StageClaims struct {
 
 func (x *StageClaims) Reset() {
 	*x = StageClaims{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2713,7 @@ func (x *StageClaims) String() string {
 func (*StageClaims) ProtoMessage() {}
 
 func (x *StageClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2726,7 @@ func (x *StageClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageClaims.ProtoReflect.Descriptor instead.
 func (*StageClaims) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StageClaims) GetPosition() int64 {
@@ -2692,7 +2755,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2767,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2780,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -2752,7 +2815,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2827,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2840,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -2816,7 +2879,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2891,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2904,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -2901,7 +2964,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2976,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2989,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -2977,7 +3040,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3052,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3065,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -3043,7 +3106,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3118,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3131,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
@@ -3089,7 +3152,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3164,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3177,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -3143,7 +3206,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3218,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3231,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -3204,7 +3267,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3279,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3292,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -3270,7 +3333,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3345,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3358,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -3322,7 +3385,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3397,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3410,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -3380,7 +3443,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3455,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3468,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -3455,7 +3518,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3530,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3543,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -3516,7 +3579,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3591,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3604,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -3571,7 +3634,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3646,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3659,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -3630,7 +3693,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3705,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3718,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -3684,7 +3747,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3759,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3772,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -3745,7 +3808,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3820,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3833,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -3811,7 +3874,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3886,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3899,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -3864,7 +3927,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3939,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +3952,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -3920,7 +3983,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03end\x12J\n" +
 	"\x0fabandoned_table\x18\n" +
 	" \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x0eabandonedTableB\x06\n" +
-	"\x04kind\"\xfb\x04\n" +
+	"\x04kind\"\xb8\x05\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -3944,7 +4007,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
 	"\rstaged_claims\x18G \x03(\x06R\fstagedClaims\x125\n" +
-	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\x87\x01\n" +
+	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +
+	"\tdismissed\x18Q \x03(\v2\x1d.longshore.internal.DismissedR\tdismissed\"H\n" +
+	"\tDismissed\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12%\n" +
+	"\x0enewest_replica\x18\x02 \x01(\x04R\rnewestReplica\"\x87\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1a\n" +
@@ -4264,162 +4331,164 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
 	(JobRecord_State)(0),              // 2: longshore.internal.JobRecord.State
 	(*Record)(nil),                    // 3: longshore.internal.Record
 	(*Header)(nil),                    // 4: longshore.internal.Header
-	(*Answer)(nil),                    // 5: longshore.internal.Answer
-	(*Refusal)(nil),                   // 6: longshore.internal.Refusal
-	(*NodeRecord)(nil),                // 7: longshore.internal.NodeRecord
-	(*TableRecord)(nil),               // 8: longshore.internal.TableRecord
-	(*JobRecord)(nil),                 // 9: longshore.internal.JobRecord
-	(*Outcome)(nil),                   // 10: longshore.internal.Outcome
-	(*Batch)(nil),                     // 11: longshore.internal.Batch
-	(*Command)(nil),                   // 12: longshore.internal.Command
-	(*ShardAt)(nil),                   // 13: longshore.internal.ShardAt
-	(*BeginSurvey)(nil),               // 14: longshore.internal.BeginSurvey
-	(*FitSurvivor)(nil),               // 15: longshore.internal.FitSurvivor
-	(*SetEnd)(nil),                    // 16: longshore.internal.SetEnd
-	(*SetNodeState)(nil),              // 17: longshore.internal.SetNodeState
-	(*Maintain)(nil),                  // 18: longshore.internal.Maintain
-	(*OpenJob)(nil),                   // 19: longshore.internal.OpenJob
-	(*StageClaims)(nil),               // 20: longshore.internal.StageClaims
-	(*AddTables)(nil),                 // 21: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 22: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 23: longshore.internal.NewShard
-	(*Seal)(nil),                      // 24: longshore.internal.Seal
-	(*Exclude)(nil),                   // 25: longshore.internal.Exclude
-	(*Publish)(nil),                   // 26: longshore.internal.Publish
-	(*Rebuild)(nil),                   // 27: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 28: longshore.internal.Retry
-	(*ControlJob)(nil),                // 29: longshore.internal.ControlJob
-	(*FinishJob)(nil),                 // 30: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 31: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 32: longshore.internal.Prioritize
-	(*Move)(nil),                      // 33: longshore.internal.Move
-	(*Abandon)(nil),                   // 34: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 35: longshore.internal.Salvage
-	(*Lead)(nil),                      // 36: longshore.internal.Lead
-	(*Settle)(nil),                    // 37: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 38: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 39: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 40: longshore.internal.ChangeTable
-	nil,                               // 41: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 42: longshore.internal.Shard
-	(*KeySpan)(nil),                   // 43: longshore.internal.KeySpan
-	(api.Reason)(0),                   // 44: longshore.v1.Reason
-	(api.Preference)(0),               // 45: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 46: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 47: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 48: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 49: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 50: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 51: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 52: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 53: longshore.v1.Balance
-	(*Copy)(nil),                      // 54: longshore.internal.Copy
-	(*StepBackup)(nil),                // 55: longshore.internal.StepBackup
-	(*Content)(nil),                   // 56: longshore.internal.Content
-	(*Replica)(nil),                   // 57: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 58: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 59: longshore.v1.ChangeTableRequest
+	(*Dismissed)(nil),                 // 5: longshore.internal.Dismissed
+	(*Answer)(nil),                    // 6: longshore.internal.Answer
+	(*Refusal)(nil),                   // 7: longshore.internal.Refusal
+	(*NodeRecord)(nil),                // 8: longshore.internal.NodeRecord
+	(*TableRecord)(nil),               // 9: longshore.internal.TableRecord
+	(*JobRecord)(nil),                 // 10: longshore.internal.JobRecord
+	(*Outcome)(nil),                   // 11: longshore.internal.Outcome
+	(*Batch)(nil),                     // 12: longshore.internal.Batch
+	(*Command)(nil),                   // 13: longshore.internal.Command
+	(*ShardAt)(nil),                   // 14: longshore.internal.ShardAt
+	(*BeginSurvey)(nil),               // 15: longshore.internal.BeginSurvey
+	(*FitSurvivor)(nil),               // 16: longshore.internal.FitSurvivor
+	(*SetEnd)(nil),                    // 17: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 18: longshore.internal.SetNodeState
+	(*Maintain)(nil),                  // 19: longshore.internal.Maintain
+	(*OpenJob)(nil),                   // 20: longshore.internal.OpenJob
+	(*StageClaims)(nil),               // 21: longshore.internal.StageClaims
+	(*AddTables)(nil),                 // 22: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 23: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 24: longshore.internal.NewShard
+	(*Seal)(nil),                      // 25: longshore.internal.Seal
+	(*Exclude)(nil),                   // 26: longshore.internal.Exclude
+	(*Publish)(nil),                   // 27: longshore.internal.Publish
+	(*Rebuild)(nil),                   // 28: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 29: longshore.internal.Retry
+	(*ControlJob)(nil),                // 30: longshore.internal.ControlJob
+	(*FinishJob)(nil),                 // 31: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 32: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 33: longshore.internal.Prioritize
+	(*Move)(nil),                      // 34: longshore.internal.Move
+	(*Abandon)(nil),                   // 35: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 36: longshore.internal.Salvage
+	(*Lead)(nil),                      // 37: longshore.internal.Lead
+	(*Settle)(nil),                    // 38: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 39: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 40: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 41: longshore.internal.ChangeTable
+	nil,                               // 42: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 43: longshore.internal.Shard
+	(*KeySpan)(nil),                   // 44: longshore.internal.KeySpan
+	(api.Reason)(0),                   // 45: longshore.v1.Reason
+	(api.Preference)(0),               // 46: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 47: longshore.v1.RestoreRequest
+	(*Totals)(nil),                    // 48: longshore.internal.Totals
+	(*api.Traffic)(nil),               // 49: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 50: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 51: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 52: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 53: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 54: longshore.v1.Balance
+	(*Copy)(nil),                      // 55: longshore.internal.Copy
+	(*StepBackup)(nil),                // 56: longshore.internal.StepBackup
+	(*Content)(nil),                   // 57: longshore.internal.Content
+	(*Replica)(nil),                   // 58: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 59: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 60: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
-	7,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
-	9,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
-	8,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	42, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
-	8,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
-	5,  // 6: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	43, // 7: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	6,  // 8: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	44, // 9: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,  // 10: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	1,  // 11: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 12: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	45, // 13: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	46, // 14: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	47, // 15: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	48, // 16: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	10, // 17: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	49, // 18: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	50, // 19: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	51, // 20: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	52, // 21: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	48, // 22: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	53, // 23: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	12, // 24: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	7,  // 25: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	17, // 26: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	14, // 27: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	54, // 28: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	20, // 29: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	19, // 30: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	21, // 31: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	22, // 32: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	24, // 33: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	25, // 34: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	26, // 35: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	27, // 36: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	28, // 37: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	29, // 38: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	30, // 39: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	31, // 40: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	32, // 41: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	18, // 42: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	13, // 43: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	33, // 44: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	36, // 45: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	37, // 46: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	38, // 47: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	39, // 48: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	13, // 49: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	13, // 50: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	13, // 51: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	13, // 52: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	34, // 53: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	16, // 54: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	35, // 55: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	15, // 56: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	40, // 57: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	6,  // 58: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	9,  // 59: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	55, // 60: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	13, // 61: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	13, // 62: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	13, // 63: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 64: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	9,  // 65: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	8,  // 66: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	23, // 67: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	56, // 68: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	57, // 69: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	47, // 70: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	48, // 71: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	41, // 72: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	13, // 73: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	13, // 74: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	58, // 75: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	45, // 76: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	10, // 77: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	50, // 78: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	13, // 79: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	13, // 80: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	13, // 81: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	13, // 82: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	13, // 83: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	13, // 84: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	13, // 85: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	59, // 86: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	8,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
+	10, // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
+	9,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
+	43, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	9,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
+	6,  // 6: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
+	44, // 7: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	5,  // 8: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	7,  // 9: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	45, // 10: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,  // 11: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	1,  // 12: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 13: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	46, // 14: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	47, // 15: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	48, // 16: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	49, // 17: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	11, // 18: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	50, // 19: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	51, // 20: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	52, // 21: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	53, // 22: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	49, // 23: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	54, // 24: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	13, // 25: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	8,  // 26: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	18, // 27: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15, // 28: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	55, // 29: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	21, // 30: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	20, // 31: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	22, // 32: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	23, // 33: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	25, // 34: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	26, // 35: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	27, // 36: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	28, // 37: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	29, // 38: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	30, // 39: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	31, // 40: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	32, // 41: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	33, // 42: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	19, // 43: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	14, // 44: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	34, // 45: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	37, // 46: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	38, // 47: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	39, // 48: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	40, // 49: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	14, // 50: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	14, // 51: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	14, // 52: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	14, // 53: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	35, // 54: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	17, // 55: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	36, // 56: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	16, // 57: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	41, // 58: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	7,  // 59: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	10, // 60: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	56, // 61: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	14, // 62: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	14, // 63: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	14, // 64: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 65: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	10, // 66: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	9,  // 67: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	24, // 68: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	57, // 69: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	58, // 70: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	48, // 71: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	49, // 72: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	42, // 73: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	14, // 74: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	14, // 75: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	59, // 76: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	46, // 77: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	11, // 78: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	51, // 79: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	14, // 80: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	14, // 81: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	14, // 82: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	14, // 83: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	14, // 84: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	14, // 85: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	14, // 86: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	60, // 87: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -4438,7 +4507,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Record_End)(nil),
 		(*Record_AbandonedTable)(nil),
 	}
-	file_internal_pb_catalog_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_pb_catalog_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_Found)(nil),
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
@@ -4487,7 +4556,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

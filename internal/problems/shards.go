@@ -22,8 +22,9 @@ var shardChecks = []check{{
 }, {
 	kind:  "shard_seems_dropped",
 	title: "Shards whose tables were probably dropped before the catalog was rebuilt",
-	next:  "Drop again the tables that `longshore tables` shows as unavailable for this reason. If they were never dropped, run `longshore recover --shard ID`.",
-	find:  eachShard(func(f Facts, s *pb.Shard) bool { return f.SeemsDropped(s) }),
+	next: "Start any node that `longshore nodes` does not list, as the shards may have moved there. " +
+		"Then drop again the tables that `longshore tables` shows as unavailable for this reason. If they were never dropped, run `longshore recover --shard ID`.",
+	find: eachShard(func(f Facts, s *pb.Shard) bool { return f.SeemsDropped(s) }),
 }, {
 	kind:  "shard_no_copy",
 	title: "Shards with no whole copy",
