@@ -23,7 +23,8 @@ import (
 // wiring is the network of a cluster whose paths can be broken.
 type wiring struct {
 	*links.Network
-	hosts map[string]links.Host
+	hosts   map[string]links.Host
+	cluster *local.Cluster // starts processes inside the wiring
 }
 
 // upWired starts a cluster in three zones, with every connection between its processes going through the wiring.
@@ -36,8 +37,8 @@ func (o *operator) upWired(nodes int) wiring {
 	o.must(err)
 	o.Cleanup(func() { o.must(network.Close()) })
 	o.must(network.Serve(network.Hosts()...))
-	w := wiring{network, map[string]links.Host{}}
-	cluster, err := local.Open(o.dir, local.Options{
+	w := wiring{Network: network, hosts: map[string]links.Host{}}
+	w.cluster, err = local.Open(o.dir, local.Options{
 		Nodes: nodes, Zones: 3, Binary: binary,
 		Place: func(p *local.Process) error {
 			w.hosts[p.Name] = network.Host(len(w.hosts))
@@ -49,7 +50,7 @@ func (o *operator) upWired(nodes int) wiring {
 		},
 	})
 	o.must(err)
-	o.must(cluster.Up(o.ctx))
+	o.must(w.cluster.Up(o.ctx))
 	return w
 }
 

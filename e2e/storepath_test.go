@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/links"
 )
 
@@ -22,7 +21,6 @@ func (o *operator) wireStore(w wiring) (url func(prefix string) string) {
 }
 
 func TestABrokenPathToTheStoreIsNamedUntilItIsMended(t *testing.T) {
-	knownbug.Open(t, "After a change of leading coordinator, status no longer names a broken path to the store") // it shows only if the leader happens to change
 	o := newOperator(t)
 	s := o.generate("b", medium)
 	w := o.upWired(6)
@@ -38,4 +36,24 @@ func TestABrokenPathToTheStoreIsNamedUntilItIsMended(t *testing.T) {
 	outlasts(func() { o.run("backup", "--to", url("again"), "--rate-limit", "1GB/s") })
 	o.run("restore", url("again"), "--prefix", "again/")
 	o.checkData(contents{}.add("", s.contents).add("again/", s.contents))
+}
+
+func TestABrokenPathToTheStoreStaysNamedThroughRestarts(t *testing.T) {
+	o := newOperator(t)
+	o.generate("b", medium)
+	w := o.upWired(6)
+	url := o.wireStore(w)
+	named := func() { o.awaitStatus([]string{"node-2 to the store"}, "node-1 to the store", "node-3 to the store") }
+	w.lose(links.AllPackets, "node-2", "store")
+	o.run("restore", url("b"))
+	named()
+	o.kill(o.leadingCoordinator())
+	o.awaitStatus([]string{"coordinator_away"})
+	named()
+	o.kill("node-2")
+	o.awaitStatus([]string{"node_away"}, "node-2 to the store")
+	o.must(w.cluster.Start("node-2"))
+	named()
+	w.lose(links.NoPackets, "node-2", "store")
+	o.awaitStatus([]string{"problems"}, "to the store")
 }

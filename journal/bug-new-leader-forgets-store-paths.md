@@ -1,8 +1,14 @@
-# After a change of leading coordinator, status no longer names a broken path to the store (open)
+# After a change of leading coordinator, status no longer named a broken path to the store
 
 - **Found by** a full run of the tests, once.
-- **How it shows.** A backup had worked round one node's silent path to the store. Three seconds after it ended the leading coordinator changed, and `status` said for three minutes that nothing was wrong.
-- **Cause.** The suspected paths are kept only in the leader's memory, as [their fix](bug-silent-path-to-the-store.md) noted. The leader changed because all three coordinators lost each other at once, twice in that run.
-  Their traffic went through a proxy in the test's process, which probably stalled; that is not proven.
-- **Fix.** None has been tried. A node could remember a test of its path until one passes, and report that to each new leader.
-- **Test.** `TestABrokenPathToTheStoreIsNamedUntilItIsMended` in `e2e` is unchanged, and marked as expected to fail. It usually passes, and while it is marked it guards nothing.
+- **How it showed.** A backup had worked round one node's silent path to the store. Three seconds after it ended the leading coordinator changed, and `status` said for three minutes that nothing was wrong.
+- **Cause.** The suspected paths were kept only in the leader's memory, as [their fix](bug-silent-path-to-the-store.md) noted. The leader also dropped every suspect that a round of tests did not find broken,
+  so a restart of the node, or a moment's outage of the store, had the same effect.
+- **Fix.** Each batch of orders lists the node's suspected stores, and the node hands the last list to its next leader in its hello. A path that was found broken is forgotten only when it passes a test, or after the hour.
+  While the node is away or the store is down, it is kept and not named. If every node is suspected, one that has not failed yet serves as the reference.
+- **Rejected.** Having the node judge by its own failed requests: a change of leader cancels every node's copies, so all would be suspects. Keeping the suspects in the catalog: it stores nothing that the leader only observes.
+- **Left.** If the leader and the node both restart before they have met again, the path counts as one that no job has used. So does one whose leader stops within half a second of suspecting it.
+- **Cost.** One new field each way between processes, empty in a healthy cluster.
+- **Beside it.** A report whose store error or broken path had a cause that was not UTF-8 could not be encoded, which ends the node's session. Those two texts are now cleaned like the others.
+- **Tests.** `TestABrokenPathToTheStoreStaysNamedThroughRestarts` in `e2e` kills the leader and then the node. `TestABrokenPathToTheStoreIsNamedUntilItIsMended` is unchanged and guards again.
+  `TestABrokenStorePathIsForgottenOnlyOnceItHasPassed` in `coordinator`, and `TestErrorsThatAreNotUTF8AreReported` in `node/session`.

@@ -199,7 +199,9 @@ func (l *leader) networkFacts() problems.Network {
 		}
 	}
 	for node, cause := range l.storePaths.broken() {
-		facts.Relayed[node+" to the store"] = cause + "; other nodes use the store for it"
+		if l.sessions[node] != nil {
+			facts.Relayed[node+" to the store"] = cause + "; other nodes use the store for it"
+		}
 	}
 	for node, cause := range l.storeErrors() {
 		facts.Relayed[node+" to the store"] = cause + "; through its peers"

@@ -153,6 +153,7 @@ func (l *leader) connect(h *pb.Hello, end func()) *session {
 	s := newSession(l.view, h, end)
 	l.sessions[h.Name] = s
 	l.view.Connect(h.Name)
+	l.storePaths.inherit(h.Name, h.SuspectedStores)
 	return s
 }
 
@@ -218,6 +219,7 @@ func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
 		// Once the spell ends the session hears of no changes, and must claim no revision.
 		if l.ctx.Err() == nil && l.sessions[s.node] == s {
 			orders = s.collect(l.view, l.orders)
+			orders.SuspectedStores = l.storePaths.of(s.node)
 		}
 		unlock()
 		if orders == nil {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A suspected node's test may take baseStoreTestTimeout, plus storeTestTimeoutRatio times as long as a reference
-	// node's took. A reference node is one that is not suspected.
+	// node's took. A reference node is one whose path is not known to be broken.
 	baseStoreTestTimeout  = 3 * time.Second
 	storeTestTimeoutRatio = 3
 	// referenceNodeTimeout bounds a reference node's test.
@@ -25,8 +25,9 @@ const (
 )
 
 // storePaths holds the paths from nodes to stores that a job suspects of being broken. A job soon stops using such a
-// path, so the leader tests it until it works, and `status` names it meanwhile. Other paths are never tested. It is
-// safe for concurrent use.
+// path, so the leader tests it until it works, and `status` names it meanwhile. Other paths are never tested. Each
+// node keeps a copy of its own entries, so they outlast a change of leader or a restart of the node. It is safe for
+// concurrent use.
 type storePaths struct {
 	mu    sync.Mutex
 	byURL map[string]*suspectedStore
@@ -35,56 +36,105 @@ type storePaths struct {
 type suspectedStore struct {
 	digest []byte // of the backup there, or nil while it is being written
 	needed time.Time
-	// causes has each suspected node, with why its last test failed or "" before the first.
-	causes  map[string]string
+	// causes has each suspected node, with why it last failed a test that a reference node passed, or "".
+	causes map[string]string
+	// down says that the reference nodes failed the last round, so no path is blamed for now.
+	down    bool
 	testing bool
 }
 
 // suspect notes that a node may be unable to reach a store.
 func (p *storePaths) suspect(node, url string, digest []byte) {
+	p.add(node, &pb.SuspectedStore{Url: url, Digest: digest}, time.Now())
+}
+
+// inherit takes over the entries that a node has kept from its last session.
+func (p *storePaths) inherit(node string, kept []*pb.SuspectedStore) {
+	for _, entry := range kept {
+		p.add(node, entry, time.UnixMilli(min(entry.NeededUnixMs, time.Now().UnixMilli())))
+	}
+}
+
+func (p *storePaths) add(node string, entry *pb.SuspectedStore, needed time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.byURL[url]
+	s := p.byURL[entry.Url]
 	if s == nil {
 		if p.byURL == nil {
 			p.byURL = map[string]*suspectedStore{}
 		}
 		s = &suspectedStore{causes: map[string]string{}}
-		p.byURL[url] = s
+		p.byURL[entry.Url] = s
 	}
-	s.digest, s.needed = digest, time.Now()
+	if !needed.Before(s.needed) {
+		s.digest, s.needed = entry.Digest, needed
+	}
 	if _, known := s.causes[node]; !known {
-		s.causes[node] = ""
+		s.causes[node] = entry.Cause
 	}
 }
 
-// broken returns why each node failed its last test of a store.
+// of returns the entries that a node is to keep.
+func (p *storePaths) of(node string) (entries []*pb.SuspectedStore) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for url, s := range p.byURL {
+		if cause, suspected := s.causes[node]; suspected {
+			entries = append(entries, &pb.SuspectedStore{Url: url, Digest: s.digest, NeededUnixMs: s.needed.UnixMilli(), Cause: cause})
+		}
+	}
+	return entries
+}
+
+// broken returns why each node failed its last test of a store that works.
 func (p *storePaths) broken() map[string]string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	causes := map[string]string{}
 	for _, url := range slices.Sorted(maps.Keys(p.byURL)) {
-		for node, cause := range p.byURL[url].causes {
-			if cause != "" {
-				causes[node] = cause
-			}
-		}
+		maps.Insert(causes, p.byURL[url].broken)
 	}
 	return causes
 }
 
-// brokenTo returns the nodes that failed their last test of one store.
+// brokenTo returns the nodes that failed their last test of one store, if it works.
 func (p *storePaths) brokenTo(url string) (nodes []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s := p.byURL[url]; s != nil {
-		for node, cause := range s.causes {
-			if cause != "" {
-				nodes = append(nodes, node)
-			}
+		for node := range s.broken {
+			nodes = append(nodes, node)
 		}
 	}
 	return nodes
+}
+
+func (s *suspectedStore) broken(yield func(node, cause string) bool) {
+	for node, cause := range s.causes {
+		if cause != "" && !s.down && !yield(node, cause) {
+			return
+		}
+	}
+}
+
+// A storeRound is the outcome of one round of tests. It is zero if too few nodes were there to tell anything.
+type storeRound struct {
+	down    bool              // maxReferenceNodes failed
+	results map[string]string // why each suspect that answered failed, or "" if it passed
+}
+
+// record takes in a round. A path that was found broken stays suspected until it passes.
+func (s *suspectedStore) record(round storeRound) {
+	if round.down {
+		s.down = true
+		maps.DeleteFunc(s.causes, func(_, cause string) bool { return cause == "" })
+	}
+	for node, cause := range round.results {
+		s.down = false
+		if s.causes[node] = cause; cause == "" {
+			delete(s.causes, node)
+		}
+	}
 }
 
 // watchStorePaths tests the suspected paths over and over, one round at a time for each store.
@@ -102,15 +152,12 @@ func (l *leader) watchStorePaths() {
 				continue
 			}
 			s.testing = true
-			digest, suspects := s.digest, slices.Collect(maps.Keys(s.causes))
+			digest, suspects := s.digest, maps.Clone(s.causes)
 			l.tasks.Go(func() {
-				failed := l.testStorePaths(url, digest, suspects)
+				round := l.testStorePaths(url, digest, suspects)
 				p.mu.Lock()
 				defer p.mu.Unlock()
-				for _, node := range suspects {
-					delete(s.causes, node)
-				}
-				maps.Copy(s.causes, failed)
+				s.record(round)
 				s.testing = false
 			})
 		}
@@ -130,25 +177,51 @@ func (l *leader) suspectReportedPaths() {
 	}
 }
 
-// testStorePaths returns why each of the suspects cannot reach a store that another node can. If no other
-// can, the paths are not to blame, and it returns nothing.
-func (l *leader) testStorePaths(url string, digest []byte, suspects []string) (failed map[string]string) {
-	try := func(timeout time.Duration, nodes ...string) (passed bool, failed map[string]string) {
+// testStorePaths tests the live suspects, once a reference node has shown that the store works and how fast.
+// suspects is as suspectedStore.causes.
+func (l *leader) testStorePaths(url string, digest []byte, suspects map[string]string) storeRound {
+	// try returns the result of each node that kept its session for long enough to give one.
+	try := func(timeout time.Duration, nodes ...string) map[string]string {
 		order := &pb.Probe{Url: url, Digest: digest, PatienceMs: timeout.Milliseconds()}
 		p := newSurvey(order, func(node string) bool { return slices.Contains(nodes, node) })
-		_, err := l.runSurvey(l.ctx, p)
-		return err == nil, p.errors
+		_, _ = l.runSurvey(l.ctx, p) // its error only sums up the answers
+		results := map[string]string{}
+		for node := range p.answered {
+			results[node] = p.errors[node]
+		}
+		return results
 	}
 	unlock := l.rlock()
-	others := slices.DeleteFunc(slices.Collect(maps.Keys(l.sessions)), func(node string) bool { return slices.Contains(suspects, node) })
+	live := slices.Collect(maps.Keys(l.sessions))
 	unlock()
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	for _, reference := range others[:min(len(others), maxReferenceNodes)] {
-		began := time.Now()
-		if passed, _ := try(referenceNodeTimeout, reference); passed {
-			_, failed = try(baseStoreTestTimeout+storeTestTimeoutRatio*time.Since(began), suspects...)
-			break
+	rand.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
+	var trusted, unproven, liveSuspects []string
+	for _, node := range live {
+		cause, suspected := suspects[node]
+		if !suspected {
+			trusted = append(trusted, node)
+			continue
+		}
+		if liveSuspects = append(liveSuspects, node); cause == "" {
+			unproven = append(unproven, node)
 		}
 	}
-	return failed
+	if len(liveSuspects) == 0 {
+		return storeRound{}
+	}
+	failures := 0
+	for _, reference := range slices.Concat(trusted, unproven) {
+		began := time.Now()
+		cause, answered := try(referenceNodeTimeout, reference)[reference]
+		if !answered {
+			break
+		}
+		if cause == "" {
+			return storeRound{results: try(baseStoreTestTimeout+storeTestTimeoutRatio*time.Since(began), liveSuspects...)}
+		}
+		if failures++; failures == maxReferenceNodes {
+			return storeRound{down: true}
+		}
+	}
+	return storeRound{}
 }

@@ -74,7 +74,7 @@ func (x DiskReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskReport_State.Descriptor instead.
 func (DiskReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type ReplicaReport_State int32
@@ -137,7 +137,7 @@ func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaReport_State.Descriptor instead.
 func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // What has mostly held the node up lately. It is for display only.
@@ -199,7 +199,7 @@ func (x JobReport_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobReport_Limit.Descriptor instead.
 func (JobReport_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Hello struct {
@@ -218,9 +218,11 @@ type Hello struct {
 	RepairedEpoch uint64   `protobuf:"fixed64,71,opt,name=repaired_epoch,json=repairedEpoch,proto3" json:"repaired_epoch,omitempty"`
 	EarlierEpochs []uint64 `protobuf:"fixed64,72,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	// The highest catalog revision that the node knows of, from its orders or its replicas.
-	SeenGen       uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeenGen uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
+	// As in the last orders that this run had, from any leader.
+	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -323,6 +325,85 @@ func (x *Hello) GetSeenGen() uint64 {
 	return 0
 }
 
+func (x *Hello) GetSuspectedStores() []*SuspectedStore {
+	if x != nil {
+		return x.SuspectedStores
+	}
+	return nil
+}
+
+// SuspectedStore is a store that a node may be unable to reach. The node only keeps it for the next leader.
+type SuspectedStore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// Of the backup there; empty while it is being written.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// When a job last needed the store.
+	NeededUnixMs int64 `protobuf:"varint,3,opt,name=needed_unix_ms,json=neededUnixMs,proto3" json:"needed_unix_ms,omitempty"`
+	// Why the node last failed a test that another node passed; empty if it has not.
+	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectedStore) Reset() {
+	*x = SuspectedStore{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectedStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectedStore) ProtoMessage() {}
+
+func (x *SuspectedStore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectedStore.ProtoReflect.Descriptor instead.
+func (*SuspectedStore) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SuspectedStore) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *SuspectedStore) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SuspectedStore) GetNeededUnixMs() int64 {
+	if x != nil {
+		return x.NeededUnixMs
+	}
+	return 0
+}
+
+func (x *SuspectedStore) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In a session's first report only.
@@ -353,7 +434,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[1]
+	mi := &file_internal_pb_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +446,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[1]
+	mi := &file_internal_pb_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +459,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Report) GetHello() *Hello {
@@ -470,7 +551,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[2]
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +563,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[2]
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +576,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Inventory) GetLeap() uint64 {
@@ -527,7 +608,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +620,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +633,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskReport) GetTotal() int64 {
@@ -591,7 +672,7 @@ type ConnectivityRequest struct {
 
 func (x *ConnectivityRequest) Reset() {
 	*x = ConnectivityRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +684,7 @@ func (x *ConnectivityRequest) String() string {
 func (*ConnectivityRequest) ProtoMessage() {}
 
 func (x *ConnectivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +697,7 @@ func (x *ConnectivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectivityRequest.ProtoReflect.Descriptor instead.
 func (*ConnectivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 // Connectivity is what a process knows of its own connections.
@@ -630,7 +711,7 @@ type Connectivity struct {
 
 func (x *Connectivity) Reset() {
 	*x = Connectivity{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +723,7 @@ func (x *Connectivity) String() string {
 func (*Connectivity) ProtoMessage() {}
 
 func (x *Connectivity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +736,7 @@ func (x *Connectivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connectivity.ProtoReflect.Descriptor instead.
 func (*Connectivity) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Connectivity) GetBroken() []*BrokenPath {
@@ -685,7 +766,7 @@ type BrokenPath struct {
 
 func (x *BrokenPath) Reset() {
 	*x = BrokenPath{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +778,7 @@ func (x *BrokenPath) String() string {
 func (*BrokenPath) ProtoMessage() {}
 
 func (x *BrokenPath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +791,7 @@ func (x *BrokenPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenPath.ProtoReflect.Descriptor instead.
 func (*BrokenPath) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BrokenPath) GetAddress() string {
@@ -807,7 +888,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +900,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +913,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaReport) GetShard() uint64 {
@@ -1077,7 +1158,7 @@ type Sizes struct {
 
 func (x *Sizes) Reset() {
 	*x = Sizes{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1170,7 @@ func (x *Sizes) String() string {
 func (*Sizes) ProtoMessage() {}
 
 func (x *Sizes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1183,7 @@ func (x *Sizes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sizes.ProtoReflect.Descriptor instead.
 func (*Sizes) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sizes) GetStored() int64 {
@@ -1137,7 +1218,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1230,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1243,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Damage) GetTable() uint64 {
@@ -1202,7 +1283,7 @@ type JobReport struct {
 
 func (x *JobReport) Reset() {
 	*x = JobReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1295,7 @@ func (x *JobReport) String() string {
 func (*JobReport) ProtoMessage() {}
 
 func (x *JobReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1308,7 @@ func (x *JobReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReport.ProtoReflect.Descriptor instead.
 func (*JobReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobReport) GetJob() uint64 {
@@ -1318,14 +1399,16 @@ type Orders struct {
 	// The gens of all the copies in the node's inventory that may be deleted, by shard.
 	Unneeded map[uint64]uint64 `protobuf:"bytes,101,rep,name=unneeded,proto3" json:"unneeded,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The keys in which the node is to look for tables that the catalog does not know.
-	Unknown       []*KeySpan `protobuf:"bytes,102,rep,name=unknown,proto3" json:"unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unknown []*KeySpan `protobuf:"bytes,102,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// All that the node is suspected of being unable to reach.
+	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1420,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1433,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Orders) GetRevision() uint64 {
@@ -1465,6 +1548,13 @@ func (x *Orders) GetUnknown() []*KeySpan {
 	return nil
 }
 
+func (x *Orders) GetSuspectedStores() []*SuspectedStore {
+	if x != nil {
+		return x.SuspectedStores
+	}
+	return nil
+}
+
 // Dismissal says why a run will never be admitted.
 type Dismissal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1478,7 +1568,7 @@ type Dismissal struct {
 
 func (x *Dismissal) Reset() {
 	*x = Dismissal{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1580,7 @@ func (x *Dismissal) String() string {
 func (*Dismissal) ProtoMessage() {}
 
 func (x *Dismissal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1593,7 @@ func (x *Dismissal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissal.ProtoReflect.Descriptor instead.
 func (*Dismissal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dismissal) GetSupersededBy() uint64 {
@@ -1533,7 +1623,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1635,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1648,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Witnesses) GetCandidates() []*Peer {
@@ -1588,7 +1678,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1690,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1703,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Peer) GetName() string {
@@ -1670,7 +1760,7 @@ type JobOrder struct {
 
 func (x *JobOrder) Reset() {
 	*x = JobOrder{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1772,7 @@ func (x *JobOrder) String() string {
 func (*JobOrder) ProtoMessage() {}
 
 func (x *JobOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1785,7 @@ func (x *JobOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOrder.ProtoReflect.Descriptor instead.
 func (*JobOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobOrder) GetJob() uint64 {
@@ -1792,7 +1882,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1894,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1907,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1873,7 +1963,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1975,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1988,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FileRange) GetFile() string {
@@ -1934,7 +2024,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2036,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2049,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -1991,7 +2081,7 @@ type AvailabilityRequest struct {
 
 func (x *AvailabilityRequest) Reset() {
 	*x = AvailabilityRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2093,7 @@ func (x *AvailabilityRequest) String() string {
 func (*AvailabilityRequest) ProtoMessage() {}
 
 func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2106,7 @@ func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type AvailabilityResponse struct {
@@ -2029,7 +2119,7 @@ type AvailabilityResponse struct {
 
 func (x *AvailabilityResponse) Reset() {
 	*x = AvailabilityResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2131,7 @@ func (x *AvailabilityResponse) String() string {
 func (*AvailabilityResponse) ProtoMessage() {}
 
 func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2144,7 @@ func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AvailabilityResponse) GetAllServing() bool {
@@ -2074,7 +2164,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2176,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2189,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -2127,7 +2217,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2229,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2242,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -2176,7 +2266,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2278,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2291,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -2238,7 +2328,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2340,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2353,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *File) GetName() string {
@@ -2314,7 +2404,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2416,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2429,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -2372,7 +2462,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2474,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2487,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -2422,7 +2512,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2524,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2537,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -2482,7 +2572,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\x98\x02\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xe7\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2493,7 +2583,13 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18F \x01(\x06R\x05epoch\x12%\n" +
 	"\x0erepaired_epoch\x18G \x01(\x06R\rrepairedEpoch\x12%\n" +
 	"\x0eearlier_epochs\x18H \x03(\x06R\rearlierEpochs\x12\x19\n" +
-	"\bseen_gen\x18d \x01(\x04R\aseenGen\"\xa8\x04\n" +
+	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12M\n" +
+	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\"v\n" +
+	"\x0eSuspectedStore\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12$\n" +
+	"\x0eneeded_unix_ms\x18\x03 \x01(\x03R\fneededUnixMs\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\"\xa8\x04\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -2613,7 +2709,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xe1\x05\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xb0\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -2631,7 +2727,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\tdismissal\x18G \x01(\v2\x1d.longshore.internal.DismissalR\tdismissal\x12\x12\n" +
 	"\x04leap\x18d \x01(\x04R\x04leap\x12D\n" +
 	"\bunneeded\x18e \x03(\v2(.longshore.internal.Orders.UnneededEntryR\bunneeded\x125\n" +
-	"\aunknown\x18f \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x1a;\n" +
+	"\aunknown\x18f \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12M\n" +
+	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x1a;\n" +
 	"\rUnneededEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
@@ -2733,104 +2830,107 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
 	(JobReport_Limit)(0),         // 2: longshore.internal.JobReport.Limit
 	(*Hello)(nil),                // 3: longshore.internal.Hello
-	(*Report)(nil),               // 4: longshore.internal.Report
-	(*Inventory)(nil),            // 5: longshore.internal.Inventory
-	(*DiskReport)(nil),           // 6: longshore.internal.DiskReport
-	(*ConnectivityRequest)(nil),  // 7: longshore.internal.ConnectivityRequest
-	(*Connectivity)(nil),         // 8: longshore.internal.Connectivity
-	(*BrokenPath)(nil),           // 9: longshore.internal.BrokenPath
-	(*ReplicaReport)(nil),        // 10: longshore.internal.ReplicaReport
-	(*Sizes)(nil),                // 11: longshore.internal.Sizes
-	(*Damage)(nil),               // 12: longshore.internal.Damage
-	(*JobReport)(nil),            // 13: longshore.internal.JobReport
-	(*Orders)(nil),               // 14: longshore.internal.Orders
-	(*Dismissal)(nil),            // 15: longshore.internal.Dismissal
-	(*Witnesses)(nil),            // 16: longshore.internal.Witnesses
-	(*Peer)(nil),                 // 17: longshore.internal.Peer
-	(*JobOrder)(nil),             // 18: longshore.internal.JobOrder
-	(*Probe)(nil),                // 19: longshore.internal.Probe
-	(*FileRange)(nil),            // 20: longshore.internal.FileRange
-	(*ProbeResult)(nil),          // 21: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),  // 22: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil), // 23: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),      // 24: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),         // 25: longshore.internal.ManifestPart
-	(*TableFiles)(nil),           // 26: longshore.internal.TableFiles
-	(*File)(nil),                 // 27: longshore.internal.File
-	(*ChecksumRequest)(nil),      // 28: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 29: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 30: longshore.internal.ReplicaSums
-	nil,                          // 31: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                          // 32: longshore.internal.Orders.UnneededEntry
-	nil,                          // 33: longshore.internal.ReplicaSums.TablesEntry
-	(*Copy)(nil),                 // 34: longshore.internal.Copy
-	(*Totals)(nil),               // 35: longshore.internal.Totals
-	(*KeySpan)(nil),              // 36: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 37: longshore.v1.Traffic
-	(*Shard)(nil),                // 38: longshore.internal.Shard
-	(api.Source)(0),              // 39: longshore.v1.Source
-	(*api.Policy)(nil),           // 40: longshore.v1.Policy
-	(api.Preference)(0),          // 41: longshore.v1.Preference
+	(*SuspectedStore)(nil),       // 4: longshore.internal.SuspectedStore
+	(*Report)(nil),               // 5: longshore.internal.Report
+	(*Inventory)(nil),            // 6: longshore.internal.Inventory
+	(*DiskReport)(nil),           // 7: longshore.internal.DiskReport
+	(*ConnectivityRequest)(nil),  // 8: longshore.internal.ConnectivityRequest
+	(*Connectivity)(nil),         // 9: longshore.internal.Connectivity
+	(*BrokenPath)(nil),           // 10: longshore.internal.BrokenPath
+	(*ReplicaReport)(nil),        // 11: longshore.internal.ReplicaReport
+	(*Sizes)(nil),                // 12: longshore.internal.Sizes
+	(*Damage)(nil),               // 13: longshore.internal.Damage
+	(*JobReport)(nil),            // 14: longshore.internal.JobReport
+	(*Orders)(nil),               // 15: longshore.internal.Orders
+	(*Dismissal)(nil),            // 16: longshore.internal.Dismissal
+	(*Witnesses)(nil),            // 17: longshore.internal.Witnesses
+	(*Peer)(nil),                 // 18: longshore.internal.Peer
+	(*JobOrder)(nil),             // 19: longshore.internal.JobOrder
+	(*Probe)(nil),                // 20: longshore.internal.Probe
+	(*FileRange)(nil),            // 21: longshore.internal.FileRange
+	(*ProbeResult)(nil),          // 22: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),  // 23: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil), // 24: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),      // 25: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),         // 26: longshore.internal.ManifestPart
+	(*TableFiles)(nil),           // 27: longshore.internal.TableFiles
+	(*File)(nil),                 // 28: longshore.internal.File
+	(*ChecksumRequest)(nil),      // 29: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 30: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 31: longshore.internal.ReplicaSums
+	nil,                          // 32: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                          // 33: longshore.internal.Orders.UnneededEntry
+	nil,                          // 34: longshore.internal.ReplicaSums.TablesEntry
+	(*Copy)(nil),                 // 35: longshore.internal.Copy
+	(*Totals)(nil),               // 36: longshore.internal.Totals
+	(*KeySpan)(nil),              // 37: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 38: longshore.v1.Traffic
+	(*Shard)(nil),                // 39: longshore.internal.Shard
+	(api.Source)(0),              // 40: longshore.v1.Source
+	(*api.Policy)(nil),           // 41: longshore.v1.Policy
+	(api.Preference)(0),          // 42: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	3,  // 0: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	10, // 1: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
-	6,  // 2: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
-	13, // 3: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	21, // 4: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	8,  // 5: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
-	5,  // 6: longshore.internal.Report.inventory:type_name -> longshore.internal.Inventory
-	34, // 7: longshore.internal.Inventory.copies:type_name -> longshore.internal.Copy
-	0,  // 8: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
-	9,  // 9: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
-	1,  // 10: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	35, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	12, // 12: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	11, // 13: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	31, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	36, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	37, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	2,  // 17: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	38, // 18: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	17, // 19: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	18, // 20: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	19, // 21: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	16, // 22: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	15, // 23: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	32, // 24: longshore.internal.Orders.unneeded:type_name -> longshore.internal.Orders.UnneededEntry
-	36, // 25: longshore.internal.Orders.unknown:type_name -> longshore.internal.KeySpan
-	17, // 26: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	39, // 27: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	40, // 28: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	41, // 29: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	20, // 30: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	26, // 31: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	35, // 32: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	27, // 33: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	30, // 34: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	33, // 35: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	35, // 36: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	4,  // 37: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	24, // 38: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 39: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	22, // 40: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	28, // 41: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	14, // 42: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	25, // 43: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 44: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	23, // 45: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	29, // 46: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	42, // [42:47] is the sub-list for method output_type
-	37, // [37:42] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	3,  // 1: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
+	11, // 2: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	7,  // 3: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
+	14, // 4: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	22, // 5: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	9,  // 6: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
+	6,  // 7: longshore.internal.Report.inventory:type_name -> longshore.internal.Inventory
+	35, // 8: longshore.internal.Inventory.copies:type_name -> longshore.internal.Copy
+	0,  // 9: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
+	10, // 10: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
+	1,  // 11: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
+	36, // 12: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	13, // 13: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	12, // 14: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	32, // 15: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	37, // 16: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	38, // 17: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	2,  // 18: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
+	39, // 19: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	18, // 20: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	19, // 21: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	20, // 22: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	17, // 23: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	16, // 24: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	33, // 25: longshore.internal.Orders.unneeded:type_name -> longshore.internal.Orders.UnneededEntry
+	37, // 26: longshore.internal.Orders.unknown:type_name -> longshore.internal.KeySpan
+	4,  // 27: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	18, // 28: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	40, // 29: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	41, // 30: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	42, // 31: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	21, // 32: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	27, // 33: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	36, // 34: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	28, // 35: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	31, // 36: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	34, // 37: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	36, // 38: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 39: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 40: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	8,  // 41: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 42: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	29, // 43: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	15, // 44: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 45: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	9,  // 46: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 47: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	30, // 48: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	44, // [44:49] is the sub-list for method output_type
+	39, // [39:44] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -2845,7 +2945,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

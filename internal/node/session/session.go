@@ -52,6 +52,9 @@ type Client struct {
 	Connectivity func() *pb.Connectivity
 	// Dismissed is called when the coordinator says that it will never admit this run.
 	Dismissed func(*pb.Dismissal)
+
+	// suspectedStores carries what one session's leader knew of this node's paths over to the next session.
+	suspectedStores []*pb.SuspectedStore
 }
 
 // Run returns when ctx ends.
@@ -99,7 +102,8 @@ func (s *session) run(ctx context.Context) (err error) {
 	if s.stream, err = s.Control.Session(ctx); err != nil {
 		return err
 	}
-	s.tasks.Go(func() { s.send(ctx) })
+	suspected := s.suspectedStores
+	s.tasks.Go(func() { s.send(ctx, suspected) })
 
 	batch := &pb.Orders{}
 	for {
@@ -126,6 +130,7 @@ func (s *session) run(ctx context.Context) (err error) {
 		if part.Revision == 0 {
 			continue
 		}
+		s.suspectedStores = batch.SuspectedStores
 		first := !s.following.Load()
 		if err := s.Node.Follow(batch, first); err != nil {
 			s.Log.Error("cannot follow the coordinator's orders", "error", err)
@@ -141,9 +146,10 @@ func (s *session) run(ctx context.Context) (err error) {
 }
 
 // send stops at the first failure, whose cause the receiving side learns.
-func (s *session) send(ctx context.Context) {
+func (s *session) send(ctx context.Context, suspected []*pb.SuspectedStore) {
 	report := s.Node.Vitals()
 	report.Hello = s.Node.Hello()
+	report.Hello.SuspectedStores = suspected
 	connectivity := s.Connectivity()
 	report.Connectivity = connectivity
 	ticker := time.NewTicker(beat)

@@ -31,7 +31,10 @@ func texts(report *pb.Report) (fields []*string) {
 		}
 	}
 	for _, j := range report.Jobs {
-		fields = append(fields, &j.Trouble)
+		fields = append(fields, &j.Trouble, &j.StoreError)
+	}
+	for _, path := range report.GetConnectivity().GetBroken() {
+		fields = append(fields, &path.Cause)
 	}
 	for _, p := range report.Probes {
 		fields = append(fields, &p.Error)

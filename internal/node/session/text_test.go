@@ -16,7 +16,7 @@ type troubledNode struct{ Node }
 func (troubledNode) Hello() *pb.Hello { return &pb.Hello{} }
 
 func (troubledNode) Vitals() *pb.Report {
-	return &pb.Report{Jobs: []*pb.JobReport{{Trouble: latin1}}}
+	return &pb.Report{Jobs: []*pb.JobReport{{Trouble: latin1, StoreError: latin1}}}
 }
 
 // wire encodes as gRPC does, and ends the session once it has carried a replica and a probe.
@@ -38,11 +38,11 @@ func (w *wire) Send(report *pb.Report) error {
 func TestErrorsThatAreNotUTF8AreReported(t *testing.T) {
 	out := new(wire)
 	s := &session{Client: &Client{Node: troubledNode{}, Outbox: NewOutbox()}, stream: out, probed: make(chan *pb.ProbeResult, 1)}
-	s.Connectivity = func() *pb.Connectivity { return nil }
+	s.Connectivity = func() *pb.Connectivity { return &pb.Connectivity{Broken: []*pb.BrokenPath{{Cause: latin1}}} }
 	s.following.Store(true)
 	s.Outbox.Put(&pb.ReplicaReport{Note: latin1, Damage: []*pb.Damage{{Reason: latin1}}})
 	s.probed <- &pb.ProbeResult{Error: latin1}
-	if s.send(t.Context()); out.err != nil {
+	if s.send(t.Context(), nil); out.err != nil {
 		t.Error(out.err)
 	}
 }
