@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 )
 
@@ -34,7 +33,6 @@ func TestCachedRoutesServeEveryShardWhileTheCatalogIsDown(t *testing.T) {
 }
 
 func TestACachedRouteOutlivesItsTablesReplacement(t *testing.T) {
-	knownbug.Open(t, "With the coordinators down, a client that has outlived a table's replacement can lose access to it")
 	o := newOperator(t)
 	o.up(3)
 	o.run("table", "create", "t")

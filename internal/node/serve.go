@@ -40,6 +40,7 @@ type target struct {
 // serve runs do on the target for a table's key, and returns an error fit for a
 // client. If id is not 0, the name must still mean that table.
 func (n *node) serve(ctx context.Context, name string, key []byte, id uint64, do func(target) error) error {
+	defer n.names.UpdateSender(ctx, name)
 	table, err := n.names.Get(ctx, name)
 	for retried := false; ; retried = true {
 		if id != 0 && err == nil && table.ID != id && retried || route.RestoringAnother(err, id) {

@@ -21,10 +21,10 @@ const (
 
 // route is one shard's part of a table.
 type route struct {
-	table      uint64   // its id
-	signed     string   // api.LocateResponse's signed_table
-	start, end []byte   // end is excluded; empty is the table's edge
-	addresses  []string // never empty
+	table      uint64                  // its id
+	signed     *atomic.Pointer[string] // api.LocateResponse's signed_table, shared by the table's routes
+	start, end []byte                  // end is excluded; empty is the table's edge
+	addresses  []string                // never empty
 	leader     atomic.Pointer[string]
 	fetched    time.Time
 	refreshing atomic.Bool // see refreshLater
@@ -51,6 +51,7 @@ type cache struct {
 type table struct {
 	name   string
 	id     uint64
+	signed *atomic.Pointer[string]
 	routes []*route // in key order, with no overlaps, perhaps with gaps
 	size   int
 }
@@ -81,12 +82,11 @@ func (c *cache) find(name string, key []byte) *route {
 // store replaces the routes that a look-up's overlap, and returns its first.
 func (c *cache) store(name string, found *api.LocateResponse) *route {
 	var fresh []*route
-	signed := string(found.SignedTable)
 	for _, r := range found.Routes {
 		if len(r.Addresses) == 0 {
 			break
 		}
-		fresh = append(fresh, &route{table: found.TableId, signed: signed, start: r.Start, end: r.End, addresses: r.Addresses, fetched: time.Now()})
+		fresh = append(fresh, &route{table: found.TableId, start: r.Start, end: r.End, addresses: r.Addresses, fetched: time.Now()})
 		fresh[len(fresh)-1].leader.Store(&r.Addresses[0])
 	}
 	if len(fresh) == 0 {
@@ -97,7 +97,11 @@ func (c *cache) store(name string, found *api.LocateResponse) *route {
 	defer c.mu.Unlock()
 	t := c.remove(name)
 	if t == nil || t.id != found.TableId || t.size+sizeOf(fresh) > c.limit {
-		t = &table{name: name, id: found.TableId, size: tableCost + len(name)}
+		t = &table{name: name, id: found.TableId, signed: new(atomic.Pointer[string]), size: tableCost + len(name)}
+	}
+	t.signed.Store(new(string(found.SignedTable)))
+	for _, r := range fresh {
+		r.signed = t.signed
 	}
 	from := t.from(fresh[0].start)
 	to := from

@@ -39,6 +39,7 @@ const (
 )
 
 // SignedTableHeader is the metadata in which a direct request carries api.LocateResponse's signed_table.
+// A reply's trailer has it too if the node knows a later one.
 const SignedTableHeader = "longshore-table-bin"
 
 // errAgain ends a round in which nothing was done.
@@ -192,7 +193,8 @@ func (c *call) try(ctx context.Context, address string) (sent bool, _ error) {
 	// gRPC fills in the peer only if it opened a stream to it. Its address may still be nil, since
 	// that comes from the application's dialer.
 	var reached peer.Peer
-	options := []grpc.CallOption{grpc.Peer(&reached)}
+	var trailer metadata.MD
+	options := []grpc.CallOption{grpc.Peer(&reached), grpc.Trailer(&trailer)}
 	if !c.write {
 		var overrun context.CancelCauseFunc
 		tryCtx, overrun = context.WithCancelCause(tryCtx)
@@ -201,7 +203,11 @@ func (c *call) try(ctx context.Context, address string) (sent bool, _ error) {
 		defer wait.Stop()
 		options = append(options, rpc.OnReply(func() { wait.Stop() }))
 	}
-	err := c.invoke(metadata.AppendToOutgoingContext(tryCtx, SignedTableHeader, c.route.signed), api.NewKVClient(c.router.pool.Conn(address)), options)
+	signed := c.route.signed.Load()
+	err := c.invoke(metadata.AppendToOutgoingContext(tryCtx, SignedTableHeader, *signed), api.NewKVClient(c.router.pool.Conn(address)), options)
+	for _, later := range trailer[SignedTableHeader] {
+		c.route.signed.CompareAndSwap(signed, &later)
+	}
 	if err != nil && api.FailureOf(err) == nil {
 		switch cause := context.Cause(tryCtx); {
 		case errors.Is(cause, errOverrun):

@@ -7,6 +7,7 @@
 //
 // A request may bring such an answer with it, which the catalog gave to its sender
 // and signed. It is remembered like the node's own, if it is the later of the two.
+// Otherwise the reply takes the node's answer back to the sender.
 package names
 
 import (
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -34,10 +36,16 @@ type Table struct {
 	AsOf                     uint64 // the catalog's revision when it said so
 }
 
+// An answer is a table together with the catalog's signature of it.
+type answer struct {
+	Table
+	signed string
+}
+
 // A Cache is safe for concurrent use.
 type Cache struct {
 	directory route.Catalog
-	ready     *lru.Cache[string, Table]
+	ready     *lru.Cache[string, answer]
 	doubted   sync.Map // the names that Doubt is checking
 	checks    sync.WaitGroup
 
@@ -47,7 +55,7 @@ type Cache struct {
 
 // New returns an empty cache that asks directory.
 func New(directory route.Catalog) *Cache {
-	ready, err := lru.New[string, Table](capacity)
+	ready, err := lru.New[string, answer](capacity)
 	if err != nil {
 		panic(err) // only for a capacity below one
 	}
@@ -57,7 +65,8 @@ func New(directory route.Catalog) *Cache {
 // Get returns the table with the given name, from memory if it can. Its errors
 // are fit for a client.
 func (c *Cache) Get(ctx context.Context, name string) (Table, error) {
-	table, known := c.ready.Get(name)
+	remembered, known := c.ready.Get(name)
+	table := remembered.Table
 	for _, signed := range metadata.ValueFromIncomingContext(ctx, route.SignedTableHeader) {
 		if told := readSigned([]byte(signed)); told.AsOf > table.AsOf && c.accept(name, told, []byte(signed)) {
 			table, known = told, true
@@ -76,8 +85,19 @@ func (c *Cache) accept(name string, table Table, signed []byte) bool {
 	if c.key == (Key{}) || !hmac.Equal(signed, c.key.Sign(name, table)) {
 		return false
 	}
-	c.ready.Add(name, table)
+	c.ready.Add(name, answer{table, string(signed)})
 	return true
+}
+
+// UpdateSender puts the remembered answer for a name into the trailer of the call that ctx belongs to, if the call
+// brought an earlier one. Its sender sees no failure, and would keep an answer that other nodes cannot use.
+func (c *Cache) UpdateSender(ctx context.Context, name string) {
+	remembered, known := c.ready.Peek(name)
+	for _, signed := range metadata.ValueFromIncomingContext(ctx, route.SignedTableHeader) {
+		if known && signed != remembered.signed && readSigned([]byte(signed)).AsOf <= remembered.AsOf {
+			_ = grpc.SetTrailer(ctx, metadata.Pairs(route.SignedTableHeader, remembered.signed)) // fails only if the call has ended
+		}
+	}
 }
 
 // Follow says which catalog the node follows, and drops the names that an earlier one gave.
@@ -97,7 +117,7 @@ func (c *Cache) Confirm(ctx context.Context, name string) (Table, error) {
 	found, err := c.directory.Locate(ctx, &api.LocateRequest{Table: name})
 	if err == nil {
 		table := Table{ID: found.TableId, Version: found.Version, MinRevision: found.MinRevision, AsOf: readSigned(found.SignedTable).AsOf}
-		c.ready.Add(name, table)
+		c.ready.Add(name, answer{table, string(found.SignedTable)})
 		return table, nil
 	}
 	switch api.ReasonOf(err) {

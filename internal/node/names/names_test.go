@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -44,4 +45,35 @@ func TestOnlyWhatTheCatalogSignedIsBelieved(t *testing.T) {
 	expect("an earlier answer", key.Sign("t", first), second)
 	cache.Follow(Key{Cluster: 7, Leap: 2})
 	expect("from before a rebuild", key.Sign("t", second), Table{})
+}
+
+type trailerStream struct {
+	grpc.ServerTransportStream
+	trailer metadata.MD
+}
+
+func (s *trailerStream) SetTrailer(trailer metadata.MD) error {
+	s.trailer = metadata.Join(s.trailer, trailer)
+	return nil
+}
+
+func TestASenderWithAnEarlierAnswerIsGivenTheLaterOne(t *testing.T) {
+	cache, key := New(downCatalog{}), Key{Cluster: 7, Leap: 1}
+	cache.Follow(key)
+	first, second := string(key.Sign("t", Table{ID: 4, AsOf: 10})), string(key.Sign("t", Table{ID: 5, AsOf: 20}))
+	expect := func(what, signed string, want ...string) {
+		t.Helper()
+		stream := new(trailerStream)
+		ctx := metadata.NewIncomingContext(grpc.NewContextWithServerTransportStream(t.Context(), stream), metadata.Pairs(route.SignedTableHeader, signed))
+		_, err := cache.Get(ctx, "t")
+		cache.UpdateSender(ctx, "t")
+		if got := stream.trailer[route.SignedTableHeader]; err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s: got %q, %v", what, got, err)
+		}
+	}
+	expect("the first answer", first)
+	expect("a later one", second)
+	expect("the earlier one again", first, second)
+	expect("from before a rebuild", string(Key{Cluster: 7}.Sign("t", Table{ID: 4, AsOf: 5})), second)
+	expect("from a rebuild that the node has yet to hear of", string(Key{Cluster: 7, Leap: 99}.Sign("t", Table{ID: 6, AsOf: 100})))
 }
