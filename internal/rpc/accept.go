@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/longshore-db/longshore/internal/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/trust"
 )
@@ -46,8 +44,8 @@ type accepted struct {
 	slots    *slots
 	open     context.Context
 	end      context.CancelFunc
-	received atomic.Int64        // bytes
-	share    *semaphore.Weighted // of the budget for requests
+	received atomic.Int64 // bytes
+	share    share        // of the budget for requests
 
 	// Guarded by the slots' lock. At most one is set.
 	stranger *list.Element

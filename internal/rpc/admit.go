@@ -61,7 +61,7 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, _ func(any) error,
 	t := b.newTicket(from.share)
 	receive := func(request any) error {
 		err := receiveRequest(ctx, request, func(size int64) bool { return t.toReceive(ctx, size) })
-		if err == nil && m.replies == nil && !t.toWork(ctx, sizeOf(request)) {
+		if err == nil && !m.admit(ctx, t, request) {
 			err = ErrBusy
 		}
 		if err != nil {
@@ -79,12 +79,18 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, _ func(any) error,
 		t.release()
 		return reply, err
 	}
+	t.endWork()
 	release := sync.OnceFunc(t.release)
 	stop := context.AfterFunc(from.open, release)
 	held := &heldReply{message: reply.(proto.Message), release: func() { stop(); release() }}
 	// gRPC drops a reply without a call of Put if the caller cancels just as it is queued.
 	runtime.AddCleanup(held, func(release func()) { release() }, held.release)
 	return held, nil
+}
+
+// admit takes room to work on a request that has arrived. A read's bytes stay counted as moving until it takes room for its reply.
+func (m *admittedMethod) admit(ctx context.Context, t *ticket, request any) bool {
+	return t.toCall(ctx) && (m.replies != nil || t.toWork(ctx, sizeOf(request)))
 }
 
 // read runs a read's handler, and leaves t with room to send the reply.

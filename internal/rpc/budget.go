@@ -28,12 +28,13 @@ const (
 
 // A budget bounds the bytes of the requests and replies in flight. Small calls never wait behind large ones.
 //
-// Bytes that are being received or sent stay for as long as the caller likes, so they are counted apart
-// from those that the node works on, and one connection gets only half of the room for them.
+// A call that is being received or sent stays for as long as the caller likes, so it holds nothing that the node
+// needs for work: neither working bytes nor one of the calls. One connection gets only half of the moving bytes,
+// and has at most half as many calls in any state, which bounds the allowances of those that are moving.
 // To rule out deadlock, a call that holds working bytes never waits for more of either kind.
 type budget struct {
 	limit   int64
-	calls   *semaphore.Weighted // one for each call, which covers its allowance
+	calls   *semaphore.Weighted // one for each call that is worked on, which covers its allowance
 	moving  *semaphore.Weighted // twice the limit
 	working *semaphore.Weighted // the limit
 
@@ -50,41 +51,55 @@ func newBudget(memory int64) *budget {
 	}
 }
 
-// newShare returns what counts the moving bytes of one connection.
-func (b *budget) newShare() *semaphore.Weighted { return semaphore.NewWeighted(b.limit) }
+// A share counts what one connection has of a budget.
+type share struct{ calls, moving *semaphore.Weighted }
+
+func (b *budget) newShare() share {
+	return share{calls: semaphore.NewWeighted(b.limit / allowance / 2), moving: semaphore.NewWeighted(b.limit)}
+}
 
 // A ticket is one call's part of a budget.
 type ticket struct {
-	budget                       *budget
-	call, share, moving, working hold
+	budget                *budget
+	call, moving, working hold
+	ownCall, ownMoving    hold // of its connection's share
 }
 
-func (b *budget) newTicket(share *semaphore.Weighted) *ticket {
-	return &ticket{budget: b, call: hold{of: b.calls}, share: hold{of: share}, moving: hold{of: b.moving}, working: hold{of: b.working}}
+func (b *budget) newTicket(own share) *ticket {
+	return &ticket{
+		budget: b, call: hold{of: b.calls}, moving: hold{of: b.moving}, working: hold{of: b.working},
+		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving},
+	}
 }
 
-// toReceive takes room for a call and its request. Like toWork and toRead, it reports whether there was room soon.
+// toReceive takes room for a request to arrive. Like toCall, toWork and toRead, it reports whether there was room soon.
 func (t *ticket) toReceive(ctx context.Context, size int64) bool {
-	return t.await(ctx, size, beyondAllowance(size), &t.share, &t.moving) && t.await(ctx, size, 1, &t.call)
+	return t.await(ctx, size, beyondAllowance(size), &t.ownMoving, &t.moving) && t.await(ctx, size, 1, &t.ownCall)
 }
+
+// toCall takes one of the calls for a request that has arrived.
+func (t *ticket) toCall(ctx context.Context) bool { return t.await(ctx, 0, 1, &t.call) }
 
 // toWork exchanges the room of a request that has arrived for room to work on it.
 func (t *ticket) toWork(ctx context.Context, size int64) bool {
-	return t.await(ctx, 0, beyondAllowance(size), &t.working) && resize(0, &t.share, &t.moving)
+	return t.await(ctx, 0, beyondAllowance(size), &t.working) && resize(0, &t.ownMoving, &t.moving)
 }
 
 // toRead takes room to build a reply and to send it.
 func (t *ticket) toRead(ctx context.Context, size int64) bool {
-	return t.await(ctx, 0, beyondAllowance(size), &t.share, &t.moving, &t.working)
+	return t.await(ctx, 0, beyondAllowance(size), &t.ownMoving, &t.moving, &t.working)
 }
 
-// toSend keeps only the room to send a reply. It does not wait.
+// toSend keeps only the bytes to send a reply. It does not wait.
 func (t *ticket) toSend(size int64) bool {
-	return resize(0, &t.working) && resize(beyondAllowance(size), &t.share, &t.moving)
+	return resize(0, &t.working) && resize(beyondAllowance(size), &t.ownMoving, &t.moving)
 }
+
+// endWork gives back all but what an unsent reply needs.
+func (t *ticket) endWork() { resize(0, &t.call, &t.working) }
 
 // release gives everything back.
-func (t *ticket) release() { resize(0, &t.call, &t.share, &t.moving, &t.working) }
+func (t *ticket) release() { resize(0, &t.call, &t.ownCall, &t.ownMoving, &t.moving, &t.working) }
 
 // await sets each of the holds to n, or to zero if there is no room soon. unread is how much of the
 // call's request may arrive while it waits.

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
@@ -58,9 +57,9 @@ func (q *queue) Addr() net.Addr { return q.addr }
 type caller struct {
 	credentials.TLSInfo
 	role     trust.Role
-	open     context.Context     // ends when the connection closes
-	received *atomic.Int64       // bytes, on the connection
-	share    *semaphore.Weighted // the connection's, of the budget for requests
+	open     context.Context // ends when the connection closes
+	received *atomic.Int64   // bytes, on the connection
+	share    share           // the connection's, of the budget for requests
 }
 
 func (c handedOver) caller() caller {

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/knownbug"
 )
 
 // stallingConn stops in each direction once it has carried a mebibyte, until resume is closed.
@@ -151,7 +150,6 @@ func TestARequestPastTheLimitIsRefused(t *testing.T) {
 }
 
 func TestAPausedReaderOfManyValuesLeavesCallsForOthers(t *testing.T) {
-	knownbug.Open(t, "One paused client with thousands of reads in flight can stop all requests to a node")
 	b := newBudget(0)
 	share := b.newShare()
 	const reply = allowance + 8<<10
@@ -164,4 +162,30 @@ func TestAPausedReaderOfManyValuesLeavesCallsForOthers(t *testing.T) {
 	if !b.newTicket(b.newShare()).toReceive(t.Context(), 0) {
 		t.Error("another connection's smallest call is refused")
 	}
+}
+
+// However many clients are paused, then, the calls cannot run out.
+func TestACallThatWaitsForItsClientHoldsNoneOfTheNodesCalls(t *testing.T) {
+	s := newLimitedServer(t)
+	s.learnSize()
+	defer s.stall(1, s.getLarge)()
+	defer s.stall(1, s.putLarge)()
+	b := s.fromClients
+	s.await("every call is free", func() bool { return b.calls.TryAcquire(b.limit / allowance) })
+	b.calls.Release(b.limit / allowance)
+}
+
+func TestOneConnectionsWaitingReadsLeaveCallsForOthers(t *testing.T) {
+	s := newLimitedServer(t)
+	kv, calls := s.plainClient(nil), int32(leastBudget/allowance)
+	var refused atomic.Int32
+	for range calls {
+		go func() {
+			if _, err := kv.Get(t.Context(), &api.GetRequest{Key: []byte("waits")}); api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE {
+				refused.Add(1)
+			}
+		}()
+	}
+	s.await("each read waits or is refused", func() bool { return s.kv.held.Load()+refused.Load() == calls })
+	s.wantOthersServed()
 }
