@@ -17,7 +17,7 @@ const Stuck = "the cluster cannot be made compact and even: "
 // holdToBounds says what the jobs wait for when P4 or P5 is breached and the balancer waits for nothing.
 func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.JobRecord) {
 	v := c.View
-	absent, barred := c.absentHolders(), c.barredByMaintenance()
+	absent, barred, expired := c.absentHolders(), c.barredByMaintenance(), c.expired()
 	// Elections, restarts and the space of replicas that have left all take a moment.
 	recent := func(job *pb.JobRecord) bool { return v.Now.Sub(time.UnixMilli(job.LoadedMs)) < reclaimTime }
 	ailing := slices.IndexFunc(c.entries, func(e *entry) bool { return !e.healthy })
@@ -27,6 +27,9 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 	case len(barred) > 0:
 		verdict.Pending = fmt.Sprintf("%s%s, and no shard may be on two nodes under maintenance, which keeps replicas off %s; "+
 			"the job goes on when the maintenance ends (to end it now, run `longshore node maintain NAME --end`)", Stuck, breach, units.Some(barred))
+	case len(expired) > 0 && c.exceeds(leading):
+		verdict.Pending = fmt.Sprintf("%s%s, and a node whose certificate has expired leads nothing; the job goes on once you have renewed that of %s "+
+			"(run `longshore cert issue` again, and restart the node)", Stuck, breach, units.Some(expired))
 	case len(v.Unplaced) > 0 || ailing < 0:
 		verdict.Pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
 		verdict.NoRoom = breach
@@ -69,8 +72,8 @@ func (c *census) breach(small int64) string {
 		metric
 	}{{"%s holds %d replicas", holding}, {"%s leads %d shards", leading}} {
 		b := c.required(count.metric)
-		for _, m := range c.sharing(count.metric) {
-			if n := count.of(m); n > b.most || absent && b.under(m, n) {
+		for _, m := range c.members {
+			if n := count.of(m); n > b.most || absent && b.under(m, n) && slices.Contains(c.sharing(count.metric), m) {
 				return fmt.Sprintf(count.words+", and the bounds are %d to %d", m.Name, n, b.least, b.most)
 			}
 		}
@@ -94,6 +97,16 @@ func (c *census) absentHolders() (names []string) {
 	for _, n := range c.View.Nodes() {
 		if n.State != pb.NodeRecord_GONE && c.View.Away(n.Name) > 0 && c.View.Holding(n.Name).Replicas > 0 {
 			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// expired returns the members that may not lead.
+func (c *census) expired() (names []string) {
+	for _, m := range c.members {
+		if !c.View.MayLead(m.Name) {
+			names = append(names, m.Name)
 		}
 	}
 	return names

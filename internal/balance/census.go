@@ -158,15 +158,20 @@ func (c *census) sharing(count metric) []*member {
 	return c.members
 }
 
-func (c *census) mean(count metric) float64 {
-	sum := 0
-	for _, m := range c.sharing(count) {
+func (count metric) sum(members []*member) (sum int) {
+	for _, m := range members {
 		sum += count.of(m)
 	}
-	return float64(sum) / float64(max(1, len(c.sharing(count))))
+	return sum
 }
 
-// required returns the bounds that P5 sets on a count.
+func (count metric) mean(members []*member) float64 {
+	return float64(count.sum(members)) / float64(max(1, len(members)))
+}
+
+func (c *census) mean(count metric) float64 { return count.mean(c.members) }
+
+// required returns the bounds that P5 sets on a count. A member that may not lead counts towards the mean like any other.
 func (c *census) required(count metric) bounds {
 	mean := c.mean(count)
 	return bounds{int(mean / 2), Most(mean, MaxSkew)}
@@ -177,18 +182,24 @@ func (c *census) wanted(count metric) bounds {
 	if c.settling {
 		return c.required(count)
 	}
-	mean := c.mean(count)
+	mean := count.mean(c.sharing(count))
 	return bounds{int(min(math.Ceil(mean*(2-evenSkew)), mean)), Most(mean, evenSkew)}
 }
 
 func (c *census) within(count metric) bool {
 	b := c.required(count)
-	return !slices.ContainsFunc(c.sharing(count), func(m *member) bool { return count.of(m) > b.most || b.under(m, count.of(m)) })
+	return !c.exceeds(count) && !slices.ContainsFunc(c.sharing(count), func(m *member) bool { return b.under(m, count.of(m)) })
+}
+
+// exceeds reports whether some member is over P5's maximum.
+func (c *census) exceeds(count metric) bool {
+	most := c.required(count).most
+	return slices.ContainsFunc(c.members, func(m *member) bool { return count.of(m) > most })
 }
 
 func (c *census) skew(amount metric) float64 {
 	most := 0
-	for _, m := range c.sharing(amount) {
+	for _, m := range c.members {
 		most = max(most, amount.of(m))
 	}
 	if most == 0 {

@@ -36,8 +36,8 @@ func (w *world) checkBounds() {
 	if small > max(1, w.catalog.TableCount()/50) {
 		w.t.Fatalf("%d shards are small", small)
 	}
-	for ofLeaders, counts := range map[bool]map[string]int{false: replicas, true: leaders} {
-		usable := w.sharing(ofLeaders)
+	for _, counts := range []map[string]int{replicas, leaders} {
+		usable := w.view.Usable()
 		var live []int
 		var mean float64
 		for _, n := range usable {

@@ -125,7 +125,7 @@ func (w *world) checkEven(exempt ...string) {
 		}
 	}
 	for copies, counts := range map[int]map[string]int{catalog.Copies: replicas, 1: leaders} {
-		usable := w.sharing(copies == 1)
+		usable := w.view.Usable()
 		mean := float64(copies*w.catalog.ShardCount()) / float64(len(usable))
 	nodes:
 		for _, n := range usable {
@@ -137,16 +137,11 @@ func (w *world) checkEven(exempt ...string) {
 					continue nodes
 				}
 			}
-			if counts[n.Name] < int(mean/2) {
+			if healthy := copies > 1 || !w.nodes[n.Name].expired; healthy && counts[n.Name] < int(mean/2) {
 				w.t.Fatalf("%s is under P5's minimum: %v", n.Name, counts)
 			}
 		}
 	}
-}
-
-// sharing returns the nodes over which P5 spreads replicas, or leaders.
-func (w *world) sharing(leaders bool) []*pb.NodeRecord {
-	return slices.DeleteFunc(w.view.Usable(), func(n *pb.NodeRecord) bool { return leaders && w.nodes[n.Name].expired })
 }
 
 // checkCheckpoint checks that a checkpoint reads back as the same catalog.

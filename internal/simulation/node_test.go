@@ -43,9 +43,9 @@ type replica struct {
 func (w *world) work(n *node) *pb.Report {
 	held := w.catalog.Holding(n.record.Name).Shards
 	maps.DeleteFunc(n.replicas, func(id uint64, _ *replica) bool { _, ok := held[id]; return !ok })
-	report := &pb.Report{}
+	report := &pb.Report{Connectivity: &pb.Connectivity{}}
 	if n.expired {
-		report.Connectivity = &pb.Connectivity{CertificateExpiresUnix: w.now.Unix() - 1}
+		report.Connectivity.CertificateExpiresUnix = w.now.Unix() - 1
 	}
 	budget := n.speed
 	if n.pileUp > 0 {
