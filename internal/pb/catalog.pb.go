@@ -1639,6 +1639,7 @@ type Command struct {
 	//	*Command_FitSurvivor
 	//	*Command_ChangeTable
 	//	*Command_Refuse
+	//	*Command_TraceTable
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -2034,6 +2035,15 @@ func (x *Command) GetRefuse() *Refusal {
 	return nil
 }
 
+func (x *Command) GetTraceTable() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_TraceTable); ok {
+			return x.TraceTable
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetOpenBackup() *JobRecord {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_OpenBackup); ok {
@@ -2218,6 +2228,11 @@ type Command_Refuse struct {
 	Refuse *Refusal `protobuf:"bytes,41,opt,name=refuse,proto3,oneof"`
 }
 
+type Command_TraceTable struct {
+	// Orders the shard of the created table with this id to store that the table exists.
+	TraceTable uint64 `protobuf:"varint,43,opt,name=trace_table,json=traceTable,proto3,oneof"`
+}
+
 type Command_OpenBackup struct {
 	OpenBackup *JobRecord `protobuf:"bytes,50,opt,name=open_backup,json=openBackup,proto3,oneof"`
 }
@@ -2303,6 +2318,8 @@ func (*Command_FitSurvivor) isCommand_Kind() {}
 func (*Command_ChangeTable) isCommand_Kind() {}
 
 func (*Command_Refuse) isCommand_Kind() {}
+
+func (*Command_TraceTable) isCommand_Kind() {}
 
 func (*Command_OpenBackup) isCommand_Kind() {}
 
@@ -4141,7 +4158,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xbd\x12\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xe0\x12\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -4191,7 +4208,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\asalvage\x18F \x01(\v2\x1b.longshore.internal.SalvageH\x00R\asalvage\x12D\n" +
 	"\ffit_survivor\x18G \x01(\v2\x1f.longshore.internal.FitSurvivorH\x00R\vfitSurvivor\x12D\n" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x125\n" +
-	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12@\n" +
+	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12!\n" +
+	"\vtrace_table\x18+ \x01(\x04H\x00R\n" +
+	"traceTable\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
 	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
@@ -4547,6 +4566,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_FitSurvivor)(nil),
 		(*Command_ChangeTable)(nil),
 		(*Command_Refuse)(nil),
+		(*Command_TraceTable)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
 	}

@@ -856,7 +856,7 @@ type ReplicaReport struct {
 	WholeCopies []string `protobuf:"bytes,40,rep,name=whole_copies,json=wholeCopies,proto3" json:"whole_copies,omitempty"`
 	// From a joiner: its keys share a damaged block with other shards, so it waits until they are replaced too.
 	AwaitsNeighbours bool `protobuf:"varint,41,opt,name=awaits_neighbours,json=awaitsNeighbours,proto3" json:"awaits_neighbours,omitempty"`
-	// The replica has data, and that covers the keys that the record gives the shard.
+	// The replica has data. With the neighbours that it has not merged with, that covers the record's keys but for the gaps.
 	CoversSpan bool `protobuf:"varint,31,opt,name=covers_span,json=coversSpan,proto3" json:"covers_span,omitempty"`
 	// From the leader: it is the only voter, as it is for a while after `recover --shard`.
 	OnlyVoter bool `protobuf:"varint,32,opt,name=only_voter,json=onlyVoter,proto3" json:"only_voter,omitempty"`
@@ -872,7 +872,7 @@ type ReplicaReport struct {
 	Parent uint64 `protobuf:"varint,101,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The replica is empty, but its node has the keys in a remnant of an earlier shard, from which it can be recovered.
 	Remnant bool `protobuf:"varint,102,opt,name=remnant,proto3" json:"remnant,omitempty"`
-	// Keys between the frozen neighbours that count towards covers_span. They must be of no table.
+	// The record's keys that the node lacks although covers_span is set. They must be of no table.
 	Gaps []*KeySpan `protobuf:"bytes,103,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// While the record has leaving members: the ids of the voters as this replica knows them, and of those
 	// before the change if it is half done. The group needs a majority of each.
@@ -881,7 +881,13 @@ type ReplicaReport struct {
 	// With voters: the gen of the last order of members that the group had stored before then.
 	MembersGen uint64 `protobuf:"varint,106,opt,name=members_gen,json=membersGen,proto3" json:"members_gen,omitempty"`
 	// From the leader: the gen of an order to absorb that the shard has refused for good.
-	RefusedGen    uint64 `protobuf:"varint,107,opt,name=refused_gen,json=refusedGen,proto3" json:"refused_gen,omitempty"`
+	RefusedGen uint64 `protobuf:"varint,107,opt,name=refused_gen,json=refusedGen,proto3" json:"refused_gen,omitempty"`
+	// With voters: the index of the last entry that the replica has applied, and where its log ends.
+	Applied  uint64 `protobuf:"varint,120,opt,name=applied,proto3" json:"applied,omitempty"`
+	LogTerm  uint64 `protobuf:"varint,121,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,122,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The replica's disk still says that the shard is part of an unfinished restore.
+	Unpublished   bool `protobuf:"varint,123,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1151,34 @@ func (x *ReplicaReport) GetRefusedGen() uint64 {
 		return x.RefusedGen
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetUnpublished() bool {
+	if x != nil {
+		return x.Unpublished
+	}
+	return false
 }
 
 type Sizes struct {
@@ -2626,8 +2660,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\x8c\n" +
-	"\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\x80\v\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -2671,7 +2704,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vmembers_gen\x18j \x01(\x04R\n" +
 	"membersGen\x12\x1f\n" +
 	"\vrefused_gen\x18k \x01(\x04R\n" +
-	"refusedGen\x1a>\n" +
+	"refusedGen\x12\x18\n" +
+	"\aapplied\x18x \x01(\x04R\aapplied\x12\x19\n" +
+	"\blog_term\x18y \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18z \x01(\x04R\blogIndex\x12 \n" +
+	"\vunpublished\x18{ \x01(\bR\vunpublished\x1a>\n" +
 	"\x10StuckCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +

@@ -743,7 +743,9 @@ type Content struct {
 	// The operator's priority. Higher ranks load sooner, and zero is none.
 	Rank uint32 `protobuf:"varint,10,opt,name=rank,proto3" json:"rank,omitempty"`
 	// Set if the shard is one of several that hold a single group of tables.
-	Group         *GroupSpan `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
+	Group *GroupSpan `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
+	// From the seal on: a fence of version zero for each of its tables. The group begins with them.
+	Tables        []*Fence `protobuf:"bytes,12,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +832,13 @@ func (x *Content) GetRank() uint32 {
 func (x *Content) GetGroup() *GroupSpan {
 	if x != nil {
 		return x.Group
+	}
+	return nil
+}
+
+func (x *Content) GetTables() []*Fence {
+	if x != nil {
+		return x.Tables
 	}
 	return nil
 }
@@ -950,6 +959,7 @@ func (x *Totals) GetChecksum() uint64 {
 // Fence makes a shard refuse requests for a table below a version. It is an
 // entry in the shard's log. The highest version is a tombstone, which also
 // deletes the table's data.
+// One of version zero refuses nothing. It shows a rebuilt catalog that the table exists, even if it is empty.
 type Fence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Table   uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1251,7 +1261,7 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06joiner\x18\x05 \x01(\bR\x06joiner\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\x88\x02\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\xbb\x02\n" +
 	"\aContent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\bR\x05piece\x12\x1d\n" +
@@ -1262,7 +1272,8 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\tread_back\x18\x06 \x01(\v2\x1a.longshore.internal.TotalsR\breadBack\x12\x12\n" +
 	"\x04rank\x18\n" +
 	" \x01(\rR\x04rank\x123\n" +
-	"\x05group\x18\v \x01(\v2\x1d.longshore.internal.GroupSpanR\x05group\"D\n" +
+	"\x05group\x18\v \x01(\v2\x1d.longshore.internal.GroupSpanR\x05group\x121\n" +
+	"\x06tables\x18\f \x03(\v2\x19.longshore.internal.FenceR\x06tables\"D\n" +
 	"\tGroupSpan\x12\x1f\n" +
 	"\vfirst_table\x18\x01 \x01(\x04R\n" +
 	"firstTable\x12\x16\n" +
@@ -1332,11 +1343,12 @@ var file_internal_pb_shard_proto_depIdxs = []int32{
 	10, // 11: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
 	9,  // 12: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
 	8,  // 13: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 14: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_shard_proto_init() }
