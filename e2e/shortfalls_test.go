@@ -11,22 +11,8 @@ import (
 )
 
 const (
-	unknownTableLost = "`recover --catalog` can lose a table that the surviving coordinator never knew"
-	fullDisksStall   = "Full disks can still stall a shard after a crash, and deletes need room to free space"
+	fullDisksStall = "Full disks can still stall a shard after a crash, and deletes need room to free space"
 )
-
-func TestAnEmptyTableThatTheSurvivorMissedComesBack(t *testing.T) {
-	knownbug.Open(t, unknownTableLost)
-	o := newTidyOperator(t)
-	o.up(3)
-	o.run("table", "create", "known")
-	o.kill("coordinator-3")
-	o.run("table", "create", "empty")
-	o.rebuildFrom("coordinator-3")
-	o.up(3)
-	o.awaitWhole()
-	o.soon(func() error { return unless(len(o.tables()) == 2, "the tables are %+v", o.tables()) })
-}
 
 func TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes(t *testing.T) {
 	knownbug.Open(t, fullDisksStall)

@@ -46,12 +46,18 @@ func (o *operator) awaitProblems(kinds ...string) (last *command) {
 // clusterMetrics returns the leading coordinator's metrics.
 func (o *operator) clusterMetrics() string {
 	o.Helper()
+	return o.metricsOf(func(m member) bool { return m.Leader })
+}
+
+// metricsOf returns the metrics of the first process that is wanted.
+func (o *operator) metricsOf(wanted func(member) bool) string {
+	o.Helper()
 	folder, err := trust.Load(o.dir)
 	o.must(err)
 	pool := rpc.NewPool(folder, nil)
 	defer pool.Close()
 	members := o.members()
-	return o.fetch(pool.HTTP(), "https://"+members[slices.IndexFunc(members, func(m member) bool { return m.Leader })].Address+"/metrics")
+	return o.fetch(pool.HTTP(), "https://"+members[slices.IndexFunc(members, wanted)].Address+"/metrics")
 }
 
 func (o *operator) checkProblemMetric(kind string, count int) {

@@ -20,6 +20,7 @@ type missedChanges struct {
 	*operator
 	random  *rand.Rand
 	kept    sample            // the tables that the survivor knows as ready and that are not dropped, under the names that it knows
+	merging contents          // two more of those, each in a shard of its own, which no other change touches
 	dropped contents          // those that it knows as ready and that are
 	unknown contents          // those that it does not know as ready and that are not dropped, under names that only the test knows
 	held    map[string]string // by restore that it knows as running: the file that the store holds back
@@ -53,6 +54,10 @@ func TestASurvivorThatMissedEveryKindOfChange(t *testing.T) {
 func (m *missedChanges) prepare() {
 	m.kept, m.held = m.generate("b", small), map[string]string{}
 	m.up(m.nodes)
+	m.merging = contents{"merging-1": {"k": "v", "large": noise(1, 2*mib)}, "merging-2": {"large": noise(2, 2*mib)}}
+	for _, name := range m.merging.names() {
+		m.restore(m.importData(name, contents{name: m.merging[name]}).url)
+	}
 	m.restore(m.kept.url, "--shard-size", "2MiB")
 	for _, name := range []string{"made-1", "made-2", "made-3"} {
 		m.run("table", "create", name)
@@ -79,6 +84,8 @@ func (m *missedChanges) missEverything() {
 			m.run("table", "create", "forgotten")
 			m.run("put", "forgotten", "k", "v")
 			m.unknown["forgotten"] = map[string]string{"k": "v"}
+			m.run("table", "create", "forgotten and empty")
+			m.unknown["forgotten and empty"] = map[string]string{}
 			m.run("table", "create", "short-lived")
 			m.run("put", "short-lived", "k", "dropped")
 			m.run("table", "drop", "short-lived")
@@ -101,6 +108,12 @@ func (m *missedChanges) missEverything() {
 			stop()
 		},
 		"merge": func() {
+			right := m.shards()[1].ID
+			m.run("delete", "merging-1", "large")
+			delete(m.merging["merging-1"], "large")
+			m.eventually(func() error { return unless(m.shards()[1].ID != right, "the first two shards have not merged") })
+		},
+		"a whole restore": func() {
 			m.restore(m.importData("merged", tiny).url, "--prefix", "merged/")
 			m.unknown.add("merged/", tiny)
 		},
@@ -130,6 +143,7 @@ func (m *missedChanges) missEverything() {
 	for _, name := range order {
 		changes[name]()
 	}
+	m.kept.add("", m.merging)
 }
 
 func (m *missedChanges) resume(job string) {
@@ -183,14 +197,13 @@ func (m *missedChanges) checkRecovery(value string) {
 }
 
 // awaitRecovered waits until the tables that a rebuilt catalog has learnt of hold the pairs of those in want, one
-// for each that is not empty. Those named optional need not be among them. It returns them under their new names.
+// for each. Those named optional need not be among them. It returns them under their new names.
 func (o *operator) awaitRecovered(want contents, optional ...string) (got contents) {
 	o.Helper()
 	c := o.client()
 	o.eventually(func() error {
 		got = contents{}
 		missing := contents{}.add("", want)
-		maps.DeleteFunc(missing, func(_ string, pairs map[string]string) bool { return len(pairs) == 0 })
 		for listed, err := range c.Tables(o.ctx) {
 			if o.must(err); !strings.HasPrefix(listed.Name, "recovered-") {
 				continue

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -35,4 +36,68 @@ func TestATableOnNodesThatTheSurvivorNeverKnewOutlastsMerges(t *testing.T) {
 	o.up(6)
 	o.awaitWhole()
 	o.checkData(want.add("", first.contents))
+}
+
+func TestAnEmptyTableThatTheSurvivorMissedComesBack(t *testing.T) {
+	o := newTidyOperator(t)
+	s := o.importData("b", contents{"emptied": {"k": "v"}})
+	o.up(3)
+	o.run("table", "create", "known")
+	o.kill("coordinator-3")
+	o.restore(s.url)
+	o.run("delete", "emptied", "k")
+	o.run("table", "create", "empty")
+	o.rebuildFrom("coordinator-3")
+	o.up(3)
+	o.awaitWhole()
+	o.checkData(o.awaitRecovered(contents{"emptied": {}, "empty": {}}).add("", contents{"known": {}}))
+}
+
+// Nothing is written between the restore's success and the crash.
+func TestARestoreThatTheSurvivorMissedOutlastsACrashAtItsEnd(t *testing.T) {
+	o := newTidyOperator(t)
+	want := contents{"restored": {"k": "v"}}
+	s := o.importData("b", want)
+	o.up(3)
+	o.kill("coordinator-3")
+	o.restore(s.url)
+	o.rebuildFrom("coordinator-3")
+	o.up(3)
+	o.awaitRecovered(want)
+}
+
+// The survivor has missed the table's whole life, and node-3 its drop. With lostDisks, the table is not dropped.
+func TestTheLastCopyOfAnUnknownTableIsRecoveredUnlessItSeemsDropped(t *testing.T) {
+	for name, lostDisks := range map[string]bool{"dropped": false, "two disks lost": true} {
+		t.Run(name, func(t *testing.T) {
+			o := newOperator(t)
+			o.up(3)
+			o.kill("coordinator-3")
+			o.run("table", "create", "t")
+			o.run("put", "t", "k", "v")
+			o.run("verify") // every replica has the write
+			o.kill("node-3")
+			if !lostDisks {
+				o.run("table", "drop", "t")
+				o.eventually(func() error {
+					metrics := o.metricsOf(func(m member) bool { return m.Name == "node-1" })
+					return unless(strings.Contains(metrics, `longshore_node_replicas{phase="running"} 0`), "node-1 still has its replica")
+				})
+			}
+			o.rebuildFrom("coordinator-3")
+			if lostDisks {
+				o.wipe("node-1")
+				o.wipe("node-2")
+			}
+			o.up(3)
+			o.eventually(func() error { return unless(len(o.shards()) == 1, "the shard has not been found") })
+			o.awaitLastCopies()
+			o.start("recover", "--yes", "--shard", "all").status()
+			if lostDisks {
+				o.awaitRecovered(contents{"t": {"k": "v"}})
+			} else if note := o.shards()[0].Note; !strings.Contains(note, "probably deleted") {
+				t.Errorf("the dropped table's shard: %q", note)
+			}
+		})
+	}
 }

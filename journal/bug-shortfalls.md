@@ -5,8 +5,6 @@ Found by a review of the fixes against the promises and the earlier tests. Four 
 | Bug | Cause, and what was tried | Tests, expected to fail |
 |---|---|---|
 | Twins beside a rolled-back witness give a group two leaders | [No rule was found](twins.md#what-cannot-be-made-safe) | `TestTwinsBesideARolledBackWitnessLoseNothing` |
-| A rebuilt catalog loses an unknown table | [An empty one leaves no trace, and merges do not wait for unknown nodes](bug-rebuilt-catalog-deletes-unknown-tables.md). Not tried | `TestAnEmptyTableThatTheSurvivorMissedComesBack`, `TestATableOnNodesThatTheSurvivorNeverKnewOutlastsMerges` |
-| A disk from before a merge is no copy | Only a frozen neighbour is gathered. Not tried | `TestADiskFromBeforeAMergeIsACopyOfTheMergedShard` |
 | Reboots beside a lost zone wait | [A reboot looks like a clone](bug-cloned-witness.md#why-something-must-wait) | `TestAMachineMayRebootAsAZoneIsLost`, `TestAProcessMayStopJustAfterARebootWhileAZoneIsAway`, `TestCleanRebootsInQuickSuccessionWhileAZoneIsAway`, `TestACleanStopMakesARebootedWitnessSure` |
 | Reads wait without a member and three witnesses | [They could be at work with a clone](twins.md) | `TestReadsGoOnWithoutAMemberAndThreeWitnesses` |
 | Full disks stall a shard, or free nothing | [Votes](bug-waiting-delete-stops-reads.md), [backlogs](bug-full-disk-and-crash-stop-reads.md) and [rewrites](bug-deletes-free-no-space.md) need room | `TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes`, `TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit`, `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` |
@@ -14,8 +12,6 @@ Found by a review of the fixes against the promises and the earlier tests. Four 
 | Leaders pass the bound beside an expired node | [It may not lead](bug-expired-node-stalls-restore.md) | `TestLeadersStayWithinTheBoundBesideAnExpiredNode` |
 | An earlier release's stuck job holds every name | [It stored no hashes](bug-huge-stuck-job-holds-all-names.md) | `TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames` |
 | Memory under bursts | [Replies are predicted](admission.md#replies). The test covers reads only | `TestABurstOfLargeReadsStaysWithinTheBudget` |
-
-A test of writes after an unapplied merge passed, because its node had applied the merge. It was not kept.
 
 ## Tests that had become easier
 

@@ -220,6 +220,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 
 	case *pb.Command_ChangeTable:
 		return c.changeTable(k.ChangeTable)
+	case *pb.Command_TraceTable:
+		c.traceTable(k.TraceTable)
+		return nil
 
 	case *pb.Command_OpenBackup:
 		return c.openBackup(k.OpenBackup)

@@ -98,10 +98,19 @@ func (c *Catalog) impliedFences(span keys.Span) (fences []*pb.Fence) {
 	next, last := span.Tables()
 	for t := range c.TablesIn(span) {
 		buryUsed(next, t.Id)
-		if next = t.Id + 1; t.Version > 0 {
-			fences = append(fences, &pb.Fence{Table: t.Id, Version: t.Version, Waived: true})
+		if next = t.Id + 1; !setAside(t) {
+			fences = withFenceOf(fences, t)
 		}
 	}
 	buryUsed(next, last+1)
 	return fences
+}
+
+// withFenceOf adds the waived fence of t's version to those of the tables before it.
+func withFenceOf(fences []*pb.Fence, t *pb.TableRecord) []*pb.Fence {
+	if n := len(fences); n > 0 && fences[n-1].Version == t.Version && fences[n-1].Table+fences[n-1].More+1 == t.Id {
+		fences[n-1].More++
+		return fences
+	}
+	return append(fences, &pb.Fence{Table: t.Id, Version: t.Version, Waived: true})
 }

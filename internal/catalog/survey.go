@@ -25,13 +25,10 @@ import (
 // noRun is the incarnation of a replica that no run of its node may create.
 const noRun = 1
 
-// KnowsDisk reports whether r names the disk that it was made on. One that was learnt from a copy names its node's latest.
-func KnowsDisk(r *pb.Replica) bool { return r.Incarnation != noRun || !r.Joiner }
-
 // followDisk binds to a node's new disk the replicas that were learnt from other nodes' copies. The lost catalog may
 // have made them there. If the disk lacks one, the node reports it broken, as no run may create it.
 func (c *Catalog) followDisk(n *pb.NodeRecord) {
-	learnt := func(r *pb.Replica) bool { return r.Node == n.Name && !KnowsDisk(r) }
+	learnt := func(r *pb.Replica) bool { return r.Node == n.Name && r.Joiner && r.Incarnation == noRun }
 	for _, id := range slices.Sorted(maps.Keys(c.Holding(n.Name).Shards)) {
 		if i := slices.IndexFunc(c.shardByID[id].Members(), learnt); i >= 0 {
 			s := proto.CloneOf(c.shardByID[id])
@@ -92,8 +89,9 @@ func (c *Catalog) adoptionOf(from *pb.Copy) (a adoption) {
 			}
 		}
 	}
-	if own == nil && !a.bounds {
-		return a
+	// A copy that was never published may be of a load that was given up, and done again by a shard that is not in sight.
+	if own == nil && (!a.bounds || !from.Published) {
+		return adoption{}
 	}
 	a.tables = slices.ContainsFunc(from.Tables, c.isUnknown)
 	recorded := slices.DeleteFunc(slices.Clone(own.Members()), (*pb.Replica).GetAbandoned)

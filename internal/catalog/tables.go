@@ -163,6 +163,26 @@ func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 	return t.Id, nil
 }
 
+// traceTable has a created table's shard store that the table exists. Until it has pairs, a rebuilt catalog could find no other trace of it.
+func (c *Catalog) traceTable(id uint64) {
+	if c.Table(id).GetState() == pb.TableRecord_READY {
+		for _, s := range slices.Collect(c.ShardsIn(keys.TableSpan(id))) {
+			c.fence(s, &pb.Fence{Table: id, Waived: true})
+		}
+	}
+}
+
+// Tracing reports whether a shard that is not lost has yet to store that a table exists.
+func (c *Catalog) Tracing(id uint64) bool {
+	span := keys.TableSpan(id)
+	for s := range c.ShardsIn(span) {
+		if !s.Lost && slices.ContainsFunc(s.Fences, func(f *pb.Fence) bool { return f.Version == 0 && f.Span().Overlaps(span) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // dropOrRename fences the table in each of its shards, since nodes cache what
 // a name means. countFences finishes the change.
 func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {

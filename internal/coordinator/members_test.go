@@ -136,3 +136,24 @@ func TestRepairUsesTheNodeOfAReplicaThatItsGroupHasLetGo(t *testing.T) {
 		}
 	}
 }
+
+// Node a went down before its move to d, and returns when b's move to e is under way and c and d are lost.
+func TestAMemberThatMissedItsRemovalNeitherHoldsUpNorJoinsARecovery(t *testing.T) {
+	l := newTestLeader(t)
+	l.join("node-3", 1)
+	l.join("node-4", 1)
+	old := l.shards()[0].Replicas
+	a, b, c := old[0], old[1], old[2]
+	d, e := l.move(a, "node-3"), l.move(b, "node-4")
+	l.hearVoters(a, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Applied: 5, LogTerm: 1, LogIndex: 20}, a, b, c)
+	l.hearVoters(b, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Applied: 9, LogTerm: 2, LogIndex: 10}, b, c, d)
+	l.hearVoters(e, &pb.ReplicaReport{State: pb.ReplicaReport_JOINING})
+	l.join(c.Node, 2)
+	if l.view.Lost(l.shards()[0]) {
+		t.Fatal("it counts as lost with one disk")
+	}
+	l.join(d.Node, 2)
+	if l.salvageAll(); l.shards()[0].Survivor.GetReplica() != b.Id {
+		t.Errorf("it goes on as %v", l.shards()[0])
+	}
+}

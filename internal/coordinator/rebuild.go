@@ -8,7 +8,7 @@ import (
 // RebuildRisks says what quorum.Rebuild may lose.
 var RebuildRisks = []string{
 	"Catalog changes that this coordinator had not received are lost. If it was running when the others failed, that is the last moment's at most.",
-	"A table that such a change created or reported comes back as " + catalog.RecoveredPrefix + "ID with all its writes, unless it is empty. Rename or drop it.",
+	"A table that such a change created or reported comes back as " + catalog.RecoveredPrefix + "ID with all its writes. Rename or drop it.",
 	"A table that such a change renamed has its old name again. One that it dropped stays dropped, or shows as unavailable until it is dropped again.",
 	"A restore that was running, or that such a change cancelled, loads its unreported tables again.",
 }

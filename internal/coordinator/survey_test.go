@@ -37,7 +37,7 @@ func (l testLeader) survey(copies ...*pb.Copy) {
 func (l testLeader) shards() []*pb.Shard { return slices.Collect(l.catalog.ShardsFrom(nil)) }
 
 func leaderOf(s *pb.Shard) *pb.Copy {
-	return &pb.Copy{Shard: s.Id, Start: s.Start, End: s.End, Gen: s.Gen, Members: s.Replicas, Leading: true}
+	return &pb.Copy{Shard: s.Id, Start: s.Start, End: s.End, Gen: s.Gen, Members: s.Replicas, Leading: true, Published: true}
 }
 
 func TestRebuildsFromOneCopyUseNoNumberTwice(t *testing.T) {

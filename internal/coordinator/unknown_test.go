@@ -52,12 +52,13 @@ func TestAnUnknownTableIsServedOnlyWithAllItsShards(t *testing.T) {
 	l.beginSurvey(someRebuild, 0)
 	l.survey(known)
 
-	right.Published = false // its nodes stopped before they heard
-	l.view.Take("node-0", &pb.Report{Inventory: &pb.Inventory{Leap: l.view.Leap(), Copies: []*pb.Copy{left, right}}})
+	abandoned := l.stranger(49, right.Span()) // an earlier load of the same piece
+	abandoned.Published = false
+	l.view.Take("node-0", &pb.Report{Inventory: &pb.Inventory{Leap: l.view.Leap(), Copies: []*pb.Copy{left, abandoned}}})
 	if unneeded := l.view.Unneeded("node-0"); len(unneeded) > 0 {
 		t.Fatalf("%v may be deleted before the catalog has looked at them", unneeded)
 	}
-	if l.survey(left); l.recovered(strangeTable) == nil || !l.view.AwaitsSurvey(strangeTable) {
+	if l.survey(left, abandoned); l.recovered(strangeTable) == nil || !l.view.AwaitsSurvey(strangeTable) {
 		t.Fatalf("with half of its keys, the table is %v in %v", l.recovered(strangeTable), l.shards())
 	}
 	if l.survey(right); l.catalog.Surveying() || len(l.shards()) != 3 || l.shards()[2].Id != right.Shard {

@@ -87,24 +87,29 @@ func (v *View) ledAlone(s *pb.Shard) bool {
 	return report.GetOnlyVoter()
 }
 
-// LastCopy returns the member of a lost shard that has its data, or nil. One that has not reported is
-// taken to have it. One that has missed the shard's birth has it in its parent's replica or a remnant of that, which is older than any other.
-func (v *View) LastCopy(s *pb.Shard) *pb.Replica {
-	members := s.Members()
-	i := slices.IndexFunc(members, func(r *pb.Replica) bool {
-		report := v.Report(s, r)
-		return !v.Ruined(s, r) && !r.Abandoned && (report == nil || v.covers(report) && report.State != pb.ReplicaReport_JOINING)
-	})
-	if i < 0 {
-		i = slices.IndexFunc(members, func(r *pb.Replica) bool {
-			report := v.Report(s, r)
-			return !v.Ruined(s, r) && !r.Abandoned && (report.GetParent() != 0 || report.GetRemnant())
-		})
+// LastCopy returns the member of a lost shard that has its data, or nil. Of several it is the one with the latest log. One that has not
+// reported is taken to have it. One that has missed the shard's birth has it in its parent's replica or a remnant of that, which is older than any other.
+func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
+	const none, inherited, unheard, own = 0, 1, 2, 3
+	rank := func(r *pb.Replica) []uint64 {
+		switch report := v.Report(s, r); {
+		case v.Ruined(s, r) || r.Abandoned:
+		case report == nil:
+			return []uint64{unheard}
+		case v.covers(report) && report.State != pb.ReplicaReport_JOINING:
+			return []uint64{own, report.LogTerm, report.LogIndex}
+		case report.Parent != 0 || report.Remnant:
+			return []uint64{inherited}
+		}
+		return []uint64{none}
 	}
-	if i < 0 {
-		return nil
+	best := []uint64{none}
+	for _, r := range s.Members() {
+		if got := rank(r); slices.Compare(got, best) > 0 {
+			last, best = r, got
+		}
 	}
-	return members[i]
+	return last
 }
 
 // lostNote says what can be done about a shard that has lost its majority.

@@ -98,6 +98,7 @@ func (v *View) Lost(s *pb.Shard) bool {
 
 // noQuorumLeft reports whether each member that is left has said who votes, and too few of those are left.
 // While members change, two that are left need not be a majority: one may be the other's replacement.
+// Only the latest word counts, since no member can commit under voters that the group has left behind.
 func (v *View) noQuorumLeft(s *pb.Shard) (stuck bool) {
 	if len(s.Leaving) == 0 {
 		return false
@@ -111,9 +112,16 @@ func (v *View) noQuorumLeft(s *pb.Shard) (stuck bool) {
 		}
 		return len(ids) == 0 || left > len(ids)/2
 	}
+	outdated := func(report *pb.ReplicaReport) bool {
+		return len(report.GetVoters()) > 0 && slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
+			other := v.Report(s, r)
+			later := cmp.Or(cmp.Compare(other.GetMembersGen(), report.MembersGen), cmp.Compare(other.GetApplied(), report.Applied)) > 0
+			return later && len(other.Voters) > 0 && !v.Ruined(s, r)
+		})
+	}
 	for _, r := range s.Members() {
 		switch report := v.Report(s, r); {
-		case v.Ruined(s, r), report.GetState() == pb.ReplicaReport_JOINING && len(report.Voters) == 0:
+		case v.Ruined(s, r), report.GetState() == pb.ReplicaReport_JOINING && len(report.Voters) == 0, outdated(report):
 		case majorityLeft(report.GetVoters()) && majorityLeft(report.GetOutgoingVoters()): // or it has not said
 			return false
 		default:

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/units"
@@ -111,7 +110,7 @@ func (v *View) SeemsDropped(s *pb.Shard) bool {
 		return false
 	}
 	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
-		return catalog.KnowsDisk(r) && !v.Vanished(r) && !r.Abandoned && v.Report(s, r).GetNote() == pb.NoteAbsent
+		return !v.Vanished(r) && !r.Abandoned && v.Report(s, r).GetNote() == pb.NoteAbsent
 	})
 }
 

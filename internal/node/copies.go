@@ -2,7 +2,11 @@ package node
 
 import (
 	"bytes"
+	"errors"
+	"slices"
+	"time"
 
+	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -35,8 +39,11 @@ func (r *replica) describeCopy(record *pb.Shard, status replication.Status, repo
 	if len(record.Leaving) > 0 && r.group.Load() != nil {
 		report.MembersGen = status.Gen
 		report.Voters, report.OutgoingVoters = r.group.Load().Quorums()
+		report.Applied = status.Applied
+		report.LogTerm, report.LogIndex = r.group.Load().LogEnd()
 	}
 	// It may have carried out the record's split already. Splits and merges that it has missed can be made good.
+	report.CoversSpan = true
 	end := state.Span.End
 	for _, frozen := range r.missedMerges(record) {
 		if !bytes.Equal(end, frozen.Span.Start) {
@@ -44,7 +51,11 @@ func (r *replica) describeCopy(record *pb.Shard, status replication.Status, repo
 		}
 		end = frozen.Span.End
 	}
-	report.CoversSpan = bytes.Compare(end, record.End) >= 0 || bytes.Equal(end, record.Split.GetKey())
+	if !bytes.Equal(end, record.Split.GetKey()) {
+		for _, gap := range r.n.remnants.gaps(keys.Span{Start: end, End: record.End}) {
+			report.Gaps = append(report.Gaps, &pb.KeySpan{Start: gap.Start, End: gap.End})
+		}
+	}
 }
 
 // misfits reports whether state is a survivor's that has missed a split or merge. record may be nil.
@@ -95,4 +106,41 @@ func (r *replica) makeUpMerge(record *pb.Shard) *pb.ShardOrder {
 	}
 	right := missed[0]
 	return &pb.ShardOrder{Gen: max(state.Gen, right.Gen) + 1, Absorb: &pb.Absorb{Right: right.id, FrozenGen: right.Gen, End: right.Span.End}}
+}
+
+// fallsShort reports whether a survivor ends before its record because it has missed a merge.
+// It has not if it has carried out the record's split, or one that a rebuilt catalog has yet to learn of.
+func fallsShort(state *shard.State, record *pb.Shard) bool {
+	end := state.Span.End
+	return bytes.Compare(end, record.End) < 0 && !bytes.Equal(end, record.Split.GetKey()) && state.Gen < record.Survivor.Gen &&
+		(record.Unconfirmed == nil || state.Gen < record.Unconfirmed.Gen)
+}
+
+// gather makes up for the merges whose right shards a survivor has only as remnants, as a disk from before their
+// freezes does. The survivor becomes a remnant too, and is then revived from them all.
+func (n *node) gather(r *replica, record *pb.Shard) (retry time.Duration) {
+	err := r.fillGaps(record)
+	if err == nil {
+		err = r.destroy()
+	}
+	if err != nil {
+		n.log.Warn("cannot gather the keys of a recovered shard yet", "shard", r.shard, "error", err)
+		return time.Second
+	}
+	n.remove(r)
+	n.work.kick(r.shard)
+	return 0
+}
+
+// fillGaps makes empty remnants of the record's keys that the node lacks. Its fences must show no table in them.
+func (r *replica) fillGaps(record *pb.Shard) error {
+	for _, gap := range r.n.remnants.gaps(keys.Span{Start: r.state.Load().Span.End, End: record.End}) {
+		if slices.ContainsFunc(record.Fences, func(f *pb.Fence) bool { return f.Version != pb.Tombstone && f.Span().Overlaps(gap) }) {
+			return errors.New("some of its tables are no longer on this disk")
+		}
+		if err := r.n.remnants.addEmpty(gap, r.id); err != nil {
+			return err
+		}
+	}
+	return nil
 }

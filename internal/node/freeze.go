@@ -53,9 +53,10 @@ func (n *node) endFreeze(r *replica, record *pb.Shard) (retry time.Duration) {
 	return recheck
 }
 
-// refused reports whether a shard with the given state will never carry out absorb, which may be nil.
-// A survivor may have missed the refusal, and know of it only from its neighbour's thaw.
-func (n *node) refused(state *shard.State, absorb *pb.Absorb) bool {
+// refused reports whether a shard with the given state will never carry out its record's order to absorb, if any.
+// A survivor may have missed the refusal, and know of it only from its neighbour's thaw. On an old disk it may have missed the freeze.
+func (n *node) refused(state *shard.State, record *pb.Shard) bool {
+	absorb := record.Absorb
 	if !state.Lacks(absorb) {
 		return false
 	}
@@ -63,7 +64,11 @@ func (n *node) refused(state *shard.State, absorb *pb.Absorb) bool {
 		return true
 	}
 	right := n.holderOf(absorb.Right)
-	return right != nil && right.state.Load().Gen == absorb.FrozenGen && right.state.Load().FrozenFor == 0
+	if right == nil {
+		return false
+	}
+	rightState := right.state.Load()
+	return rightState.Gen == absorb.FrozenGen && rightState.FrozenFor == 0 || rightState.Gen < absorb.FrozenGen && record.Survivor != nil
 }
 
 // restate gives the replica a state with the same keys and fences. Only its machine calls it.

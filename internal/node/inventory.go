@@ -147,6 +147,9 @@ func (n *node) seenGen() uint64 {
 func (n *node) reportAbsent(record *pb.Shard, me *pb.Replica) (retry time.Duration) {
 	report := &pb.ReplicaReport{Shard: record.Id, Replica: me.Id, State: pb.ReplicaReport_BROKEN, Note: pb.NoteAbsent}
 	n.mu.RLock()
+	if n.firstLeap >= n.orders.leap {
+		report.Note = "its node has a new disk" // so the lost catalog has not had it deleted
+	}
 	if parent := n.holders.of(record.Start); parent != nil && parent.fault.Load() == nil && n.recordOf(parent) != nil {
 		report.State, report.Note, report.Parent, retry = pb.ReplicaReport_RECOVERING, awaitsSplit, parent.shard, recheck
 	}

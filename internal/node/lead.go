@@ -18,7 +18,7 @@ const orderPatience = 2 * time.Second
 func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, report *pb.ReplicaReport) (retry time.Duration) {
 	// The state is read first: sizes that are known afterwards are those of its span.
 	state := r.durable.Load()
-	if n.refused(state, record.Absorb) {
+	if n.refused(state, record) {
 		report.RefusedGen = record.Gen
 		n.report(record, report)
 		return 0

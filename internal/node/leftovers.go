@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,12 +27,18 @@ const remnantsWork = 0
 // countsOn reports whether record counts on this node to have got keys of span from the replica with the given id.
 // A split's right half has the ids of the left, and no incarnation. Where the node has missed a merge too, those are the
 // ids of the shard that was to absorb the replica. A replica that replaces another is expected to be empty.
+// One that has data, or is to go on alone, may be from before a merge that gave its shard the keys. n.mu is held.
 func (n *node) countsOn(record *pb.Shard, span keys.Span, replica uint64) bool {
 	if record.State != pb.Shard_SEALED || !record.Span().Overlaps(span) {
 		return false
 	}
 	me := n.mine(record)
-	return me != nil && (me.Id == replica || me.Incarnation == 0 || record.Split != nil)
+	if me == nil {
+		return false
+	}
+	own := n.named(record.Id)
+	return me.Id == replica || me.Incarnation == 0 || record.Split != nil ||
+		own != nil && own.state.Load() != nil || record.Survivor.GetReplica() == me.Id
 }
 
 // countedOn returns the parts of span for which some record countsOn this node.
@@ -51,11 +58,22 @@ func (n *node) trimRemnants() (retry time.Duration) {
 	for _, span := range gone {
 		n.kickOverlapping(span) // their reports may still offer it
 	}
+	if err == nil {
+		err = n.remnants.forgetMergedWrites(n.mayHoldUnmerged)
+	}
 	if err != nil {
 		n.log.Warn("cannot delete the keys of an earlier shard yet", "error", err)
 		return time.Second
 	}
 	return 0
+}
+
+// mayHoldUnmerged reports whether the node may have the right shard of a merge that it has not carried out.
+func (n *node) mayHoldUnmerged() bool {
+	n.mu.RLock()
+	frozen := slices.ContainsFunc(n.holders, func(r *replica) bool { return r.state.Load().FrozenFor != 0 })
+	n.mu.RUnlock()
+	return frozen || n.remnants.exist() // in this order, as a frozen replica may be becoming a remnant
 }
 
 // destroy deletes a replica that no record names, but for the keys that are counted on.
@@ -89,7 +107,7 @@ func (r *replica) giveWay(end []byte) error {
 // that one on become a remnant. r.ending is held.
 func (r *replica) deleteKeeping(from []byte) error {
 	var keep replication.Keep
-	if from != nil && r.status().Phase != replication.Broken {
+	if r.status().Phase != replication.Broken {
 		keep = func(b *pebble.Batch, commands iter.Seq[[]byte]) error { return r.storeRemnant(b, from, commands) }
 	}
 	// The durable record goes first: data without a record is swept after a crash,
@@ -106,36 +124,29 @@ func (r *replica) deleteKeeping(from []byte) error {
 
 // storeRemnant adds to b the record of a remnant with the replica's keys from the given one on, if it has any.
 // commands are the rest of its log, which all count, as they do for any replica that goes on alone.
+// Those that follow a merge may be for the keys of a neighbour, and are stored for that one's remnant.
 func (r *replica) storeRemnant(b *pebble.Batch, from []byte, commands iter.Seq[[]byte]) error {
 	r.mu.RLock()
 	state, sound := r.state.Load(), r.lease != nil && !r.spoiled
 	r.mu.RUnlock()
-	if !sound || !state.Span.Contains(from) {
+	keeps := sound && state.Span.Contains(from)
+	if !keeps && (!sound || !r.n.mayHoldUnmerged()) {
 		return nil
 	}
-	m := remnant{replica: r.id, state: state.Part(keys.Span{Start: from, End: state.Span.End})}
-	for data := range commands {
-		var command pb.ShardCommand
-		if err := proto.Unmarshal(data, &command); err != nil {
-			return fmt.Errorf("read a log entry: %w", err)
+	err := state.ReplayWrites(r.shard, commands, func(w *pb.ShardWrite, frozenGen uint64) error {
+		prefix := pendingPrefix
+		if frozenGen != 0 {
+			prefix = mergedWrites(frozenGen)
+		} else if !keeps || bytes.Compare(w.Key, from) < 0 {
+			return nil
 		}
-		// Orders only decide which writes were refused. The order that revives the keys brings their fences.
-		if order := command.GetOrder(); order != nil {
-			order.Absorb = nil
-			if change, _ := state.Apply(r.shard, order, nil); change != nil {
-				state = change.State
-			}
-		}
-		if gen := command.GetThaw(); gen != 0 {
-			state = state.Thawed(gen)
-		}
-		if w := command.GetWrite(); w != nil && m.state.Span.Contains(w.Key) && state.Admit(w.Key, w.Version) == nil {
-			value, err := proto.Marshal(w)
-			if err = errors.Join(err, b.Set(prefixed(pendingPrefix, w.Key), value, nil)); err != nil {
-				return err
-			}
-		}
+		value, err := proto.Marshal(w)
+		return errors.Join(err, b.Set(prefixed(prefix, w.Key), value, nil))
+	})
+	if err != nil || !keeps {
+		return err
 	}
+	m := remnant{replica: r.id, state: state.Part(keys.Span{Start: from, End: state.Span.End})}
 	r.leftover.Store(m.state)
 	return m.store(b)
 }

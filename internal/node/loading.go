@@ -58,7 +58,7 @@ func (n *node) found(r *replica, record *pb.Shard, me *pb.Replica, founders []*p
 	if err != nil {
 		return fmt.Errorf("%w: %w", errMissing, err)
 	}
-	state := &shard.State{Span: lease.Span()}
+	state := shard.First(lease.Span(), record.Content.Tables)
 	r.assume(state)
 	r.hold(lease)
 	r.loaded = true

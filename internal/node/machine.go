@@ -57,6 +57,10 @@ func (r *replica) applyWrite(w *pb.ShardWrite) (refusal, err error) {
 	if r.lease == nil {
 		return nil, errOutlived
 	}
+	if !r.written {
+		r.written = true
+		r.deleteMark()
+	}
 	if r.sizes.wrote(len(w.Key) + len(w.Value)) {
 		r.n.work.kick(r.shard)
 	}

@@ -58,11 +58,12 @@ type node struct {
 	repairLimit *rate.Limiter
 	loads       sync.Mutex // keeps a stale Drop from following a newer Want to the loader
 
-	mu       sync.RWMutex
-	cluster  uint64 // the catalog that this disk follows, or 0
-	orders   orders
-	replicas map[uint64][]*replica // by shard; more than one while a replica is being replaced
-	holders  holders
+	mu        sync.RWMutex
+	cluster   uint64 // the catalog that this disk follows, or 0
+	firstLeap uint64 // that catalog's leap when the disk began to follow it
+	orders    orders
+	replicas  map[uint64][]*replica // by shard; more than one while a replica is being replaced
+	holders   holders
 }
 
 func open(ctx context.Context, cfg process.Config) (_ *node, err error) {

@@ -16,7 +16,8 @@ import (
 	"github.com/longshore-db/longshore/internal/space"
 )
 
-// clusterKey is where the log database holds the id of the catalog that the disk follows.
+// clusterKey is where the log database holds the id of the catalog that the disk follows, and then
+// that catalog's leap when it began to. Earlier releases stored only the id.
 var clusterKey = []byte("ncluster")
 
 // orders is the node's part of the catalog at one revision. Records are never
@@ -129,7 +130,7 @@ func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
 
 // Follow implements session.Node.
 func (n *node) Follow(batch *pb.Orders, first bool) error {
-	if err := n.adopt(batch.Cluster); err != nil {
+	if err := n.adopt(batch.Cluster, batch.Leap); err != nil {
 		return err
 	}
 	// Only this goroutine changes the orders, so it may read them unlocked.
@@ -204,19 +205,20 @@ func (n *node) followJobs(batch *pb.Orders, first bool) {
 }
 
 // adopt binds the disk to the first catalog that it follows, before any order is carried out.
-func (n *node) adopt(cluster uint64) error {
+func (n *node) adopt(cluster, leap uint64) error {
 	if cluster == 0 || cluster == n.cluster {
 		return nil
 	}
 	if n.cluster != 0 {
 		return fmt.Errorf("the data in %s belongs to another cluster; start the node with an empty data directory to join this one", n.cfg.Data)
 	}
-	if err := n.engine.LogDB().Set(clusterKey, binary.BigEndian.AppendUint64(nil, cluster), pebble.Sync); err != nil {
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, cluster), leap)
+	if err := n.engine.LogDB().Set(clusterKey, value, pebble.Sync); err != nil {
 		return fmt.Errorf("store the cluster's id: %w", err)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.cluster = cluster
+	n.cluster, n.firstLeap = cluster, leap
 	return nil
 }
 
@@ -227,7 +229,10 @@ func (n *node) readCluster() error {
 	}
 	if err == nil {
 		defer closer.Close()
-		_, err = binary.Decode(value, binary.BigEndian, &n.cluster)
+		var size int
+		if size, err = binary.Decode(value, binary.BigEndian, &n.cluster); err == nil && size < len(value) {
+			_, err = binary.Decode(value[size:], binary.BigEndian, &n.firstLeap)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("read the cluster's id: %w", err)

@@ -113,13 +113,15 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits uint64) {
 	}
 
 	err := errMissing
-	founder := !me.Joiner && me.Incarnation != 0
+	emptied := kept && record.Survivor.GetReplica() == me.Id // by gather
+	founder := !me.Joiner && me.Incarnation != 0 && !emptied
+	r.followPublishing(record)
 	switch founders := foundersOf(record); {
 	case founder && parent != nil && parent.shard != r.shard:
 		err = errOutlived
 	case founder && founders != nil:
 		err = n.found(r, record, me, founders)
-	case founder || half || n.revives(record, me.Id) || me.Incarnation == n.host.Incarnation():
+	case founder || half || emptied || me.Incarnation == n.host.Incarnation():
 		var g *replication.Group
 		if g, err = n.host.Join(r.shard, r.id, r); err == nil {
 			r.start(g)
@@ -149,9 +151,7 @@ func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
 	if r.state.Load() == nil {
 		n.dropLoad(r.shard) // it was not founded on a load, which would keep a snapshot out
 	}
-	if record.Published {
-		r.markPublished()
-	}
+	r.followPublishing(record)
 	if r.loaded && status.Settled > 0 {
 		// The group has stored an entry, so its record is durable and replaces the loader's.
 		r.loaded = false
@@ -161,10 +161,13 @@ func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
 		if order := r.makeUpMerge(record); order != nil {
 			return n.commit(r, order) // the catalog hears of its bounds once they are final
 		}
+		if n.survives(record, r.id) && fallsShort(r.state.Load(), record) {
+			return n.gather(r, record)
+		}
 	}
 	report := &pb.ReplicaReport{
 		Shard: r.shard, Replica: r.id, State: reportStates[status.Phase], WaitingFor: status.WaitingFor,
-		Term: status.Term, Leading: status.Leading, FrozenGen: r.durable.Load().FrozenGen(),
+		Term: status.Term, Leading: status.Leading, FrozenGen: r.durable.Load().FrozenGen(), Unpublished: r.marked,
 	}
 	r.describeCopy(record, status, report)
 	if status.Phase == replication.Broken {
@@ -260,7 +263,7 @@ func (n *node) retire(r *replica) (done bool) {
 	if child := r.child.Load(); child != nil {
 		child.fail(errMissing)
 	}
-	r.unmarkPublished()
+	r.deleteMark()
 	n.remove(r)
 	n.log.Debug("deleted a replica", "shard", r.shard, "replica", r.id)
 	return true
@@ -282,5 +285,5 @@ func (n *node) awaitsAbsorb(r *replica) bool {
 		return true // it is about to be created, if only as a broken one
 	}
 	leftState := left.durable.Load()
-	return left.fault.Load() == nil && leftState != nil && leftState.Gen < record.Gen
+	return left.fault.Load() == nil && leftState != nil && leftState.Gen < record.Gen && !leftState.Refuses(state.Gen)
 }

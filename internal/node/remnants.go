@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -23,7 +24,14 @@ const (
 	remnantPrefix = "nr"
 	// pendingPrefix holds the last ShardWrite to a remnant's key that its data may lack.
 	pendingPrefix = "nw"
+	// mergedPrefix, with the gen at which a shard was frozen before the key, holds the last ShardWrite to that shard's
+	// key from a log that had yet to absorb it. It counts for a remnant of that gen, which may be made before or after.
+	mergedPrefix = "nm"
 )
+
+func mergedWrites(frozenGen uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(mergedPrefix), frozenGen))
+}
 
 func prefixed(prefix string, key []byte) []byte { return append([]byte(prefix), key...) }
 
@@ -104,20 +112,54 @@ func (s *remnants) add(m *remnant) {
 	slices.SortFunc(s.sorted, func(a, b *remnant) int { return bytes.Compare(a.state.Span.Start, b.state.Span.Start) })
 }
 
-// cover reports whether the remnants have every key of span.
-func (s *remnants) cover(span keys.Span) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.coverLocked(span)
+// addEmpty stores a remnant with no pairs. It fails if anything else holds keys of span.
+func (s *remnants) addEmpty(span keys.Span, replica uint64) (err error) {
+	m := &remnant{replica: replica, state: &shard.State{Span: span}}
+	if m.lease, err = s.engine.Claim(span); err != nil {
+		return err
+	}
+	if err = s.engine.SyncData(); err == nil { // so that no pairs which were deleted there return
+		err = s.write(m.store)
+	}
+	if err != nil {
+		return errors.Join(err, m.lease.Release())
+	}
+	s.add(m)
+	return nil
 }
 
-func (s *remnants) coverLocked(span keys.Span) bool {
+// cover reports whether the remnants have every key of span.
+func (s *remnants) cover(span keys.Span) bool { return len(s.gaps(span)) == 0 }
+
+// gaps returns the keys of span that no remnant has.
+func (s *remnants) gaps(span keys.Span) []keys.Span {
+	if bytes.Compare(span.Start, span.End) >= 0 {
+		return nil // without waiting for the disk
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.gapsLocked(span)
+}
+
+func (s *remnants) gapsLocked(span keys.Span) (gaps []keys.Span) {
 	for _, m := range s.sorted {
-		if m.state.Span.Contains(span.Start) {
-			span.Start = m.state.Span.End
+		if !m.state.Span.Overlaps(span) {
+			continue
+		}
+		if bytes.Compare(span.Start, m.state.Span.Start) < 0 {
+			gaps = append(gaps, keys.Span{Start: span.Start, End: m.state.Span.Start})
+		}
+		if span.Start = m.state.Span.End; bytes.Compare(span.Start, span.End) >= 0 {
+			return gaps
 		}
 	}
-	return bytes.Compare(span.Start, span.End) >= 0
+	return append(gaps, span)
+}
+
+func (s *remnants) exist() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.sorted) > 0
 }
 
 // divide cuts the remnants at the edges of span, so that each lies inside it or outside it. s.mu is held.
@@ -199,13 +241,25 @@ func (s *remnants) trim(needed func(span keys.Span, replica uint64) []keys.Span)
 func (s *remnants) take(span keys.Span) (*remnant, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.coverLocked(span) {
+	if len(s.gapsLocked(span)) > 0 {
 		return nil, errors.New("some of its keys are no longer on this disk")
 	}
 	if err := s.divide(span); err != nil {
 		return nil, err
 	}
 	i := slices.IndexFunc(s.sorted, func(m *remnant) bool { return m.state.Span.Overlaps(span) })
+	var err error
+	for _, part := range s.sorted[i:] {
+		if err == nil && part.state.Span.Overlaps(span) {
+			err = s.applyWrites(part)
+		}
+	}
+	if err == nil {
+		err = s.engine.SyncData()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("apply its last writes: %w", err)
+	}
 	m := s.sorted[i]
 	for !bytes.Equal(m.state.Span.End, span.End) {
 		if err := m.lease.Join(s.sorted[i+1].lease); err != nil {
@@ -214,19 +268,36 @@ func (s *remnants) take(span keys.Span) (*remnant, error) {
 		m.state = m.state.Joined(s.sorted[i+1].state)
 		s.sorted = slices.Delete(s.sorted, i+1, i+2)
 	}
-	err := s.scan(prefixed(pendingPrefix, span.Start), prefixed(pendingPrefix, span.End), func(value []byte) error {
-		var w pb.ShardWrite
-		if err := proto.Unmarshal(value, &w); err != nil {
-			return err
-		}
-		return writeTo(m.lease, &w)
-	})
-	if err == nil {
-		err = s.engine.SyncData()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("apply its last writes: %w", err)
-	}
 	s.sorted = slices.Delete(s.sorted, i, i+1)
 	return m, nil
+}
+
+// applyWrites gives a remnant's data the writes that it may lack.
+func (s *remnants) applyWrites(m *remnant) error {
+	for _, prefix := range []string{pendingPrefix, mergedWrites(m.state.Gen)} {
+		err := s.scan(prefixed(prefix, m.state.Span.Start), prefixed(prefix, m.state.Span.End), func(value []byte) error {
+			var w pb.ShardWrite
+			if err := proto.Unmarshal(value, &w); err != nil {
+				return err
+			}
+			return writeTo(m.lease, &w)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forgetMergedWrites deletes all the writes that followed merges, unless needed says that a remnant may yet want them.
+func (s *remnants) forgetMergedWrites(needed func() bool) error {
+	from, to := []byte(mergedPrefix), []byte(mergedWrites(math.MaxUint64))
+	stored := errors.New("there are some")
+	if err := s.scan(from, to, func([]byte) error { return stored }); !errors.Is(err, stored) {
+		return err
+	}
+	if needed() {
+		return nil
+	}
+	return s.write(func(b *pebble.Batch) error { return b.DeleteRange(from, to, nil) })
 }

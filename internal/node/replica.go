@@ -41,8 +41,11 @@ type replica struct {
 	leftover atomic.Pointer[shard.State]
 	// search holds the last search for tables that a rebuilt catalog does not know.
 	search atomic.Pointer[tableSearch]
-	// marked says that this run has stored that the shard is published. It is the reconciler's own.
-	marked bool
+	// marked says that this run has marked the replica as unpublished, and published that it is done with
+	// that mark. They are the reconciler's own.
+	marked, published bool
+	// written says that this run has applied a client's write. It is the machine's own.
+	written bool
 	// freeze is the reconciler's own.
 	freeze freeze
 	// loaded says that the loader still has a record. It is the reconciler's own.

@@ -17,11 +17,12 @@ import (
 // A rebuilt catalog may never have heard of some tables. So each copy in the inventory says which it holds, and
 // whether its shard was published. One that was not is part of an unfinished restore, and has no client's writes.
 
-// publishedPrefix, with the ids of a shard and its replica, marks in the log database that the shard was published.
-const publishedPrefix = "np"
+// unpublishedPrefix, with the ids of a shard and its replica, marks in the log database that the shard is not yet published.
+// A replica with no mark counts as published, so that any doubt keeps it, as does an earlier release's.
+const unpublishedPrefix = "nu"
 
-func (r *replica) publishedKey() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(publishedPrefix), r.shard), r.id)
+func (r *replica) unpublishedKey() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(unpublishedPrefix), r.shard), r.id)
 }
 
 // hasHadOrder reports whether the replica has applied an order, which only a published shard gets.
@@ -30,38 +31,34 @@ func (r *replica) hasHadOrder() bool {
 	return state != nil && state.Gen > 0
 }
 
-// markPublished syncs the mark, as an idle node may not write to its log again.
-func (r *replica) markPublished() {
-	if !r.marked {
-		stored, _ := r.readMark()
-		r.marked = stored || r.n.engine.LogDB().Set(r.publishedKey(), nil, pebble.Sync) == nil
+// followPublishing marks the replica while its restore has not published it. Taking the mark away is
+// synced, as an idle node may not write to its log again.
+func (r *replica) followPublishing(record *pb.Shard) {
+	db := r.n.engine.LogDB()
+	switch {
+	case r.published:
+	case record.Published || record.Job == 0:
+		r.published = r.wasPublished() || db.Delete(r.unpublishedKey(), pebble.Sync) == nil
+		r.marked = !r.published
+	case !r.marked:
+		r.marked = db.Set(r.unpublishedKey(), nil, pebble.NoSync) == nil
 	}
 }
 
-func (r *replica) unmarkPublished() {
-	if err := r.n.engine.LogDB().Delete(r.publishedKey(), pebble.NoSync); err != nil {
+// deleteMark is for a replica that is gone, or that a client has written to before the node heard of the publishing.
+func (r *replica) deleteMark() {
+	if err := r.n.engine.LogDB().Delete(r.unpublishedKey(), pebble.NoSync); err != nil {
 		r.n.log.Debug("cannot delete a replica's mark", "shard", r.shard, "error", err)
 	}
 }
 
 // wasPublished errs on the side of keeping the replica.
 func (r *replica) wasPublished() bool {
-	stored, err := r.readMark()
-	return stored || err != nil
-}
-
-// readMark reports whether the disk shows that the shard was published.
-func (r *replica) readMark() (stored bool, err error) {
 	if r.hasHadOrder() {
-		return true, nil
+		return true
 	}
-	_, closer, err := r.n.engine.LogDB().Get(r.publishedKey())
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	return true, closer.Close()
+	_, closer, err := r.n.engine.LogDB().Get(r.unpublishedKey())
+	return err != nil || closer.Close() != nil
 }
 
 // A tableSearch is for one rebuild of the catalog, and one value of replica.changes.
@@ -98,12 +95,13 @@ func (r *replica) unknownTables(leap uint64, unknown []*pb.KeySpan) (tables []ui
 	return nil, false
 }
 
-// tablesIn returns the tables in span, which has whole tables, that are not dropped and of which the replica
-// has a pair or shares the keys with another shard. It stops at damage, and the other copies say the rest.
+// tablesIn returns the tables in span, which has whole tables, that are not dropped and of which the replica has a fence
+// or a pair, or shares the keys with another shard. It stops at damage, and the other copies say the rest.
 func (r *replica) tablesIn(span keys.Span) (tables []uint64) {
 	r.mu.RLock()
 	state, lease := r.state.Load(), r.lease
 	r.mu.RUnlock()
+	tables = state.Tables(span)
 	for _, edge := range [][]byte{state.Span.Start, state.Span.End} {
 		if table, key := keys.Decode(edge); len(key) > 0 && span.Contains(edge) {
 			tables = append(tables, table)

@@ -6,3 +6,9 @@ func (g *Group) Quorums() (voters, outgoing []uint64) {
 	state := confState(g.answer().Roster)
 	return state.Voters, state.VotersOutgoing
 }
+
+// LogEnd returns the term and index of the last entry in this replica's log.
+func (g *Group) LogEnd() (term, index uint64) {
+	answer := g.answer()
+	return answer.LogTerm, answer.LogIndex
+}

@@ -11,9 +11,11 @@ import (
 // A run gives the tables from first up to, but not including, end one version.
 type run struct{ first, end, version uint64 }
 
+func runFor(f *pb.Fence) run { return run{f.Table, f.Table + f.More + 1, f.Version} }
+
 // fences holds each table's lowest admitted version. Runs are sorted, disjoint
 // and not empty, and two that touch differ in version, so a range of dropped
-// tables costs as much as one.
+// tables costs as much as one. A run of version zero only says that its tables exist.
 type fences []run
 
 func (f fences) at(table uint64) uint64 { return f.runOf(table).version }
@@ -55,10 +57,14 @@ func higher(a, b fences) fences {
 	edges = slices.Compact(edges)
 	var out fences
 	for i := 1; i < len(edges); i++ {
-		r := run{edges[i-1], edges[i], max(a.at(edges[i-1]), b.at(edges[i-1]))}
+		inA, inB := a.runOf(edges[i-1]), b.runOf(edges[i-1])
+		if inA == (run{}) && inB == (run{}) {
+			continue
+		}
+		r := run{edges[i-1], edges[i], max(inA.version, inB.version)}
 		if last := len(out) - 1; last >= 0 && out[last].end == r.first && out[last].version == r.version {
 			out[last].end = r.end
-		} else if r.version != 0 {
+		} else {
 			out = append(out, r)
 		}
 	}

@@ -90,7 +90,7 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 		dead = []run{{last, last + 1, pb.Tombstone}, {first, first + 1, pb.Tombstone}}
 	}
 	for _, f := range order.Fences {
-		r := run{f.Table, f.Table + f.More + 1, f.Version}
+		r := runFor(f)
 		if raised = append(raised, r); f.Version == pb.Tombstone && (change.Absorbed || !s.fences.buries(r)) {
 			dead = append(dead, r)
 		}

@@ -36,6 +36,15 @@ type State struct {
 	fences     fences
 }
 
+// First returns the state with which a shard's group begins.
+func First(span keys.Span, tables []*pb.Fence) *State {
+	var runs []run
+	for _, f := range tables {
+		runs = append(runs, runFor(f))
+	}
+	return &State{Span: span, fences: fences{}.raise(runs)}
+}
+
 // Admit returns why the shard refuses key, of a table known at version, or nil.
 func (s *State) Admit(key []byte, version uint64) error {
 	table, _ := keys.Decode(key)
@@ -58,8 +67,15 @@ func (s *State) FrozenGen() uint64 {
 	return s.Gen
 }
 
-// Fenced reports whether any table in the shard has been dropped or renamed.
-func (s *State) Fenced() bool { return len(s.fences) > 0 }
+// Tables returns the tables in span that are known to exist, with or without pairs.
+func (s *State) Tables(span keys.Span) (tables []uint64) {
+	for _, r := range s.fences.within(span) {
+		for table := r.first; table < r.end && r.version != pb.Tombstone; table++ {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
 
 // Fences returns the shard's fences, in order.
 func (s *State) Fences() (all []*pb.Fence) {

@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// ReplayWrites calls use, in order, with each write that the shard with the given id would accept if it went on from s
+// to apply commands. frozenGen is 0 for the keys of s, and otherwise the gen of the neighbour that a merge took the key from.
+func (s *State) ReplayWrites(id uint64, commands iter.Seq[[]byte], use func(w *pb.ShardWrite, frozenGen uint64) error) error {
+	parts := []*State{{Span: s.Span}}
+	for data := range commands {
+		var command pb.ShardCommand
+		if err := proto.Unmarshal(data, &command); err != nil {
+			return fmt.Errorf("read a log entry: %w", err)
+		}
+		switch c := command.Command.(type) {
+		case *pb.ShardCommand_Order:
+			// The neighbour's fences are not needed: the leader had them when it took a write to its keys.
+			var right *State
+			if absorb := c.Order.Absorb; s.Absorbs(c.Order) {
+				right = &State{Span: keys.Span{Start: s.Span.End, End: absorb.End}, Gen: absorb.FrozenGen, FrozenFor: id}
+				parts = append(parts, right)
+			}
+			if change, _ := s.Apply(id, c.Order, right); change != nil {
+				s = change.State
+			}
+		case *pb.ShardCommand_RefuseMerge:
+			s = s.Refusing(c.RefuseMerge)
+		case *pb.ShardCommand_Thaw:
+			s = s.Thawed(c.Thaw)
+		case *pb.ShardCommand_Write:
+			if s.Admit(c.Write.Key, c.Write.Version) != nil {
+				continue
+			}
+			i := slices.IndexFunc(parts, func(part *State) bool { return part.Span.Contains(c.Write.Key) })
+			if err := use(c.Write, parts[i].Gen); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
