@@ -310,7 +310,9 @@ func (c *cluster) awaitLeader(group uint64, among string) (leader string) {
 	c.t.Helper()
 	c.eventually("a leader among "+among, func() bool {
 		for _, leader = range strings.Split(among, "") {
-			if c.status(leader, group).Leading {
+			status := c.status(leader, group)
+			succeeded := func(node string) bool { s := c.status(node, group); return s.Leading && s.Term > status.Term }
+			if status.Leading && !slices.ContainsFunc(c.nodes, succeeded) {
 				return true
 			}
 		}

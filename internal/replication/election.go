@@ -96,16 +96,19 @@ func (r *replica) forgetLeader() {
 	r.observe()
 }
 
+// unwilling reports whether the replica leads only until another can: it has no data, or its host is stopping.
+func (r *replica) unwilling() bool { return r.logOnly() || r.host.stopping.Load() }
+
 // campaignDelay spaces the live voters out, so that they seldom split a vote. The
 // preferred leader goes first, and the order of the rest differs between groups.
 func (r *replica) campaignDelay() time.Duration {
-	if r.logOnly() {
+	if r.unwilling() {
 		return r.host.span(firstCampaign + logOnlyDelay)
 	}
 	if r.eager {
 		return 0
 	}
-	line := slices.DeleteFunc(slices.Clone(r.voters), func(m Member) bool { return !r.live(m.ID) })
+	line := slices.DeleteFunc(slices.Clone(r.voters), func(m Member) bool { return !r.live(m.ID) || r.stopping(m.ID) })
 	slices.SortFunc(line, byID)
 	if n := uint64(len(line)); n > 0 {
 		turn := (r.log.group * 0x9e3779b97f4a7c15 >> 32) % n

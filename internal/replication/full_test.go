@@ -15,11 +15,7 @@ import (
 const growing = "needs room"
 
 func TestAGroupGoesOnWithoutOneFullMember(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.found(1, keyRange{0, 255}, "abc")
-	c.edit(1, func(w *Want) { w.Leader = w.Members[0].ID })
-	c.awaitLeader(1, "a")
+	c := three(t, 3, realBeat) // so that on a busy machine b and c do not seem absent, which would make a needed
 	c.process("a").full.Store(true)
 	c.awaitLeader(1, "bc")
 

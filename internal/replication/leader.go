@@ -93,7 +93,7 @@ func (r *replica) stepHeartbeatAnswers() {
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &leadership{followers: map[uint64]*follower{}, yielding: r.logOnly()}
+	r.leadership = &leadership{followers: map[uint64]*follower{}, yielding: r.unwilling()}
 	r.electAlarm, r.requests.giveUp, r.eager = alarm{}, alarm{}, false
 }
 

@@ -2,10 +2,11 @@ package replication
 
 import (
 	"testing"
+	"time"
 )
 
 func TestAStoppingHostHandsOverAndTakesNothingBack(t *testing.T) {
-	c := three(t, 3)
+	c := three(t, 3, realBeat) // so that a busy machine causes no election, in which a may be the only one fit to lead
 	c.put(1, "before")
 	c.process("a").host.StepAside(t.Context())
 	if c.status("a", 1).Leading {
@@ -17,6 +18,34 @@ func TestAStoppingHostHandsOverAndTakesNothingBack(t *testing.T) {
 	c.restart("a")
 	c.awaitLeader(1, "a")
 	c.expect(2, "after")
+}
+
+func TestAStoppingHostGivesBackALeadershipThatWasOnItsWay(t *testing.T) {
+	c := three(t, 3)
+	c.process("a").host.StepAside(t.Context())
+	c.eventually("a is elected", func() bool {
+		leader := c.replica(c.awaitLeader(1, "bc"), 1).handle
+		term := leader.Status().Term
+		leader.call(func() { leader.replica.node.TransferLeader(1) })
+		c.eventually("a new term", func() bool { return leader.Status().Term > term })
+		var vote uint64
+		leader.call(func() { vote = leader.replica.log.hard.vote })
+		return vote == 1
+	})
+	c.awaitLeader(1, "bc")
+}
+
+func TestAStoppingHostIsLastInLineForAnElection(t *testing.T) {
+	c := three(t, 3, realBeat)
+	c.process("a").host.StepAside(t.Context())
+	delay := func(node string) (d time.Duration) {
+		g := c.replica(node, 1).handle
+		g.call(func() { d = g.replica.campaignDelay() })
+		return d
+	}
+	if a, b, c := delay("a"), delay("b"), delay("c"); a <= max(b, c) {
+		t.Errorf("a, which is the preferred leader, waits %v, and the others %v and %v", a, b, c)
+	}
 }
 
 // With beats this long, silence alone would take ten seconds to show.
