@@ -60,6 +60,9 @@ type confirmations struct {
 	// inherited is that of the latest leadership that had one, and early the waiting reads that it leaves alone.
 	inherited *inheritance
 	early     *read
+	// tail is the latest that a follower has shown, and leaderless the waiting reads that it leaves alone.
+	tail       *logTail
+	leaderless *read
 
 	rounds []*confirmation // at most maxReadBatches
 	last   uint64          // the number of the newest
@@ -74,6 +77,10 @@ type confirmation struct {
 	agreed, firm        []uint64 // replicas
 	pause               float64  // before it asks again, in beats
 	stopTimer           func() bool
+
+	// tail is set for leaderless reads. The term is then that of its end, and refused is whether any member has said no.
+	tail    *logTail
+	refused bool
 }
 
 // advanceReads ends the rounds that are decided, and starts one for the reads that are waiting.
@@ -83,6 +90,7 @@ func (g *Group) advanceReads() {
 	begun := [...]*confirmation{
 		g.beginConfirmationLocked(&g.confirming.early, g.status.Leading || g.mayReadEarlyLocked()),
 		g.beginConfirmationLocked(&g.read, g.status.Leading),
+		g.beginLeaderlessLocked(),
 	}
 	g.mu.Unlock()
 	for _, c := range begun {
@@ -102,8 +110,14 @@ func (g *Group) beginConfirmationLocked(queue **read, ready bool) *confirmation 
 	if *queue == nil || !ready || len(q.rounds) == maxReadBatches {
 		return nil
 	}
+	return g.openRoundLocked(queue, &confirmation{term: g.status.Term, index: q.commit})
+}
+
+// openRoundLocked makes c the round of the batch that waits in a queue.
+func (g *Group) openRoundLocked(queue **read, c *confirmation) *confirmation {
+	q := &g.confirming
 	q.last++
-	c := &confirmation{batch: *queue, number: q.last, term: g.status.Term, index: q.commit, pause: gatePatience}
+	c.batch, c.number, c.pause = *queue, q.last, gatePatience
 	g.repeatLocked(c)
 	*queue, q.rounds = nil, append(q.rounds, c)
 	return c
@@ -127,6 +141,9 @@ func (g *Group) repeatLocked(c *confirmation) {
 		if open {
 			g.askVoters(c, true)
 		}
+		if open && c.tail != nil {
+			g.advanceReads() // its time may be up
+		}
 	})
 }
 
@@ -144,16 +161,20 @@ func (g *Group) askVoters(c *confirmation, late bool) {
 		late = late || !peers[i].live.Load()
 	}
 	for i, s := range voters {
-		peers[i].send(&wire.Envelope{
+		question := &wire.Envelope{
 			Kind: wire.Envelope_CONFIRM, Group: g.group, From: g.Replica(), To: s.Id, Term: c.term, Run: g.replica.run, Match: c.number, WantsFirm: late,
-		})
+		}
+		if c.tail != nil {
+			question.Term, question.Answer = 0, &wire.Answer{LogTerm: c.tail.end.term, LogIndex: c.tail.end.index}
+		}
+		peers[i].send(question)
 	}
 }
 
 // settleLocked answers a round's reads if it can, and reports whether it did.
 func (g *Group) settleLocked(c *confirmation) bool {
 	switch {
-	case g.status.Leader.ID != g.Replica() || g.status.Term != c.term:
+	case g.lapsedLocked(c):
 		g.refuseLocked(c.batch)
 	case g.confirming.applied >= c.index && c.confirmed(g.summary.roster):
 		g.confirming.shortHanded = slices.ContainsFunc(g.summary.roster.GetSeats(), func(s *wire.Seat) bool {
@@ -183,15 +204,18 @@ func (g *Group) answerConfirm(l letter) {
 		})
 	}
 	g.mu.Lock()
-	agrees := g.summary.knowsItsVotes && g.summary.term <= l.Term
+	term, agrees := l.Term, g.summary.knowsItsVotes && g.summary.term <= l.Term
+	if end := positionOf(l.Answer); l.Answer != nil {
+		term, agrees = end.term, g.summary.showsItsLog && !end.before(g.summary.end)
+	}
 	g.mu.Unlock()
 	if !agrees {
 		reply(0, false)
 		return
 	}
 	unchecked := g.host.stamps.next() != nil
-	if reply(l.Term, unchecked); unchecked && l.WantsFirm {
-		g.host.stamps.check(func() { reply(l.Term, false) })
+	if reply(term, unchecked); unchecked && l.WantsFirm {
+		g.host.stamps.check(func() { reply(term, false) })
 	}
 }
 
@@ -200,6 +224,8 @@ func (g *Group) countConfirmed(l letter) {
 	for _, c := range g.confirming.rounds {
 		switch {
 		case c.number != l.Match || l.Run != g.replica.run:
+		case l.Term != c.term && c.tail != nil:
+			c.refused = true
 		case l.Term != c.term && c.pause == gatePatience: // the others may do
 		case l.Term != c.term:
 			// A heartbeat tells a member that it has been promoted, or this replica that it has been deposed.

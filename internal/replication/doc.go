@@ -24,6 +24,7 @@
 // means that it may be, now or later. After Read returns, the machine holds
 // every write acknowledged before Read was called. Read waits for no disk (confirm.go),
 // even a stalled one (stall.go), and ReadRange seldom waits for a new leader's first commit (inherited.go).
+// While stalled disks prevent an election, followers serve ReadRange too (leaderless.go).
 //
 // # Machines
 //

@@ -43,6 +43,8 @@ type logSummary struct {
 	roster *wire.Roster
 	// knowsItsVotes is whether term covers every vote that an earlier run may have cast.
 	knowsItsVotes bool
+	// showsItsLog is whether end covers every entry that a leader may count on it to have.
+	showsItsLog bool
 }
 
 func newGroup(h *Host, l *raftLog) *Group {

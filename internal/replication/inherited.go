@@ -15,10 +15,17 @@ import (
 // inheritance describes the entries of earlier terms that the leader of a term had not applied when it began.
 type inheritance struct {
 	term uint64
-	keys [][]byte // all that they change
+	keys keySet // all that they change
 }
 
-// ReadRange is Read for the keys from start up to end, of a KeyedMachine. It seldom waits for a new leader's first commit.
+type keySet [][]byte
+
+func (keys keySet) anyIn(start, end []byte) bool {
+	return slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Compare(start, key) <= 0 && bytes.Compare(key, end) < 0 })
+}
+
+// ReadRange is Read for the keys from start up to end, of a KeyedMachine. It seldom waits for a new leader's first commit,
+// and a follower serves it while stalled disks prevent an election (leaderless.go).
 func (g *Group) ReadRange(ctx context.Context, start, end []byte) error {
 	batch, err := g.joinReadOf(start, end)
 	if err != nil {
@@ -30,13 +37,15 @@ func (g *Group) ReadRange(ctx context.Context, start, end []byte) error {
 // joinReadOf is joinRead for a range of keys.
 func (g *Group) joinReadOf(start, end []byte) (*read, error) {
 	if err := g.checkLeader(); err != nil {
+		if g.cannotElect() {
+			return g.joinLeaderlessRead(start, end)
+		}
 		return nil, err
 	}
-	inRange := func(key []byte) bool { return bytes.Compare(start, key) <= 0 && bytes.Compare(key, end) < 0 }
 	g.mu.Lock()
 	q := &g.confirming
 	queue := &g.read
-	if g.mayReadEarlyLocked() && !slices.ContainsFunc(q.inherited.keys, inRange) {
+	if g.mayReadEarlyLocked() && !q.inherited.keys.anyIn(start, end) {
 		queue = &q.early
 	}
 	batch := joinBatch(queue)
@@ -58,19 +67,9 @@ func (r *replica) reviewInheritance() {
 		return
 	}
 	r.leadership.heir = true
-	inherited := &inheritance{term: r.term}
-	for i := r.log.applied + 1; i <= r.log.last().index && r.log.at(i).term < r.term; i++ {
-		entry := r.log.entry(i)
-		if isConfig(entry) {
-			return // it may be committed, and then others would have to confirm the read
-		}
-		if len(entry.Data) > 0 {
-			key, single := machine.KeyOf(entry.Data)
-			if !single {
-				return
-			}
-			inherited.keys = append(inherited.keys, bytes.Clone(key))
-		}
+	keys, single := r.unappliedKeys(machine, r.term)
+	if !single {
+		return
 	}
 	r.g.mu.Lock()
 	defer r.g.mu.Unlock()
@@ -78,5 +77,23 @@ func (r *replica) reviewInheritance() {
 	if q.early != nil {
 		r.g.refuseLocked(q.early) // they were admitted under an earlier inheritance
 	}
-	q.inherited, q.early = inherited, nil
+	q.inherited, q.early = &inheritance{r.term, keys}, nil
+}
+
+// unappliedKeys returns the keys that the unapplied entries from before a term change, if they change nothing else.
+func (r *replica) unappliedKeys(machine KeyedMachine, before uint64) (keys keySet, single bool) {
+	for i := r.log.applied + 1; i <= r.log.last().index && r.log.at(i).term < before; i++ {
+		entry := r.log.entry(i)
+		if isConfig(entry) {
+			return nil, false // it may be committed, and then others would have to confirm the read
+		}
+		if len(entry.Data) > 0 {
+			key, single := machine.KeyOf(entry.Data)
+			if !single {
+				return nil, false
+			}
+			keys = append(keys, bytes.Clone(key))
+		}
+	}
+	return keys, true
 }

@@ -14,7 +14,7 @@ import (
 var plantedSeeds = flag.String("planted-seeds", "", "run TestPlantedBugs, with this many seeds for each bug")
 
 // simulations matches the random simulation and the scripted ones.
-const simulations = "^TestSimulation$|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust"
+const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust"
 
 // A plantedBug replaces one piece of a source file.
 type plantedBug struct{ name, file, right, wrong string }
@@ -29,6 +29,8 @@ var plantedBugs = []plantedBug{
 	{"the highest term not adopted", "olddisk.go", "max(hard.term, r.verdict.term), r.id", "hard.term, r.id"},
 	{"reads not confirmed", "confirm.go", " && c.confirmed(g.summary.roster):", ":"},
 	{"a member confirms reads for any leader", "confirm.go", "g.summary.knowsItsVotes && g.summary.term <= l.Term", "true"},
+	{"a member confirms leaderless reads from any log", "confirm.go", " && !end.before(g.summary.end)", ""},
+	{"leaderless reads ignore unapplied entries", "leaderless.go", " || q.tail.keys.anyIn(start, end)", ""},
 
 	{"a member accepts an earlier run", "link.go", "p.host.runs.meet(p.node, frame.Lineage)", ""},
 	{"a witness accepts an earlier run", "witness.go", "if !h.runs.meet(request.Disk, request.Lineage) {", "if false {"},

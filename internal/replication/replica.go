@@ -90,6 +90,8 @@ type replica struct {
 	matchedByAll uint64
 	// unsynced is the last entry that a leader has sent and is still syncing, or zero.
 	unsynced position
+	// tail is what showTail last showed to readers.
+	tail *logTail
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
 	// staging is the snapshot that is being received, if any, and arrived is that snapshot
@@ -230,6 +232,7 @@ func (r *replica) review() {
 		r.lead()
 	default:
 		r.follow()
+		r.reviewTail()
 	}
 }
 

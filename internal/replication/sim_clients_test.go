@@ -20,6 +20,9 @@ type simClients struct {
 	open    []*simOperation
 	step    int64 // orders calls and returns, of which several may share an instant
 	stopped bool
+	// anywhere sends reads to followers too, as if no leader could be elected.
+	anywhere        bool
+	leaderlessReads int // that succeeded
 	// served holds when the last write of each key that succeeded began.
 	served [simKeys]time.Duration
 }
@@ -31,6 +34,8 @@ type simOperation struct {
 	began    time.Duration
 	proposal *proposal
 	read     *read
+
+	leaderless bool
 }
 
 // issue starts operations at random until the clients are stopped.
@@ -47,7 +52,7 @@ func (c *simClients) start(key byte, write bool) {
 	for _, n := range w.machines() {
 		if n.process != nil {
 			for _, m := range n.process.machines {
-				if m.serves(key) && m.handle.checkLeader() == nil {
+				if m.serves(key) && (c.anywhere && !write || m.handle.checkLeader() == nil) {
 					leaders = append(leaders, m)
 				}
 			}
@@ -68,6 +73,10 @@ func (c *simClients) start(key byte, write bool) {
 		if write {
 			op.value = string(bigEndian.AppendUint32(nil, uint32(op.call)))
 			op.proposal, err = op.m.handle.submit(append([]byte{simPut, key}, op.value...))
+		} else if c.anywhere && op.m.handle.checkLeader() != nil {
+			op.leaderless = true
+			op.read, err = op.m.handle.joinLeaderlessRead([]byte{key}, []byte{key + 1})
+			op.m.handle.post(op.m.handle.replica.showTail) // for later reads
 		} else if op.call%2 == 0 {
 			op.read, err = op.m.handle.joinRead()
 		} else {
@@ -101,6 +110,9 @@ func (c *simClients) collect(p *simProcess) {
 			if op.read.err == nil && m.serves(op.key) {
 				if op.value = string(m.values.of(keyRange{op.key, op.key + 1})); op.value == "\x00\x00\x00\x00" {
 					op.value = ""
+				}
+				if op.leaderless {
+					c.leaderlessReads++
 				}
 				c.record(op, c.step+1)
 			}

@@ -17,6 +17,7 @@ import (
 //     the next may stall too, as when two disks have no free byte. Nor can it store a later term, so it stays in its own.
 //   - While the others are live enough to elect a leader, its Status shows none, which sends clients to them.
 //   - Otherwise it serves reads, as does a leader whose followers are stalled.
+//   - If the leader is lost and none can be elected, followers serve reads (leaderless.go).
 //
 // None of this affects safety, since each read is confirmed.
 

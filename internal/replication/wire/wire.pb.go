@@ -40,8 +40,9 @@ const (
 	// The sending host's stamps are witnessed up to `stamp`.
 	Envelope_CERTIFIED Envelope_Kind = 31
 	// Asks whether the receiver knows of no term after `term`. `run` and `match` name the question.
+	// With `answer` in place of `term`, it asks whether the receiver's log ends no later than that position.
 	Envelope_CONFIRM Envelope_Kind = 40
-	// Repeats a CONFIRM's `run` and `match`, and its `term` only if the answer is yes.
+	// Repeats a CONFIRM's `run` and `match`, and its term, or that position's, only if the answer is yes.
 	Envelope_CONFIRMED Envelope_Kind = 41
 )
 

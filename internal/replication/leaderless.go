@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
+)
+
+// An election needs writes on most disks. While those are stalled, as when they have no free byte, a group that
+// loses its leader gets no other. A member then serves reads by itself, from what an election would have shown:
+//
+//  1. It notes where its log ends, and which keys its unapplied entries change. The read must be of other keys.
+//  2. A quorum answers that their logs end no later. A member publishes an entry's position before it acknowledges
+//     the entry, so by Raft's rule for votes the noted log holds all that was committed when the read began.
+//
+// Nobody promises anything, so nothing is written. The answers must be as firm as in confirm.go, whose rounds ask for them.
+
+// A logTail describes the entries that a follower had not applied, at some moment. It is never changed.
+type logTail struct {
+	applied uint64
+	end     position
+	keys    keySet // all that they change
+	// opaque is set if they may change more than those keys.
+	opaque bool
+}
+
+// reviewTail shows a follower's tail if it may soon be stuck in a write with no leader, and so unable to.
+func (r *replica) reviewTail() {
+	if r.leader == raft.None || r.full(r.id) {
+		r.showTail()
+	}
+}
+
+// showTail tells the replica's readers of its tail.
+func (r *replica) showTail() {
+	machine, keyed := r.machine.(KeyedMachine)
+	if !keyed || !r.showsItsLog() || r.log.empty() || r.logOnly() {
+		return
+	}
+	if r.tail != nil && r.tail.applied == r.log.applied && r.tail.end == r.log.last() {
+		return
+	}
+	keys, single := r.unappliedKeys(machine, r.log.last().term+1)
+	r.tail = &logTail{applied: r.log.applied, end: r.log.last(), keys: keys, opaque: !single}
+	r.g.mu.Lock()
+	defer r.g.mu.Unlock()
+	q := &r.g.confirming
+	if q.leaderless != nil {
+		r.g.refuseLocked(q.leaderless) // they were admitted under an earlier tail
+	}
+	q.tail, q.leaderless = r.tail, nil
+}
+
+// showsItsLog reports whether the end in the replica's summary covers every entry that a leader may count on it to have.
+func (r *replica) showsItsLog() bool { return r.standing == trusted && isVoter(r.seat(r.id)) }
+
+// cannotElect reports whether the group has no leader in touch, and only stalled disks keep it from electing one.
+func (g *Group) cannotElect() bool {
+	g.mu.Lock()
+	leader, roster := g.status.Leader, g.summary.roster
+	g.mu.Unlock()
+	connected := func(node string) bool {
+		p := g.host.findPeer(node)
+		return p != nil && p.connected.Load()
+	}
+	live := func(s *wire.Seat) bool {
+		p := g.host.findPeer(s.Node)
+		return p != nil && p.live.Load()
+	}
+	return !connected(leader.Node) && !hasQuorum(roster, raft.None, live) &&
+		hasQuorum(roster, raft.None, func(s *wire.Seat) bool { return connected(s.Node) })
+}
+
+// joinLeaderlessRead is joinReadOf for a replica that does not lead. It is safe at any time.
+func (g *Group) joinLeaderlessRead(start, end []byte) (*read, error) {
+	g.mu.Lock()
+	q := &g.confirming
+	if q.tail == nil || q.tail.opaque || q.tail.keys.anyIn(start, end) {
+		g.mu.Unlock()
+		return nil, &NotLeaderError{}
+	}
+	batch := joinBatch(&q.leaderless)
+	g.mu.Unlock()
+	g.advanceReads()
+	return batch, nil
+}
+
+// beginLeaderlessLocked starts a round for the leaderless reads that are waiting.
+func (g *Group) beginLeaderlessLocked() *confirmation {
+	q := &g.confirming
+	if q.leaderless == nil || len(q.rounds) == maxReadBatches {
+		return nil
+	}
+	return g.openRoundLocked(&q.leaderless, &confirmation{tail: q.tail, term: q.tail.end.term, index: q.tail.applied})
+}
+
+// lapsedLocked reports whether a round can no longer succeed. No change of leader ends a leaderless one, so it has a time limit.
+func (g *Group) lapsedLocked(c *confirmation) bool {
+	if c.tail == nil {
+		return g.status.Leader.ID != g.Replica() || g.status.Term != c.term
+	}
+	return c.refused || c.pause == confirmRepeat || c.tail != g.confirming.tail || !g.summary.showsItsLog
+}
