@@ -21,9 +21,8 @@ The same mistake was in the counts: a move counted as done once it was ordered, 
 
 **Tests.** `simulation/bounds_test.go`, whose check now runs at every success in every simulation, and `TestDisksTooSmallForBalanceAreRefused` in `plan`.
 
-**A test that was wrong.** `TestOneFullDiskDoesNotHoldUpAJob` demanded success with one of five disks full, where 57 replicas on four nodes must pass the bound of 14, and it
-did not check the bounds. It now uses a shape that can meet them, and checks that it does. `TestOnlyAnEmergencyEndsUnbalancedBesideAFullDisk` covers one that cannot.
-With few shards a node, rounding lets a single full disk pause a job, even among eight nodes.
+**A bug that this caused.** With few shards a node, [one full disk then paused a job](bug-one-full-disk-pauses-restore.md).
+`TestOnlyAnEmergencyEndsUnbalancedBesideAFullDisk` covers a shape that cannot meet the bounds.
 
 **Cost.** Such jobs end later, up to an hour with a zone away; their tables serve meanwhile. A node that is away for more than 3 s just then may lose
 some replicas that it would have kept. One new field in a job's outcome.

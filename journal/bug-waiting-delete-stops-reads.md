@@ -11,6 +11,6 @@
   A drop did the same harm in 4 runs of 4: its entry fitted in the log's last page, and applying it then waited for room. A leader now proposes an order only if its disk has room, or takes a test write.
 - **A fix that failed.** The leader stepped down only if the others were live. Two disks are seldom noticed at the same moment, and an idle one shows nothing until it has to vote, so the election began and stuck.
 - **Rejected.** Refusing deletes when no byte is free: `df` shows none while root can still write, and the drop that would help would be refused. A preallocated log only puts the wait off.
-- **Cost.** Reads can pause for about 4 s, between the first stall and the second. Two disks with no free byte still cannot elect a leader if the present one crashes.
+- **Cost.** Reads can pause for about 4 s, between the first stall and the second. If the leader crashes too, [followers serve the reads](bug-no-reads-without-an-election.md).
   A drop holds up its own shard's reads if the last room is taken just after the leader has checked for it.
 - **Tests.** `TestReadsGoOnWhileADeleteWaitsForRoom`, `TestReadsGoOnWhileADropWaitsForRoom`, `TestALeaderThatCannotBeReplacedServesReadsThroughAStall` and `TestAWriteThatWaitsForRoomHoldsUpNoRead`.

@@ -41,6 +41,7 @@ type entry struct {
 	*pb.Shard
 	stored   int64
 	small    bool
+	surplus  bool // it is to be merged though it is not small; see resize
 	healthy  bool
 	splitDue bool
 	merging  bool    // it is small, and is to follow a neighbour onto that one's nodes
@@ -258,10 +259,14 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	}
 	even := c.within(replicas) && c.within(leading) && c.within(leads)
 	// Zones come first. Merges and splits change the counts, so they come next.
+	resizing := c.settling && !even && !c.repairing && c.resize()
 	pairs, merging := c.pairSmall()
 	spreading := c.spreadZones()
 	if c.join(pairs, b.resting); merging {
 		return "merging small shards"
+	}
+	if resizing {
+		return "splitting or merging shards, so that their count divides evenly enough"
 	}
 	if c.splitsDue && slices.ContainsFunc(settling, c.splitting) {
 		return "splitting large shards"

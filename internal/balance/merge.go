@@ -22,7 +22,7 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 			c.Add(&pb.Command{Kind: &pb.Command_SetEnd{SetEnd: &pb.SetEnd{At: catalog.At(e.Shard), End: end}}}, e.Shard)
 			pending = true
 		}
-		if !e.small || e.KeepSmall || !c.viable(e) {
+		if !e.small && !e.surplus || e.KeepSmall || !c.viable(e) {
 			continue
 		}
 		var partner *entry
@@ -133,6 +133,9 @@ func (c *census) join(pairs []pair, resting map[uint64]time.Time) {
 		}
 		if catalog.SharedNodes(left.Shard, right.Shard) == catalog.Copies {
 			merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard)}
+			if p.small.surplus {
+				merge.SplitSize = 2 * (left.stored + right.stored) // or it might be split again at once
+			}
 			c.Add(&pb.Command{Kind: &pb.Command_BeginMerge{BeginMerge: merge}}, left.Shard, right.Shard)
 		} else if mover, from, to := c.approach(p.small, p.partner); mover != nil && to.Filling < maxFilling {
 			c.Move(mover.Shard, from, to)

@@ -11,7 +11,7 @@ func splitDue(v *health.View, s *pb.Shard) bool {
 	_, report := v.Leader(s)
 	stored, _ := v.Sizes(s)
 	sizes := report.GetSizes()
-	return s.Split != nil || !s.KeepSmall && (report.GetMeasuring() || stored > s.SplitSize && (sizes == nil || sizes.Middle != nil))
+	return s.Split != nil || s.Halve && !sizes.GetIndivisible() || !s.KeepSmall && (report.GetMeasuring() || stored > s.SplitSize && (sizes == nil || sizes.Middle != nil))
 }
 
 // splitting reports whether a job must wait for splits. It need not once its shards hold far more than it

@@ -28,6 +28,10 @@ func (c *Catalog) beginSplit(cmd *pb.BeginSplit) error {
 	if err != nil {
 		return err
 	}
+	if s.Halve = len(cmd.Key) == 0; s.Halve {
+		c.putShard(s)
+		return nil
+	}
 	if len(cmd.Key) < keys.PrefixLen || !s.Span().Contains(cmd.Key) || bytes.Equal(cmd.Key, s.Start) {
 		return fmt.Errorf("split key outside shard %d: %w", s.Id, ErrStale)
 	}
@@ -95,7 +99,7 @@ func (c *Catalog) beginMerge(cmd *pb.BeginMerge) error {
 	if !c.Adjacent(left, right) || SharedNodes(left, right) != Copies {
 		return fmt.Errorf("merging shards %d and %d: %w", left.Id, right.Id, ErrStale)
 	}
-	right.Freeze = &pb.Freeze{Left: left.Id}
+	right.Freeze, right.SplitSize = &pb.Freeze{Left: left.Id}, max(right.SplitSize, cmd.SplitSize)
 	c.order(right)
 	c.putShard(right)
 	return nil
@@ -172,7 +176,7 @@ func (c *Catalog) finishMerge(left *pb.Shard, cmd *pb.Settle) {
 		left.SplitSize = max(left.SplitSize, right.SplitSize)
 		c.deleteShard(right.Id)
 	}
-	left.End, left.Absorb = left.Absorb.End, nil
+	left.End, left.Absorb, left.Halve = left.Absorb.End, nil, false
 	left.StoredBytes, left.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
 	c.putShard(left)
 }

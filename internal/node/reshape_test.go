@@ -344,3 +344,20 @@ func TestPowerCutsDuringSplitsAndMerges(t *testing.T) {
 		c.agree(1, 10)
 	}
 }
+
+func TestALeaderThatIsToldToHalveLooksForAMiddleOnceMore(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.serve(2, 2, 1)
+	noise := make([]byte, 1<<20)
+	must(rand.NewChaCha8([32]byte{}).Read(noise))
+	c.fill("t1", 4, string(noise))
+	c.fill("t2", 1, string(noise))
+	c.await("the leader has measured both", func() bool {
+		return c.reports["a"][1].GetSizes().GetLogical() > 4<<20 && c.reports["a"][2].GetSizes().GetLogical() > 1<<20
+	})
+	c.change(func() { c.shards[1].Halve, c.shards[2].Halve = true, true })
+	c.await("one has a middle, and the other none", func() bool {
+		return c.reports["a"][1].GetSizes().GetMiddle() != nil && c.reports["a"][2].GetSizes().GetIndivisible()
+	})
+}

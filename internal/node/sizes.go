@@ -89,7 +89,7 @@ func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, void bool, retr
 		if !record.Reshaping() || r.state.Load().Gen >= record.Gen {
 			n.measure(r, record, n.scales.urgent)
 		}
-	case s.restarted, s.known == nil && oversize(record, record.StoredBytes):
+	case s.restarted, s.known == nil && record.WantsSplit(record.StoredBytes), record.Halve && !s.known.SoughtMiddle():
 		n.measure(r, record, n.scales.routine)
 	case s.written > 0:
 		delay := measureDelay
@@ -155,8 +155,9 @@ func (r *replica) measure(record *pb.Shard) error {
 	}
 	known := &pb.Sizes{Stored: size.Stored, Logical: size.Logical}
 	switch {
-	case oversize(record, size.Stored):
+	case record.WantsSplit(size.Stored):
 		known.Middle, err = r.fairMiddle()
+		known.Indivisible = known.Middle == nil
 	case size.Stored < leastHalf && size.Logical >= leastHalf:
 		known.Stored, err = r.confirmSmall(size.Stored)
 	}
@@ -218,8 +219,4 @@ func (r *replica) fairMiddle() ([]byte, error) {
 			return size.Middle, nil
 		}
 	}
-}
-
-func oversize(record *pb.Shard, stored int64) bool {
-	return record.SplitSize > 0 && stored > record.SplitSize
 }

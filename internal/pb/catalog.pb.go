@@ -3814,11 +3814,12 @@ func (x *Settle) GetLogicalBytes() int64 {
 }
 
 type BeginSplit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	LogicalBytes  int64                  `protobuf:"varint,4,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// With no key, the command only sets the shard's `halve`, and its leader then finds one.
+	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	StoredBytes   int64  `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	LogicalBytes  int64  `protobuf:"varint,4,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3882,9 +3883,11 @@ func (x *BeginSplit) GetLogicalBytes() int64 {
 }
 
 type BeginMerge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Left          *ShardAt               `protobuf:"bytes,1,opt,name=left,proto3" json:"left,omitempty"`
-	Right         *ShardAt               `protobuf:"bytes,2,opt,name=right,proto3" json:"right,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Left  *ShardAt               `protobuf:"bytes,1,opt,name=left,proto3" json:"left,omitempty"`
+	Right *ShardAt               `protobuf:"bytes,2,opt,name=right,proto3" json:"right,omitempty"`
+	// The least split_size of the merged shard.
+	SplitSize     int64 `protobuf:"varint,3,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3931,6 +3934,13 @@ func (x *BeginMerge) GetRight() *ShardAt {
 		return x.Right
 	}
 	return nil
+}
+
+func (x *BeginMerge) GetSplitSize() int64 {
+	if x != nil {
+		return x.SplitSize
+	}
+	return 0
 }
 
 type ChangeTable struct {
@@ -4328,11 +4338,13 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rlogical_bytes\x18\x04 \x01(\x03R\flogicalBytes\"p\n" +
+	"\rlogical_bytes\x18\x04 \x01(\x03R\flogicalBytes\"\x8f\x01\n" +
 	"\n" +
 	"BeginMerge\x12/\n" +
 	"\x04left\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x04left\x121\n" +
-	"\x05right\x18\x02 \x01(\v2\x1b.longshore.internal.ShardAtR\x05right\"_\n" +
+	"\x05right\x18\x02 \x01(\v2\x1b.longshore.internal.ShardAtR\x05right\x12\x1d\n" +
+	"\n" +
+	"split_size\x18\x03 \x01(\x03R\tsplitSize\"_\n" +
 	"\vChangeTable\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .longshore.v1.ChangeTableRequestR\arequest\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodesB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"

@@ -841,7 +841,7 @@ type ReplicaReport struct {
 	FrozenGen uint64 `protobuf:"varint,13,opt,name=frozen_gen,json=frozenGen,proto3" json:"frozen_gen,omitempty"`
 	// From the leader, once they differ from the record: the sizes (exact under
 	// a few MiB), and a cluster key that halves the shard if it is over its
-	// split_size and neither half would be small.
+	// split_size, or is to be halved, and neither half would be small.
 	Sizes *Sizes `protobuf:"bytes,14,opt,name=sizes,proto3" json:"sizes,omitempty"`
 	// The nodes that a recovering replica has not heard from.
 	WaitingFor []string `protobuf:"bytes,15,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -1182,10 +1182,12 @@ func (x *ReplicaReport) GetUnpublished() bool {
 }
 
 type Sizes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stored        int64                  `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
-	Logical       int64                  `protobuf:"varint,2,opt,name=logical,proto3" json:"logical,omitempty"`
-	Middle        []byte                 `protobuf:"bytes,3,opt,name=middle,proto3" json:"middle,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stored  int64                  `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	Logical int64                  `protobuf:"varint,2,opt,name=logical,proto3" json:"logical,omitempty"`
+	Middle  []byte                 `protobuf:"bytes,3,opt,name=middle,proto3" json:"middle,omitempty"`
+	// A middle was looked for, and every key would leave a part that is small.
+	Indivisible   bool `protobuf:"varint,4,opt,name=indivisible,proto3" json:"indivisible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1241,13 @@ func (x *Sizes) GetMiddle() []byte {
 		return x.Middle
 	}
 	return nil
+}
+
+func (x *Sizes) GetIndivisible() bool {
+	if x != nil {
+		return x.Indivisible
+	}
+	return false
 }
 
 type Damage struct {
@@ -2721,11 +2730,12 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\aJOINING\x10\x03\x12\v\n" +
 	"\aRUNNING\x10\x04\x12\n" +
 	"\n" +
-	"\x06BROKEN\x10\x05\"Q\n" +
+	"\x06BROKEN\x10\x05\"s\n" +
 	"\x05Sizes\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x03R\x06stored\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x16\n" +
-	"\x06middle\x18\x03 \x01(\fR\x06middle\"6\n" +
+	"\x06middle\x18\x03 \x01(\fR\x06middle\x12 \n" +
+	"\vindivisible\x18\x04 \x01(\bR\vindivisible\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x81\x03\n" +

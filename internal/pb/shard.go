@@ -64,3 +64,11 @@ func (f *Fence) Refuses(table, version uint64) bool {
 
 // Span returns the keys that the copy holds.
 func (c *Copy) Span() keys.Span { return keys.Span{Start: c.Start, End: c.End} }
+
+// WantsSplit reports whether the shard should be split if it holds so many stored bytes.
+func (s *Shard) WantsSplit(stored int64) bool {
+	return s.Halve || s.SplitSize > 0 && stored > s.SplitSize
+}
+
+// SoughtMiddle reports whether the measurement looked for a key to split at.
+func (s *Sizes) SoughtMiddle() bool { return s.GetMiddle() != nil || s.GetIndivisible() }

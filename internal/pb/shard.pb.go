@@ -115,6 +115,8 @@ type Shard struct {
 	KeepSmall bool `protobuf:"varint,19,opt,name=keep_small,json=keepSmall,proto3" json:"keep_small,omitempty"`
 	// Stored bytes above which the leader should find a key to split at.
 	SplitSize int64 `protobuf:"varint,20,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
+	// The shard is to be split once, whatever its size, so that the counts can be evened out.
+	Halve bool `protobuf:"varint,40,opt,name=halve,proto3" json:"halve,omitempty"`
 	// The shard has lost its majority for good, so drops do not wait for it.
 	Lost bool `protobuf:"varint,21,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Set from `recover --shard` until the shard has settled.
@@ -294,6 +296,13 @@ func (x *Shard) GetSplitSize() int64 {
 		return x.SplitSize
 	}
 	return 0
+}
+
+func (x *Shard) GetHalve() bool {
+	if x != nil {
+		return x.Halve
+	}
+	return false
 }
 
 func (x *Shard) GetLost() bool {
@@ -1196,7 +1205,7 @@ var File_internal_pb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xa3\a\n" +
+	"\x17internal/pb/shard.proto\x12\x12longshore.internal\"\xb9\a\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1220,7 +1229,8 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\n" +
 	"keep_small\x18\x13 \x01(\bR\tkeepSmall\x12\x1d\n" +
 	"\n" +
-	"split_size\x18\x14 \x01(\x03R\tsplitSize\x12\x12\n" +
+	"split_size\x18\x14 \x01(\x03R\tsplitSize\x12\x14\n" +
+	"\x05halve\x18( \x01(\bR\x05halve\x12\x12\n" +
 	"\x04lost\x18\x15 \x01(\bR\x04lost\x128\n" +
 	"\bsurvivor\x18\x1e \x01(\v2\x1c.longshore.internal.SurvivorR\bsurvivor\x12A\n" +
 	"\vunconfirmed\x18\x1f \x01(\v2\x1f.longshore.internal.UnconfirmedR\vunconfirmed\"-\n" +

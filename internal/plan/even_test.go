@@ -23,3 +23,21 @@ func TestDisksTooSmallForBalanceAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// Four nodes of five can hold 16 or 20 shards within the bound, but no count between. Three of four can hold none.
+func TestRoundingIsMadeUpForBySplitsOrMerges(t *testing.T) {
+	large := Capacity{Replicas: 100, Leads: true}
+	nodes := []Capacity{{}, large, large, large, large}
+	for _, c := range []struct {
+		nodes, shards, divisible, want int
+		ok                             bool
+	}{{5, 20, 20, 0, true}, {5, 18, 2, 2, true}, {5, 18, 1, -2, true}, {5, 7, 0, 0, false}, {4, 19, 19, 0, false}} {
+		if got, ok := ShardsToAdd(nodes[:c.nodes], Copies*c.shards, c.shards, c.divisible); got != c.want || ok != c.ok {
+			t.Errorf("%+v: %d, %v", c, got, ok)
+		}
+	}
+	free := Node{Free: Unlimited}
+	if err := CheckEven(slices.Repeat([]Shard{{Stored: 100}}, 19), []Node{{}, free, free, free, free}); err != nil {
+		t.Error(err)
+	}
+}

@@ -117,8 +117,7 @@ func newCluster(nodes []Node, shards []Shard) *cluster {
 			c.room[i] = int(float64(max(n.Free, 0)) / float64(max(stored, 1)) * float64(len(shards)))
 		}
 	}
-	most := func(n int) int { return max(ceilDiv(n, len(nodes)), 5*n/(4*len(nodes))) }
-	c.limit, c.leadLimit = most(replicas), most(leaders)
+	c.limit, c.leadLimit = most(replicas, len(nodes)), most(leaders, len(nodes))
 	return c
 }
 

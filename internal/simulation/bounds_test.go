@@ -133,3 +133,28 @@ func TestEveryJobEndsWithinTheBoundsOnRandomShapes(t *testing.T) {
 		})
 	}
 }
+
+// Four of five nodes can hold and lead all within the bounds only if the count of shards is a multiple of four.
+func TestAJobSplitsOrMergesShardsIfOnlyRoundingBreaksTheBounds(t *testing.T) {
+	for name, hinder := range map[string]func(*node){
+		"a full disk":            func(n *node) { n.disk = disk{size: 1 << 30, foreign: 1 << 30} },
+		"an expired certificate": func(n *node) { n.expired = true },
+	} {
+		for size, want := range map[int64]int{4 << 20: 20, 3 << 19: 16} {
+			for count := 17; count < 20; count++ {
+				t.Run(fmt.Sprintf("%s and %d shards of %d", name, count, size), func(t *testing.T) {
+					t.Parallel()
+					w := newWorld(t, 1, 5, 1)
+					w.fileSize = size
+					job := w.submit("a", slices.Repeat([]int64{size}, count))
+					planned := w.catalog.ShardCount()
+					hinder(w.nodes[w.names[0]])
+					w.finish(job)
+					if w.rest(); planned != count || w.catalog.ShardCount() != want {
+						t.Errorf("%d shards became %d, want %d", planned, w.catalog.ShardCount(), want)
+					}
+				})
+			}
+		}
+	}
+}

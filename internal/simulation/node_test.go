@@ -226,5 +226,14 @@ func (w *world) sizes(s *pb.Shard) *pb.Sizes {
 			sizes.Stored, sizes.Logical = max(0, sizes.Stored-t.StoredBytes), max(0, sizes.Logical-int64(t.Bytes))
 		}
 	}
+	if s.Split != nil {
+		sizes.Stored, sizes.Logical = sizes.Stored/2, sizes.Logical/2
+	}
+	if s.Halve {
+		middle := append(slices.Clip(s.Start), 0)
+		if sizes.Indivisible = !s.Span().Contains(middle); !sizes.Indivisible {
+			sizes.Middle = middle
+		}
+	}
 	return sizes
 }
