@@ -21,3 +21,5 @@ to a minute apart. Small tables come back in new shards, without their `--first`
 nodes' right to read data files; if it is refused one that they are not, `job resume` loads the table. The catalog has new fields. Sound restores send nothing more.
 
 **Tests.** `TestManyArchivedFilesHoldUpNoOtherTable` in `e2e`, and `TestDeferredTablesComeBackWhole` in `simulation`.
+
+**Since.** The random sample [missed a few thawed tables](bug-thawed-table-waits.md), and one table's files [were asked for in turn](bug-deferred-table-probed-slowly.md).

@@ -20,14 +20,14 @@ import (
 // So when nodes report such refusals, the leader finds the tables that they concern and defers them. It keeps
 // asking the store, and has each loaded again once all its files are served.
 
-// parallelLooks is how many tables' files are asked for at once.
-const parallelLooks = 32
-
 // refusalWatch is one leader's watch over a job's refused files. One goroutine uses it.
 type refusalWatch struct {
 	*leader
-	run    *restoreRun
-	served map[uint64]int64 // by deferred table, how many of its first files have been served
+	run *restoreRun
+	// prober is of manifest, which the run may replace by reading it again.
+	prober   *manifest.Prober
+	manifest *manifest.Manifest
+	served   map[uint64]int64 // by deferred table, how many of its first files have been served
 }
 
 // watchRefusals defers and readmits a job's tables until ctx ends. It rests longer after a long turn.
@@ -56,6 +56,10 @@ func (w *refusalWatch) turn(ctx context.Context) error {
 		unlock()
 		return nil
 	}
+	if w.manifest != m {
+		w.manifest, w.prober = m, m.NewProber()
+	}
+	urgent := restore.Urgent(job)
 	url, shards, deferred := job.Request.Url, restore.RefusedShards(w.view, job), w.deferredLooks()
 	var suspects [][]*look
 	for _, s := range shards {
@@ -68,12 +72,12 @@ func (w *refusalWatch) turn(ctx context.Context) error {
 	return w.withStore(ctx, url, func(store objstore.PatientStore) error {
 		var err error
 		// If the store refuses everything, no table gains by the others' leaving, and the plan is better kept.
-		if len(shards) > 0 && m.ServesSome(ctx, store) {
-			err = ask(ctx, store, m, slices.Concat(suspects...))
+		if len(shards) > 0 && w.prober.ServesSome(ctx, store, urgent) {
+			err = w.ask(ctx, store, slices.Concat(suspects...))
 			err = errors.Join(err, w.deferTables(shards, suspects))
 		}
 		if len(deferred) > 0 {
-			err = errors.Join(err, ask(ctx, store, m, deferred))
+			err = errors.Join(err, w.ask(ctx, store, deferred))
 			err = errors.Join(err, w.readmit(deferred))
 		}
 		return err
@@ -106,12 +110,12 @@ func (w *refusalWatch) deferredLooks() (looks []*look) {
 }
 
 // ask answers the looks as far as it can. It stops at an error that is no refusal.
-func ask(ctx context.Context, store objstore.PatientStore, m *manifest.Manifest, looks []*look) error {
+func (w *refusalWatch) ask(ctx context.Context, store objstore.PatientStore, looks []*look) error {
 	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(parallelLooks)
+	asking.SetLimit(manifest.ParallelProbes)
 	for _, k := range looks {
 		asking.Go(func() error {
-			served, err := m.Served(ctx, store, k.first, k.left)
+			served, err := w.prober.Served(ctx, store, k.first, k.left)
 			if k.first, k.left = k.first+served, k.left-served; objstore.Refused(err) {
 				k.refusal, err = err, nil
 			}

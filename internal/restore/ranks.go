@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -22,6 +23,19 @@ func Ranks(job *pb.JobRecord) []*api.Rank {
 		ranks = append(ranks, &api.Rank{Patterns: []string{pattern}, FromStart: true})
 	}
 	return ranks
+}
+
+// Urgent returns a test of whether the operator has given a table any priority, by its name in the backup.
+func Urgent(job *pb.JobRecord) func(name string) bool {
+	var patterns []string
+	for _, rank := range Ranks(job) {
+		patterns = append(patterns, rank.Patterns...)
+	}
+	globs, err := backup.CompileGlobs(patterns) // they compiled when they were given
+	prefix := job.Request.Prefix
+	return func(name string) bool {
+		return len(patterns) > 0 && err == nil && (globs.Match(name) || globs.Match(prefix+name))
+	}
 }
 
 // First returns the command that puts the tables that match ahead of all the job's others. A
