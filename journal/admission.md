@@ -29,7 +29,7 @@ the reply, so the connection's end and the garbage collector also return it.
 
 A value's size is not known before it is read. Setting 16 MiB aside for each read would allow eight at a time, too few for a slow disk.
 So a read sets aside a prediction, and one whose reply does not fit drops it, waits and reads again. A burst of large reads of a table whose
-recent values were small is therefore bounded only by the count of calls, for as long as the first of them takes.
+recent values were small was therefore bounded only by the count of calls, until [fetches were limited too](bug-bursts-of-large-values.md).
 
 ## Figures
 

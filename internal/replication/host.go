@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/longshore-db/longshore/internal/limits"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 	"github.com/longshore-db/longshore/internal/rpc"
@@ -65,6 +66,8 @@ type Config struct {
 	// Beat is the unit of every delay: hosts signal each other every 2 beats, and are
 	// usually dead after 5 silent ones. Zero means 500 ms.
 	Beat time.Duration
+
+	memory int64 // that the process may use, which Open fills in. Zero means plenty
 }
 
 // A Host runs the replicas of one process. It is safe for concurrent use.
@@ -106,6 +109,7 @@ type Host struct {
 
 // Open reads the stored replicas and registers with the server.
 func Open(config Config) (*Host, error) {
+	config.memory = limits.Memory()
 	env := new(system)
 	h, err := newHost(config, env, pebbleDisk{config.DB, config.OnFailedRead})
 	if err != nil {
@@ -129,7 +133,9 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 	}
 	h := &Host{
 		config: config, env: env, disk: d, keptLog: keptLog,
-		cache: budget{limit: cacheBytes}, proposals: budget{limit: proposalBytes}, inbound: budget{limit: inboundBytes},
+		cache:     budget{limit: config.scaled(cacheBytes)},
+		proposals: budget{limit: config.scaled(proposalBytes)},
+		inbound:   budget{limit: config.scaled(inboundBytes)},
 		readers:   make(chan struct{}, logReaders),
 		sendSlots: make(chan struct{}, snapshotSlots), receiveSlots: make(chan struct{}, snapshotSlots),
 		checkpoints: checkpoints{wake: parallel.NewSignal(), hurry: parallel.NewSignal()},

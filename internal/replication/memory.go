@@ -3,8 +3,11 @@ package replication
 import "sync/atomic"
 
 // Every queue between replicas, peers and the log is limited in bytes for the whole host, so
-// memory does not grow with the number of groups or with the length of a stall.
+// memory does not grow with the number of groups or with the length of a stall. The limits
+// are those of a host with ampleMemory or more: see Config.scaled.
 const (
+	ampleMemory = 8 << 30
+
 	cacheBytes    = 64 << 20  // log entries kept in memory
 	proposalBytes = 256 << 20 // proposals that wait for their outcome
 	inboundBytes  = 128 << 20 // received messages, until their entries are stored
@@ -21,6 +24,14 @@ const (
 	// itemOverhead is charged to a budget for each item, beside its data.
 	itemOverhead = 128
 )
+
+// scaled returns a limit in proportion to the host's memory. It always has room for the largest command and others beside it.
+func (c *Config) scaled(limit int64) int64 {
+	if c.memory == 0 || c.memory >= ampleMemory {
+		return limit
+	}
+	return max(limit/(ampleMemory>>20)*(c.memory>>20), 2*MaxCommand)
+}
 
 // A budget is a number of bytes shared by all of a host's replicas.
 type budget struct {
@@ -62,7 +73,7 @@ func (p *readPermit) release() {
 
 // queueLimitLocked returns how many bytes the peer's queue may hold and still take entries.
 func (p *peer) queueLimitLocked() int {
-	if p.host.outbound.Load() >= outboundBytes {
+	if p.host.outbound.Load() >= p.host.config.scaled(outboundBytes) {
 		return crowdedQueue
 	}
 	return bulkQueue

@@ -71,3 +71,21 @@ func TestPeersShareOneLimitOnQueuedBytes(t *testing.T) {
 		t.Errorf("the queues hold %d bytes", queued)
 	}
 }
+
+// A write whose client has given up is counted by nothing else.
+func TestASmallHostKeepsFewLargeProposalsWaiting(t *testing.T) {
+	_, a, _, _ := asleepThree(t)
+	small, err := newHost(Config{memory: 512 << 20}, a.host.env, a.host.disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, b := range map[string]*budget{"proposals": &small.proposals, "inbound": &small.inbound, "cache": &small.cache} {
+		taken := 0
+		for b.take(16<<20 + itemOverhead) {
+			taken++
+		}
+		if taken != 2 {
+			t.Errorf("%s has room for %d of the largest values", name, taken)
+		}
+	}
+}

@@ -152,8 +152,8 @@ func (c *call) tryReplicas(ctx context.Context) error {
 			continue
 		}
 		var sent bool
-		err := rpc.WithRoomForReply(ctx, func() (err error) {
-			sent, err = c.try(ctx, address)
+		err := rpc.WithRoomToForward(ctx, func(options ...grpc.CallOption) (err error) {
+			sent, err = c.try(ctx, address, options)
 			return err
 		})
 		reason := api.ReasonOf(err)
@@ -187,14 +187,14 @@ func (c *call) tryReplicas(ctx context.Context) error {
 }
 
 // try sends the request to one node. If sent is false, no byte of it left.
-func (c *call) try(ctx context.Context, address string) (sent bool, _ error) {
+func (c *call) try(ctx context.Context, address string, options []grpc.CallOption) (sent bool, _ error) {
 	tryCtx, cancel := c.router.pool.Watch(ctx, address)
 	defer cancel()
 	// gRPC fills in the peer only if it opened a stream to it. Its address may still be nil, since
 	// that comes from the application's dialer.
 	var reached peer.Peer
 	var trailer metadata.MD
-	options := []grpc.CallOption{grpc.Peer(&reached), grpc.Trailer(&trailer)}
+	options = append(options, grpc.Peer(&reached), grpc.Trailer(&trailer))
 	if !c.write {
 		var overrun context.CancelCauseFunc
 		tryCtx, overrun = context.WithCancelCause(tryCtx)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -123,22 +124,44 @@ type replyRoom struct {
 	take   func() bool
 }
 
-// WithRoomForReply runs read, which brings a reply's bytes into memory, once the budget has room for
-// them. A handler calls it after its other waits, and from one goroutine. If read fails, the room is
-// given back. Where ctx is not that of a read which a Server serves, it only runs read.
-func WithRoomForReply(ctx context.Context, read func() error) error {
+// WithRoomForReply runs fetch, which brings a reply's bytes into memory from the disk, once the budget has room
+// for them. A handler calls it after its other waits, and from one goroutine, and returns at once if it succeeds.
+// If fetch fails, the room is given back. Where ctx is not that of a read which a Server serves, it only runs fetch.
+func WithRoomForReply(ctx context.Context, fetch func() error) error {
 	room, ok := ctx.Value(replyRoomKey{}).(*replyRoom)
 	if !ok {
-		return read()
+		return fetch()
 	}
-	if !room.take() {
-		return ErrBusy
+	err := ErrBusy
+	if room.take() && room.ticket.toFetch(ctx) {
+		err = fetch()
 	}
-	err := read()
 	if err != nil {
 		room.ticket.toSend(0)
 	}
 	return err
+}
+
+// WithRoomToForward is WithRoomForReply for a reply that comes from another node. forward must pass the options to
+// its call, which then refuses a reply that is far past its room. It is run again, with room for any reply.
+func WithRoomToForward(ctx context.Context, forward func(...grpc.CallOption) error) error {
+	room, ok := ctx.Value(replyRoomKey{}).(*replyRoom)
+	if !ok {
+		return forward()
+	}
+	for room.take() {
+		// A window's worth arrives whether it is wanted or not.
+		most := min(room.ticket.working.n+allowance+streamWindow, MaxMessage)
+		err := forward(grpc.MaxCallRecvMsgSize(int(most)))
+		if err != nil {
+			room.ticket.toSend(0)
+		}
+		if status.Code(err) != codes.ResourceExhausted || most == MaxMessage {
+			return err
+		}
+		room.least = MaxMessage
+	}
+	return ErrBusy
 }
 
 // A heldReply keeps its call's ticket until it has left for the caller, or the connection has

@@ -19,6 +19,11 @@ const (
 	// allowance is what every call may hold without drawing on the bytes that large calls compete for.
 	allowance = 32 << 10
 
+	// A value's size is known only once it is in memory, so as many are fetched at once as would fill
+	// fetchBudgets budgets if all were of the largest size. Reads that are expected to be large may fill one less.
+	fetchBudgets = 3
+	largestValue = 16 << 20
+
 	// admitWait is how long a call waits for room. It is below the time that a client gives a read.
 	admitWait = 2 * time.Second
 	// standingQueue is the wait after which a queue is no longer a passing burst. Until then, what
@@ -31,12 +36,14 @@ const (
 // A call that is being received or sent stays for as long as the caller likes, so it holds nothing that the node
 // needs for work: neither working bytes nor one of the calls. One connection gets only half of the moving bytes,
 // and has at most half as many calls in any state, which bounds the allowances of those that are moving.
-// To rule out deadlock, a call that holds working bytes never waits for more of either kind.
+// To rule out deadlock, a call that holds working bytes never waits for more of either kind, and one that fetches waits for nothing.
 type budget struct {
 	limit   int64
 	calls   *semaphore.Weighted // one for each call that is worked on, which covers its allowance
 	moving  *semaphore.Weighted // twice the limit
 	working *semaphore.Weighted // the limit
+	// fetches has one for each read that is bringing values into memory. One with a large reply also has one of largeFetches.
+	fetches, largeFetches *semaphore.Weighted
 
 	mu      sync.Mutex
 	waiting list.List // of time.Time: when each waiting call began to wait
@@ -48,6 +55,8 @@ func newBudget(memory int64) *budget {
 	return &budget{
 		limit: limit, calls: semaphore.NewWeighted(limit / allowance),
 		moving: semaphore.NewWeighted(2 * limit), working: semaphore.NewWeighted(limit),
+		fetches:      semaphore.NewWeighted(fetchBudgets * limit / largestValue),
+		largeFetches: semaphore.NewWeighted((fetchBudgets - 1) * limit / largestValue),
 	}
 }
 
@@ -62,17 +71,19 @@ func (b *budget) newShare() share {
 type ticket struct {
 	budget                *budget
 	call, moving, working hold
+	fetch, largeFetch     hold
 	ownCall, ownMoving    hold // of its connection's share
 }
 
 func (b *budget) newTicket(own share) *ticket {
 	return &ticket{
 		budget: b, call: hold{of: b.calls}, moving: hold{of: b.moving}, working: hold{of: b.working},
+		fetch: hold{of: b.fetches}, largeFetch: hold{of: b.largeFetches},
 		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving},
 	}
 }
 
-// toReceive takes room for a request to arrive. Like toCall, toWork and toRead, it reports whether there was room soon.
+// toReceive takes room for a request to arrive. Like the steps that follow, it reports whether there was room soon.
 func (t *ticket) toReceive(ctx context.Context, size int64) bool {
 	return t.await(ctx, size, beyondAllowance(size), &t.ownMoving, &t.moving) && t.await(ctx, size, 1, &t.ownCall)
 }
@@ -90,16 +101,23 @@ func (t *ticket) toRead(ctx context.Context, size int64) bool {
 	return t.await(ctx, 0, beyondAllowance(size), &t.ownMoving, &t.moving, &t.working)
 }
 
+// toFetch follows toRead, and takes room for the reply to be larger than expected.
+func (t *ticket) toFetch(ctx context.Context) bool {
+	return t.await(ctx, 0, min(t.working.n, 1), &t.largeFetch) && t.await(ctx, 0, 1, &t.fetch)
+}
+
 // toSend keeps only the bytes to send a reply. It does not wait.
 func (t *ticket) toSend(size int64) bool {
-	return resize(0, &t.working) && resize(beyondAllowance(size), &t.ownMoving, &t.moving)
+	return resize(0, &t.working, &t.fetch, &t.largeFetch) && resize(beyondAllowance(size), &t.ownMoving, &t.moving)
 }
 
 // endWork gives back all but what an unsent reply needs.
 func (t *ticket) endWork() { resize(0, &t.call, &t.working) }
 
 // release gives everything back.
-func (t *ticket) release() { resize(0, &t.call, &t.ownCall, &t.ownMoving, &t.moving, &t.working) }
+func (t *ticket) release() {
+	resize(0, &t.call, &t.ownCall, &t.ownMoving, &t.moving, &t.working, &t.fetch, &t.largeFetch)
+}
 
 // await sets each of the holds to n, or to zero if there is no room soon. unread is how much of the
 // call's request may arrive while it waits.
