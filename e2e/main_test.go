@@ -34,6 +34,9 @@ func runTests(m *testing.M) error {
 	if description := os.Getenv(crampedVariable); description != "" {
 		return runCrampedNode(description)
 	}
+	if state := os.Getenv(proxiesVariable); state != "" {
+		return runProxies(state)
+	}
 	dir, err := os.MkdirTemp("", "longshore-e2e-")
 	if err != nil {
 		return err

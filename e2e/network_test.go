@@ -33,10 +33,11 @@ func (o *operator) upWired(nodes int) wiring {
 	if runtime.GOOS != "linux" {
 		o.Skip("needs all of 127.0.0.0/8 on loopback")
 	}
-	network, err := links.New(filepath.Join(o.work, "network"), nodes+4) // with the coordinators, and a host to spare for a store
+	state := filepath.Join(o.work, "network")
+	network, err := links.New(state, nodes+4) // with the coordinators, and a host to spare for a store
 	o.must(err)
 	o.Cleanup(func() { o.must(network.Close()) })
-	o.must(network.Serve(network.Hosts()...))
+	o.startProxies(state)
 	w := wiring{Network: network, hosts: map[string]links.Host{}}
 	w.cluster, err = local.Open(o.dir, local.Options{
 		Nodes: nodes, Zones: 3, Binary: binary,

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,4 +57,18 @@ func TestABrokenPathToTheStoreStaysNamedThroughRestarts(t *testing.T) {
 	named()
 	w.lose(links.NoPackets, "node-2", "store")
 	o.awaitStatus([]string{"problems"}, "to the store")
+}
+
+// The backup has one piece, so at least five nodes copy nothing.
+func TestABackupNamesBrokenPathsThatItsCopiesDoNotShow(t *testing.T) {
+	o := newOperator(t)
+	w := o.upWired(6)
+	url := o.wireStore(w)
+	o.run("table", "create", "t")
+	o.run("put", "t", "k", "v")
+	replicas := o.shards()[0].Replicas
+	idle := slices.DeleteFunc(nodeNames(6), func(node string) bool { return slices.Contains(replicas, node) })[0]
+	w.lose(links.AllPackets, idle, "store")
+	o.run("backup", "--to", url("b"))
+	o.awaitStatus([]string{idle + " to the store"})
 }

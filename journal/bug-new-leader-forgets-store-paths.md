@@ -9,6 +9,13 @@
 - **Rejected.** Having the node judge by its own failed requests: a change of leader cancels every node's copies, so all would be suspects. Keeping the suspects in the catalog: it stores nothing that the leader only observes.
 - **Left.** If the leader and the node both restart before they have met again, the path counts as one that no job has used. So does one whose leader stops within half a second of suspecting it.
 - **Cost.** One new field each way between processes, empty in a healthy cluster.
+- **Why the leader changed.** Every connection of that test went through proxies in the test's own process. A watchdog there saw stalls of up to 2.5 s in an ordinary run on a busy machine, some of them the garbage collector's.
+  Linux also shares the CPU among sessions, and each of a cluster's processes has its own while all of `go test` has one. With busy loops beside it, the proxies' goroutines waited up to 5 s and the leader changed again.
+  The proxies now run in a process and session of their own. The logs of the first failure are gone, so this is the cause of a like failure, not provably of that one. The fault tests of `lab chaos` still serve their proxies themselves.
+- **A wrong guess.** That writes to the proxies' counters, in a mapped file, waited for the disk. In half an hour the longest took 5 ms.
+- **A second cause.** Under that load the test also failed with no change of leader, twice in two runs. A backup suspected only a node whose copies had stalled, and with a slow store the node lost them to others before that.
+  Now every node tries the store when a backup has taken its cut, as at the start of a restore. That costs one request for each node.
 - **Beside it.** A report whose store error or broken path had a cause that was not UTF-8 could not be encoded, which ends the node's session. Those two texts are now cleaned like the others.
 - **Tests.** `TestABrokenPathToTheStoreStaysNamedThroughRestarts` in `e2e` kills the leader and then the node. `TestABrokenPathToTheStoreIsNamedUntilItIsMended` is unchanged and guards again.
+  `TestABackupNamesBrokenPathsThatItsCopiesDoNotShow` is for the second cause.
   `TestABrokenStorePathIsForgottenOnlyOnceItHasPassed` in `coordinator`, and `TestErrorsThatAreNotUTF8AreReported` in `node/session`.

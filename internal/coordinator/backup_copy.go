@@ -53,6 +53,7 @@ type copyNews struct {
 // beginWork starts the work on a cut.
 func (r *backupRun) beginWork(held []*cut.Held) {
 	r.endWork()
+	r.tryStorePaths(r.job.Backup.Request.Url)
 	r.work = &copying{
 		held: held, entries: newEntrySpool(r.FS, r.spools(), len(held)), board: cut.NewBoard(held), tally: cut.NewTally(held),
 		calls: map[*cut.Copy]*copyCall{}, troubles: map[string]string{}, moved: time.Now(),

@@ -85,14 +85,25 @@ func (l *leader) checkAccess(ctx context.Context, r *api.RestoreRequest, digest 
 		end()
 		return err
 	}
-	// A node that has failed, or has still not answered a moment later, may be cut off from the store.
+	l.suspectLaggards(p, end)
+	return nil
+}
+
+// suspectLaggards ends a survey in a moment. A node that has then failed, or not answered, may be cut off from the store.
+func (l *leader) suspectLaggards(p *survey, end func()) {
 	time.AfterFunc(minorityTimeout, func() {
 		end()
 		for _, node := range slices.AppendSeq(slices.Collect(maps.Keys(p.waiting)), maps.Keys(p.errors)) {
-			l.storePaths.suspect(node, r.Url, digest)
+			l.storePaths.suspect(node, p.order.Url, p.order.Digest)
 		}
 	})
-	return nil
+}
+
+// tryStorePaths has every node try the store of a backup that is being written, and does not wait. The copies
+// alone would not show a broken path, since a node may lose them to faster ones before it counts as stalled.
+func (l *leader) tryStorePaths(url string) {
+	p := newSurvey(&pb.Probe{Url: url, PatienceMs: baseStoreTestTimeout.Milliseconds()}, func(string) bool { return true })
+	l.suspectLaggards(p, l.beginSurvey(p))
 }
 
 // probeNodes fails, naming the nodes, unless every chosen one that is live at the end has carried
