@@ -26,6 +26,7 @@ type route struct {
 	start, end []byte                  // end is excluded; empty is the table's edge
 	addresses  []string                // never empty
 	leader     atomic.Pointer[string]
+	trimmed    bool // its shard has been divided since, and the range is the part that no look-up has covered
 	fetched    time.Time
 	refreshing atomic.Bool // see refreshLater
 }
@@ -33,6 +34,13 @@ type route struct {
 func (r *route) endsAfter(key []byte) bool { return len(r.end) == 0 || bytes.Compare(r.end, key) > 0 }
 
 func (r *route) holds(key []byte) bool { return bytes.Compare(r.start, key) <= 0 && r.endsAfter(key) }
+
+// part returns a route to the same nodes for some of r's keys.
+func (r *route) part(start, end []byte) *route {
+	part := &route{table: r.table, signed: r.signed, start: start, end: end, addresses: r.addresses, trimmed: true, fetched: r.fetched}
+	part.leader.Store(r.leader.Load())
+	return part
+}
 
 func (r *route) ledBy(address string) {
 	if *r.leader.Load() != address {
@@ -79,7 +87,7 @@ func (c *cache) find(name string, key []byte) *route {
 	return nil
 }
 
-// store replaces the routes that a look-up's overlap, and returns its first.
+// store takes in a look-up's routes, and returns its first.
 func (c *cache) store(name string, found *api.LocateResponse) *route {
 	var fresh []*route
 	for _, r := range found.Routes {
@@ -96,20 +104,17 @@ func (c *cache) store(name string, found *api.LocateResponse) *route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.remove(name)
-	if t == nil || t.id != found.TableId || t.size+sizeOf(fresh) > c.limit {
+	if t != nil && t.id == found.TableId {
+		t.replace(fresh)
+	}
+	if t == nil || t.id != found.TableId || t.size > c.limit {
 		t = &table{name: name, id: found.TableId, signed: new(atomic.Pointer[string]), size: tableCost + len(name)}
+		t.replace(fresh)
 	}
 	t.signed.Store(new(string(found.SignedTable)))
 	for _, r := range fresh {
 		r.signed = t.signed
 	}
-	from := t.from(fresh[0].start)
-	to := from
-	for to < len(t.routes) && fresh[len(fresh)-1].endsAfter(t.routes[to].start) {
-		to++
-	}
-	t.size += sizeOf(fresh) - sizeOf(t.routes[from:to])
-	t.routes = slices.Replace(t.routes, from, to, fresh...)
 
 	for c.size+t.size > c.limit && c.recent.Len() > 0 {
 		c.remove(c.recent.Back().Value.(*table).name)
@@ -117,6 +122,29 @@ func (c *cache) store(name string, found *api.LocateResponse) *route {
 	c.tables[name] = c.recent.PushFront(t)
 	c.size += t.size
 	return fresh[0]
+}
+
+// replace puts adjoining routes in place of those that they overlap. Every key that had a route still has one,
+// since the catalog may be down when it is next used.
+func (t *table) replace(fresh []*route) {
+	first, last := fresh[0], fresh[len(fresh)-1]
+	from := t.from(first.start)
+	to := from
+	for to < len(t.routes) && last.endsAfter(t.routes[to].start) {
+		to++
+	}
+	var before, after []*route
+	if from < to {
+		if old := t.routes[from]; bytes.Compare(old.start, first.start) < 0 {
+			before = append(before, old.part(old.start, first.start))
+		}
+		if old := t.routes[to-1]; len(last.end) > 0 && old.endsAfter(last.end) {
+			after = append(after, old.part(last.end, old.end))
+		}
+	}
+	added := slices.Concat(before, fresh, after)
+	t.size += sizeOf(added) - sizeOf(t.routes[from:to])
+	t.routes = slices.Replace(t.routes, from, to, added...)
 }
 
 func sizeOf(routes []*route) int {

@@ -153,7 +153,8 @@ func (r *Router) Boundaries(ctx context.Context, table string) (*Boundaries, err
 			return found, nil
 		}
 		found.Keys = append(found.Keys, c.route.end)
-		c = call{router: r, table: table, key: c.route.end}
+		next := r.routes.find(table, c.route.end)
+		c = call{router: r, table: table, key: c.route.end, stale: next != nil && next.trimmed}
 	}
 }
 

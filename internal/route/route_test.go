@@ -262,3 +262,30 @@ func TestAFailureNamesTheLeadersTroubleAndNotItsFollowers(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestLookingUpPartOfASplitShardKeepsTheRoutesOfTheRest(t *testing.T) {
+	r := newRig(t)
+	get := func(key string) {
+		t.Helper()
+		if _, err := r.router.Get(t.Context(), &api.GetRequest{Table: "t", Key: []byte(key)}); api.ReasonOf(err) != api.Reason_REASON_NO_SUCH_KEY {
+			t.Fatalf("%s: %v", key, err)
+		}
+	}
+	r.With(func(s *routetest.State) { s.Tables["t"].Edges = []string{"g", "p"} })
+	c := call{router: r.router, table: "t", key: []byte("m")}
+	if err := c.locate(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	r.Servers[routetest.Catalog].Close()
+	get("a")
+	get("m")
+	get("z")
+}
+
+func TestBoundariesAreNotTakenFromATrimmedRoute(t *testing.T) {
+	r := newRig(t)
+	r.With(func(s *routetest.State) { s.Tables["t"].Edges = []string{"g", "p"} })
+	if found, err := r.router.Boundaries(t.Context(), "t"); err != nil || fmt.Sprintf("%s", found.Keys) != "[g p]" {
+		t.Errorf("got %v, %v", found, err)
+	}
+}
