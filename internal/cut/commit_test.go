@@ -116,3 +116,28 @@ func (c *cluster) folder(dir string) backup.Store {
 	c.must(err)
 	return objstore.Patient(store)
 }
+
+func TestResumingABackupThatWaitsForItsDeletedFolderMakesItAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, someBytes)
+	dir := c.UploadDir("emptied")
+	c.run("backup", "--to", dir, "--id", "emptied", "--detach", "--rate-limit", "1kB/s")
+	c.until("emptied", func(job *api.Job) bool { return job.Phase == "copy" })
+	c.run("job", "pause", "emptied")
+	c.must(os.Rename(dir, c.UploadDir("deleted")))
+	c.run("job", "limit", "emptied", "0")
+	c.run("job", "resume", "emptied")
+	c.until("emptied", func(job *api.Job) bool { return job.Ended() || strings.Contains(job.Reason, "mount its share") })
+	if _, err := os.Stat(dir); err == nil {
+		t.Fatal("merely ending the operator's pause made the folder")
+	}
+	c.run("job", "resume", "emptied")
+	if _, err := os.Stat(dir); err != nil {
+		t.Fatal(err)
+	}
+	if job := c.until("emptied", (*api.Job).Ended); job.State == api.JobFailed {
+		c.run("job", "resume", "emptied") // it had stored files in the folder that was deleted
+	}
+	c.run("job", "wait", "emptied")
+	c.wantPairs(c.read("emptied"), c.pairs())
+}
