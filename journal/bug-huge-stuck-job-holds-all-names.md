@@ -13,6 +13,9 @@ the hashes of 4.2 million tables would have made the checkpoint unreadable.
 
 **What no fix can reach.** A job that the first release opened, and that is upgraded before it has written its tables, still holds every name while its manifest cannot
 be read. Only that manifest has its names, so any name that was given away might be one of them.
+The test of this open bug, `TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames`, asks for a name that such a job's record cannot tell from one of its own.
+Granting it and failing the job's table on a clash would let a reader of that name get `no such key` while the job is restoring it, which breaks P2.
+Freeing only the names outside the job's prefix is safe, but needs a new catalog command so that old logs replay as they did, and does nothing for a job with no prefix. It has not been built.
 
 **Tests.** `TestAStuckJobOfMillionsOfTablesHoldsOnlyItsOwnNames` and `TestAJobDoesNotOpenWithAnothersStagedClaims` in `coordinator`. The first used to open a job with
 no hashes at all and ask for a free name, which no safe catalog can grant. It now opens one as the leader does.
