@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -100,4 +101,37 @@ func TestTheLastCopyOfAnUnknownTableIsRecoveredUnlessItSeemsDropped(t *testing.T
 			}
 		})
 	}
+}
+
+// The other two coordinators were only thought lost. They return while the rebuilt one is down, and their witnesses prove their disks.
+func TestTheCatalogFromBeforeARebuildGivesNoOrders(t *testing.T) {
+	o := newOperator(t)
+	want := contents{"t": {"k": "v"}}
+	s := o.importData("b", want)
+	o.up(6)
+	for _, p := range o.processes().Processes() {
+		o.eventually(func() error { return o.witnessed(o.processes(), p) })
+	}
+	o.run("table", "create", "known") // a commit, which the witnesses vouch for
+	want["known"] = map[string]string{}
+	o.run("down", "--dir", o.dir)
+	o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, "coordinator-1"))
+	start := func(coordinators ...string) {
+		for _, name := range append(coordinators, nodeNames(6)...) {
+			o.must(o.processes().Start(name))
+		}
+	}
+	start("coordinator-1")
+	o.run("nodes", "--wait", "6")
+	o.restore(s.url)
+	o.must(o.write(o.client(), want["t"], "t", "later", "after the rebuild"))
+	o.kill()
+	start("coordinator-2", "coordinator-3")
+	o.eventually(func() error {
+		listing := o.start("tables", "--timeout", "1s")
+		return unless(listing.status() != 0 && strings.Contains(listing.stderr.String(), "from before"), "the old catalog says %q", listing.stderr.String())
+	})
+	o.up(6)
+	o.awaitWhole()
+	o.checkData(want)
 }

@@ -21,6 +21,9 @@ const (
 // Rebuilt reports whether the catalog was ever rebuilt from one survivor.
 func (c *Catalog) Rebuilt() bool { return c.header.Leap > 0 }
 
+// Predates reports whether a node that has seen a revision shows that this catalog was rebuilt without hearing of it.
+func (c *Catalog) Predates(seen uint64) bool { return !c.Rebuilt() && seen >= leapSize }
+
 // Leap returns a number above every id and gen from before the last rebuild, and below every later one.
 func (c *Catalog) Leap() uint64 { return c.header.Leap }
 

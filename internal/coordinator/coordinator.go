@@ -141,10 +141,14 @@ const stallCheck = time.Second
 
 // leading returns the present leader, without proof that it still leads.
 func (c *coordinator) leading() (*leader, error) {
-	if l := c.leader.Load(); l != nil {
+	switch l := c.leader.Load(); {
+	case l == nil:
+		return nil, c.notLeader()
+	case l.replaced.Load():
+		return nil, errReplaced
+	default:
 		return l, nil
 	}
-	return nil, c.notLeader()
 }
 
 // confirmed returns the leader, once its catalog has every change made before the call.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,9 @@ type leader struct {
 	// naming is held while a backup takes a cut or a restore checks its names, since a table change
 	// would void either. Changes share it. It also keeps two backups' pauses from running together.
 	naming sync.RWMutex
+
+	// replaced says that a node has followed a rebuild which this catalog has missed.
+	replaced atomic.Bool
 
 	network    network
 	storePaths storePaths

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -12,6 +13,9 @@ var RebuildRisks = []string{
 	"A table that such a change renamed has its old name again. One that it dropped stays dropped, or shows as unavailable until it is dropped again.",
 	"A restore that was running, or that such a change cancelled, loads its unreported tables again.",
 }
+
+var errReplaced = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: these coordinators hold the catalog from before `longshore recover --catalog`; "+
+	"start the one that it was run on, or if that is lost, stop every process and run it on another")
 
 // surveyIfRebuilt finishes a rebuild, before any node is given orders. Whoever leads first does
 // it, which need not be the survivor, and the catalog ignores repeats.
@@ -28,10 +32,18 @@ func (l *leader) surveyIfRebuilt() error {
 
 // leapPastNode fails if a node has followed another rebuild that leapt further than this one, and so
 // would ignore its orders. The catalog then leaps again, and the next spell starts from that.
+// A catalog that was never rebuilt has been replaced, and answers nobody until the rebuilt one takes over.
 func (l *leader) leapPastNode(h *pb.Hello) error {
 	unlock := l.rlock()
 	behind, rebuild := l.view.Rebuilt() && h.SeenGen > l.view.Revision(), l.view.LastRebuild()
+	replaced := l.view.Predates(h.SeenGen)
 	unlock()
+	if replaced {
+		if !l.replaced.Swap(true) {
+			l.Log.Error("a node has followed a rebuilt catalog, so this one serves no more", "node", h.Name)
+		}
+		return errReplaced
+	}
 	if !behind {
 		return nil
 	}

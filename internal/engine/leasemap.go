@@ -58,9 +58,28 @@ func (m *leaseMap) remove(l *Lease) {
 	m.sorted = slices.Delete(m.sorted, from, to)
 }
 
+// takeLitter leaves only the litter that lies outside span. It needs mu.
+func (m *leaseMap) takeLitter(span keys.Span) {
+	var rest []keys.Span
+	for _, litter := range m.litter {
+		if litter.Overlaps(span) {
+			rest = append(rest, keys.Span{Start: litter.Start, End: span.Start}, keys.Span{Start: span.End, End: litter.End})
+		} else {
+			rest = append(rest, litter)
+		}
+	}
+	m.litter = slices.DeleteFunc(rest, isEmpty)
+}
+
 // Claim takes span, or fails with ErrOverlap. Before Sweep the lease holds whatever the disk has
 // in the span; after Sweep it starts empty.
-func (e *Engine) Claim(span keys.Span) (*Lease, error) {
+func (e *Engine) Claim(span keys.Span) (*Lease, error) { return e.claim(span, false) }
+
+// ClaimDropped is Claim for the keys of dropped tables. Data that cannot be removed from them
+// now does not make it fail: the lease holds that, and the caller must drop it.
+func (e *Engine) ClaimDropped(span keys.Span) (*Lease, error) { return e.claim(span, true) }
+
+func (e *Engine) claim(span keys.Span, takeLitter bool) (*Lease, error) {
 	if isEmpty(span) {
 		return nil, fmt.Errorf("claim %x: the span is empty", span)
 	}
@@ -71,11 +90,13 @@ func (e *Engine) Claim(span keys.Span) (*Lease, error) {
 	m := &e.leases
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := e.checkFree(span, nil); err != nil {
+	err := e.checkFree(span, nil)
+	if err != nil && (!takeLitter || errors.Is(err, ErrOverlap)) {
 		return nil, fmt.Errorf("claim %x: %w", span, err)
 	}
+	m.takeLitter(span)
 	lease := e.newLease(cloneSpan(span))
-	lease.untouched.Store(m.swept)
+	lease.untouched.Store(m.swept && err == nil)
 	at, _ := m.find(span)
 	m.sorted = slices.Insert(m.sorted, at, lease)
 	return lease, nil

@@ -35,7 +35,7 @@ func (i *inventory) forget() {
 // that this bears on. n.mu is held.
 func (n *node) followRebuild(batch *pb.Orders) (touched []uint64) {
 	o := &n.orders
-	n.names.Follow(names.Key{Cluster: n.cluster, Leap: batch.Leap})
+	n.names.Follow(names.Key{Cluster: n.binding.cluster, Leap: batch.Leap})
 	o.leap, o.unneeded, o.unknown = batch.Leap, batch.Unneeded, batch.Unknown
 	for id := range o.unneeded {
 		touched = append(touched, id)
@@ -134,7 +134,7 @@ func (n *node) takeInventory() *pb.Inventory {
 // seenGen returns the highest catalog revision that the node knows of.
 func (n *node) seenGen() uint64 {
 	n.mu.RLock()
-	seen, all := n.orders.revision, slices.Clone(n.holders)
+	seen, all := max(n.orders.revision, n.binding.lastLeap), slices.Clone(n.holders)
 	n.mu.RUnlock()
 	for _, r := range all {
 		seen = max(seen, r.state.Load().Gen, r.status().Gen)
@@ -147,7 +147,7 @@ func (n *node) seenGen() uint64 {
 func (n *node) reportAbsent(record *pb.Shard, me *pb.Replica) (retry time.Duration) {
 	report := &pb.ReplicaReport{Shard: record.Id, Replica: me.Id, State: pb.ReplicaReport_BROKEN, Note: pb.NoteAbsent}
 	n.mu.RLock()
-	if n.firstLeap >= n.orders.leap {
+	if n.binding.firstLeap >= n.orders.leap {
 		report.Note = "its node has a new disk" // so the lost catalog has not had it deleted
 	}
 	if parent := n.holders.of(record.Start); parent != nil && parent.fault.Load() == nil && n.recordOf(parent) != nil {

@@ -191,12 +191,13 @@ func (r *replica) absorb(right *replica, next *shard.State) error {
 
 // claimGap waits for the loader or the reconciler to let go of shards that the
 // catalog has removed. Giving up at once could break every replica together.
+// So could data that cannot be removed yet. The merge's fences hide that until recheck has dropped it.
 func (r *replica) claimGap(gap keys.Span, next *shard.State) (*engine.Lease, error) {
 	for deadline := time.Now().Add(gapPatience); ; {
 		if err := r.evict(gap, next); err != nil {
 			return nil, err
 		}
-		lease, err := r.n.engine.Claim(gap)
+		lease, err := r.n.engine.ClaimDropped(gap)
 		if !errors.Is(err, engine.ErrOverlap) || time.Now().After(deadline) {
 			return lease, err
 		}

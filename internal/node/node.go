@@ -58,12 +58,11 @@ type node struct {
 	repairLimit *rate.Limiter
 	loads       sync.Mutex // keeps a stale Drop from following a newer Want to the loader
 
-	mu        sync.RWMutex
-	cluster   uint64 // the catalog that this disk follows, or 0
-	firstLeap uint64 // that catalog's leap when the disk began to follow it
-	orders    orders
-	replicas  map[uint64][]*replica // by shard; more than one while a replica is being replaced
-	holders   holders
+	mu       sync.RWMutex
+	binding  binding
+	orders   orders
+	replicas map[uint64][]*replica // by shard; more than one while a replica is being replaced
+	holders  holders
 }
 
 func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
@@ -91,7 +90,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged}); err != nil {
 		return nil, err
 	}
-	if err := n.readCluster(); err != nil {
+	if err := n.readBinding(); err != nil {
 		return nil, err
 	}
 	n.host, err = replication.Open(replication.Config{

@@ -2,23 +2,15 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/probe"
 	"github.com/longshore-db/longshore/internal/space"
 )
-
-// clusterKey is where the log database holds the id of the catalog that the disk follows, and then
-// that catalog's leap when it began to. Earlier releases stored only the id.
-var clusterKey = []byte("ncluster")
 
 // orders is the node's part of the catalog at one revision. Records are never
 // changed in place.
@@ -84,7 +76,7 @@ func (n *node) Hello() *pb.Hello {
 	run := n.host.Lineage()
 	return &pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone,
-		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.cluster,
+		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
 		SeenGen: seen,
 		Epoch:   run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
 	}
@@ -130,7 +122,7 @@ func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
 
 // Follow implements session.Node.
 func (n *node) Follow(batch *pb.Orders, first bool) error {
-	if err := n.adopt(batch.Cluster, batch.Leap); err != nil {
+	if err := n.bind(batch); err != nil {
 		return err
 	}
 	// Only this goroutine changes the orders, so it may read them unlocked.
@@ -202,42 +194,6 @@ func (n *node) followJobs(batch *pb.Orders, first bool) {
 		n.orders.jobs[job.Job] = true
 		n.loader.SetJob(job)
 	}
-}
-
-// adopt binds the disk to the first catalog that it follows, before any order is carried out.
-func (n *node) adopt(cluster, leap uint64) error {
-	if cluster == 0 || cluster == n.cluster {
-		return nil
-	}
-	if n.cluster != 0 {
-		return fmt.Errorf("the data in %s belongs to another cluster; start the node with an empty data directory to join this one", n.cfg.Data)
-	}
-	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, cluster), leap)
-	if err := n.engine.LogDB().Set(clusterKey, value, pebble.Sync); err != nil {
-		return fmt.Errorf("store the cluster's id: %w", err)
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.cluster, n.firstLeap = cluster, leap
-	return nil
-}
-
-func (n *node) readCluster() error {
-	value, closer, err := n.engine.LogDB().Get(clusterKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	if err == nil {
-		defer closer.Close()
-		var size int
-		if size, err = binary.Decode(value, binary.BigEndian, &n.cluster); err == nil && size < len(value) {
-			_, err = binary.Decode(value[size:], binary.BigEndian, &n.firstLeap)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("read the cluster's id: %w", err)
-	}
-	return nil
 }
 
 // address returns where a node listens, or "" if that is not known.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -93,6 +94,40 @@ func TestADropThatMetAFailedReadIsFinishedLater(t *testing.T) {
 			c.await("b counts as sound", func() bool { return c.reports["b"][1].GetUnreadable() == "" })
 		})
 	}
+}
+
+// The dropped shard's pairs share a file with its neighbours', so they cannot go while that cannot be read.
+func TestAMergeAcrossADroppedShardOutlastsAnOutageOfReads(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	var failing atomic.Bool
+	c.cut("a", "b", "c")
+	for name, m := range c.machines {
+		m.faults = failTableReads(&failing)
+		c.start(name)
+	}
+	for id, table := range []string{"t1", "t2", "t3"} {
+		c.serve(uint64(id+1), uint64(id+1), 1)
+		c.put(table, "k", "v")
+		c.agree(uint64(id+1), 1)
+	}
+	for name := range c.machines {
+		c.call(name, http.MethodPost, "/debug/compact")
+	}
+	failing.Store(true)
+	c.change(func() { delete(c.shards, 2) })
+	c.freeze(1, 3)
+	c.orderAbsorb(1, 3)
+	c.await("a has tried the merge", func() bool {
+		report := c.reports["a"][1]
+		return report.GetState() == pb.ReplicaReport_BROKEN || bytes.Equal(report.GetEnd(), c.shards[3].End)
+	})
+	failing.Store(false)
+	c.settle(1)
+	c.expect("t1", []string{"k=v"})
+	c.expect("t3", []string{"k=v"})
+	c.await("the replicas are sound", func() bool {
+		return !slices.ContainsFunc([]string{"a", "b", "c"}, func(name string) bool { return c.reports[name][1].GetUnreadable() != "" })
+	})
 }
 
 func failTableReads(failing *atomic.Bool) errorfs.Injector {

@@ -116,3 +116,22 @@ func TestASurvivorThatMissedASplitReportsItsEndWhileAnotherIsOrdered(t *testing.
 		return slices.Equal(c.reports["c"][1].GetEnd(), keys.TableSpan(1).End)
 	})
 }
+
+// The catalog from before a rebuild knows nothing of the shard.
+func TestANodeFollowsNoCatalogFromBeforeARebuild(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.change(func() { c.leap = 1 })
+	c.serve(1, 1, 1)
+	want := c.fill("t1", 3, "v")
+	c.cut("a", "b", "c")
+	record := c.shards[1]
+	c.change(func() { c.leap, c.shards = 0, map[uint64]*pb.Shard{} })
+	for _, name := range []string{"a", "b", "c"} {
+		c.start(name)
+		var refused *pb.Hello
+		c.change(func() { refused = c.hellos[name] })
+		c.await(name+" ends its session", func() bool { return c.hellos[name] != refused })
+	}
+	c.change(func() { c.leap, c.shards[1] = 1, record })
+	c.expect("t1", want)
+}
