@@ -187,6 +187,36 @@ func TestOneFullDiskDoesNotHoldUpAJob(t *testing.T) {
 	o.checkData(s.contents)
 }
 
+// Four of five cannot with this backup's 19 shards, which are too small to split, so a few are merged.
+func TestOneFullDiskOfFiveDoesNotHoldUpAJob(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	setRoom := o.upCramped(5, 1<<30, "node-1")
+	restore := o.startHeld(s)
+	setRoom(mib)
+	o.finishHeld()
+	o.succeeds(restore)
+	o.must(o.inShape(o.exempt...))
+	o.checkData(s.contents)
+}
+
+func TestShardsAreSplitToMeetTheBoundsBesideAFullDisk(t *testing.T) {
+	o := newOperator(t)
+	tables := contents{}
+	for i := range 7 {
+		tables[fmt.Sprint("t", i)] = map[string]string{"a": string(incompressible(3 * mib / 2)), "b": string(incompressible(3 * mib / 2))}
+	}
+	s := o.importData("b", tables)
+	o.upCramped(5, mib, "node-1")
+	o.awaitFullNode()
+	o.restore(s.url, "--shard-size", "3MiB")
+	o.must(o.inShape("node-1"))
+	if shards := o.shards(); len(shards) != 8 {
+		t.Errorf("one of seven shards should have been split: %+v", shards)
+	}
+	o.checkData(s.contents)
+}
+
 // Three of four nodes cannot: they would hold 1.33 times the mean.
 func TestOnlyAnEmergencyEndsUnbalancedBesideAFullDisk(t *testing.T) {
 	o := newOperator(t)

@@ -117,6 +117,18 @@ func TestReadsGoOnWhileADropWaitsForRoom(t *testing.T) {
 	}
 }
 
+func TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes(t *testing.T) {
+	o := newTidyOperator(t)
+	setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
+	o.run("table", "create", "t")
+	o.run("put", "t", "k", "v")
+	leader := o.shards()[0].Leader
+	setRoom(0)
+	o.awaitFullNode()
+	o.kill(leader)
+	o.run("get", "t", "k", "--timeout", "20s")
+}
+
 func TestDeletingEveryKeyMakesRoomOnFullDisks(t *testing.T) {
 	o := newTidyOperator(t)
 	const size = 200 * mib

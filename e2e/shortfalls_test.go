@@ -14,19 +14,6 @@ const (
 	fullDisksStall = "Full disks can still stall a shard after a crash, and deletes need room to free space"
 )
 
-func TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes(t *testing.T) {
-	knownbug.Open(t, fullDisksStall)
-	o := newTidyOperator(t)
-	setRoom := o.upCramped(3, 1<<30, nodeNames(3)...)
-	o.run("table", "create", "t")
-	o.run("put", "t", "k", "v")
-	leader := o.shards()[0].Leader
-	setRoom(0)
-	o.awaitFullNode()
-	o.kill(leader)
-	o.run("get", "t", "k", "--timeout", "20s")
-}
-
 func TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit(t *testing.T) {
 	knownbug.Open(t, fullDisksStall)
 	o := newTidyOperator(t)
@@ -65,16 +52,4 @@ func TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit(t *testing.T) {
 		}
 	}
 	o.soon(func() error { return c.Put(o.ctx, "t", []byte("k"), []byte("v")) })
-}
-
-func TestOneFullDiskOfFiveDoesNotHoldUpAJob(t *testing.T) {
-	knownbug.Open(t, "With few shards a node, one full disk can pause a restore")
-	o := newTidyOperator(t)
-	s := o.generate("b", medium)
-	setRoom := o.upCramped(5, 1<<30, "node-1")
-	restore := o.startHeld(s)
-	setRoom(mib)
-	o.finishHeld()
-	o.succeeds(restore)
-	o.checkData(s.contents)
 }
