@@ -6,7 +6,10 @@
 - **Cost.** None.
 - **Tests.** `TestAStoppingHostGivesBackALeadershipThatWasOnItsWay` and `TestAStoppingHostIsLastInLineForAnElection`.
 
-## A test that failed with it
+## Two other tests that failed once
 
 `TestAGroupGoesOnWithoutOneFullMember` failed 5 times in 140 with 16 copies on one core. Its beats of 40 ms made a starved member seem absent, so the full one was rightly sent the put.
 It could also take a deposed leader for the new one. Both tests now use the real beat, and the tests' `awaitLeader` ignores a leader that has been succeeded.
+
+`TestARemnantGoesOnceItsReplicaIsReplaced` passed over 200 times on a starved core. It was written shortly before nodes learned to report a shard again after deleting its remnant (`trimRemnants`).
+With that taken out it fails within 60 runs, so its one failure most likely came before that fix.
