@@ -32,10 +32,8 @@ const (
 	partUnknown = 2 << 20
 	// A table under this size is read without asking where its shards end.
 	oneShard = 2 << 20
-	// lineFrame is about what a line holds besides its name, key and value.
-	lineFrame = 56
-	// largestPage is about the lines of a page that is one pair of the largest size.
-	largestPage = backup.MaxKey + backup.MaxValue*4/3
+	// largestPage is about the size of a page that is one pair of the largest size.
+	largestPage = backup.MaxKey + backup.MaxValue
 )
 
 // Options say what to export.
@@ -58,7 +56,7 @@ type part struct {
 	// large says that the part has a pair that is larger than a page. Until then, it asks only for smaller ones.
 	large bool
 	// lines is closed once the part is whole, and stays open if reading it fails.
-	lines chan []byte
+	lines chan batch
 	// room holds back the reader while weight bytes of lines await printing.
 	room *semaphore.Weighted
 }
@@ -158,7 +156,7 @@ func (e *exporter) start(ctx context.Context, table client.Table) (err error) {
 		keys.TableID = table.ID
 		p := &part{
 			number: e.started, table: table.Name, keys: keys, last: i == len(ranges)-1,
-			weight: weight, lines: make(chan []byte, 32), room: semaphore.NewWeighted(weight),
+			weight: weight, lines: make(chan batch, 32), room: semaphore.NewWeighted(weight),
 		}
 		e.started++
 		e.parts <- p // never blocks: the budget admits no more parts than the channel holds
@@ -198,11 +196,11 @@ func (e *exporter) read(ctx context.Context, p *part, scan scanFunc) error {
 		if len(page) > 0 {
 			p.keys.Start = slices.Concat(page[len(page)-1].Key, []byte{0})
 		}
-		lines, err := linesOf(p.table, page)
+		lines, err := newBatch(p.table, page)
 		if err != nil {
 			return err
 		}
-		e.gate.arrived(turn, int64(cap(lines)))
+		e.gate.arrived(turn, lines.size)
 		if err := p.queue(ctx, lines); err != nil {
 			return err
 		}
@@ -214,23 +212,9 @@ func (e *exporter) read(ctx context.Context, p *part, scan scanFunc) error {
 	return nil
 }
 
-func linesOf(table string, page []client.Pair) (lines []byte, err error) {
-	size := 0
-	for _, pair := range page {
-		size += len(table) + len(pair.Key) + len(pair.Value)*4/3 + lineFrame
-	}
-	lines = make([]byte, 0, size)
-	for _, pair := range page {
-		if lines, err = pairs.Append(lines, pairs.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
-			return nil, err
-		}
-	}
-	return lines, nil
-}
-
 // queue hands lines to the output, once the part has room for them.
-func (p *part) queue(ctx context.Context, lines []byte) error {
-	if len(lines) == 0 {
+func (p *part) queue(ctx context.Context, lines batch) error {
+	if lines.size == 0 {
 		return nil
 	}
 	if err := p.room.Acquire(ctx, p.cost(lines)); err != nil {
@@ -244,7 +228,7 @@ func (p *part) queue(ctx context.Context, lines []byte) error {
 	}
 }
 
-func (p *part) cost(lines []byte) int64 { return min(int64(cap(lines)), p.weight) }
+func (p *part) cost(lines batch) int64 { return min(lines.size, p.weight) }
 
 // print writes the parts in order, and declares each table that has no pairs.
 func (e *exporter) print(ctx context.Context, out io.Writer) error {
@@ -277,12 +261,12 @@ func (e *exporter) printPart(ctx context.Context, p *part, out io.Writer) (wrote
 			if !more {
 				return wrote, nil
 			}
-			if _, err := out.Write(lines); err != nil {
+			if err := lines.writeTo(out, p.table); err != nil {
 				return wrote, err
 			}
 			wrote = true
 			p.room.Release(p.cost(lines))
-			e.gate.printed(int64(cap(lines)))
+			e.gate.printed(lines.size)
 		case <-ctx.Done():
 			return wrote, ctx.Err()
 		}

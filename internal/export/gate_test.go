@@ -98,7 +98,7 @@ func TestFewPagesShareASlowLink(t *testing.T) {
 func TestAPageThatRunsOutOfTimeIsReadOnceMoreWithFewOthers(t *testing.T) {
 	for failures, want := range map[int]error{1: nil, 2: client.ErrUnavailable} {
 		e := &exporter{gate: &gate{window: widestWindow}}
-		p := &part{table: "t", weight: partLeast, lines: make(chan []byte, 8), room: semaphore.NewWeighted(partLeast)}
+		p := &part{table: "t", weight: partLeast, lines: make(chan batch, 8), room: semaphore.NewWeighted(partLeast)}
 		var starts []string
 		err := e.read(t.Context(), p, func(_ context.Context, _ string, r client.Range) iter.Seq2[[]client.Pair, error] {
 			starts = append(starts, string(r.Start))
