@@ -50,3 +50,16 @@ func TestManyArchivedFilesHoldUpNoOtherTable(t *testing.T) {
 	waiter.exits(0)
 	o.checkData(s.contents)
 }
+
+func TestAJobThatWaitsForAThawNamesLaterTrouble(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	o.up(3)
+	o.store.SetFaults(emulator.Faults{Match: "1.sst", Archived: true})
+	restore := o.startRestore(s.url, "--id", "j")
+	o.awaitJob("j", pausedFor("wait until the store serves"))
+	o.store.SetFaults(emulator.Faults{Expired: true})
+	o.awaitJob("j", pausedFor("credentials have expired"))
+	o.store.SetFaults(emulator.Faults{})
+	o.succeeds(restore)
+}

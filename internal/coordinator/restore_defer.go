@@ -37,6 +37,7 @@ func (l *leader) watchRefusals(ctx context.Context, run *restoreRun) {
 		began := time.Now()
 		if err := w.turn(ctx); err != nil && ctx.Err() == nil {
 			l.Log.Info("cannot defer or readmit tables; will try again", "error", err)
+			w.noteTrouble(err)
 		}
 		rest = min(max(time.Second, 4*time.Since(began)), time.Minute)
 	}
@@ -173,4 +174,10 @@ func (w *refusalWatch) readmit(looks []*look) error {
 func (w *refusalWatch) noteRefusal(t *pb.TableRecord, why error) {
 	defer w.lock()()
 	w.run.notes.Refused = fmt.Sprintf("table %q: %v", t.Name, why)
+}
+
+// noteTrouble replaces the last refusal, which may have ended. No node reports on a store from which none is loading.
+func (w *refusalWatch) noteTrouble(err error) {
+	defer w.lock()()
+	w.run.notes.Refused = sendable(err.Error())
 }
