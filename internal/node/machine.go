@@ -61,10 +61,11 @@ func (r *replica) applyWrite(w *pb.ShardWrite) (refusal, err error) {
 		r.written = true
 		r.deleteMark()
 	}
+	err = writeTo(r.lease, w) // first, or a measurement could clear its count without seeing it
 	if r.sizes.wrote(len(w.Key) + len(w.Value)) {
 		r.n.work.kick(r.shard)
 	}
-	return nil, writeTo(r.lease, w)
+	return nil, err
 }
 
 func writeTo(lease *engine.Lease, w *pb.ShardWrite) error {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -14,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/space"
 )
@@ -96,5 +99,29 @@ func TestAHalfThatASplitAcceptsIsNotSmall(t *testing.T) {
 	}
 	if !underrated {
 		t.Error("the metadata makes neither half small, so the test shows nothing")
+	}
+}
+
+// A measurement clears the count of the writes before it, so it must see them all.
+func TestAWriteIsCountedOnlyOnceItCanBeMeasured(t *testing.T) {
+	r, _ := loneReplica(t)
+	r.n.work, r.written = newWorkers(nil), true
+	r.state.Store(shard.First(r.lease.Span(), nil))
+	key := keys.Encode(1, []byte("k"))
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	r.sizes.mu.Lock() // holds the count back
+	defer r.sizes.mu.Unlock()
+	writer.Go(func() {
+		if err := errors.Join(r.applyWrite(&pb.ShardWrite{Key: key, Value: key})); err != nil {
+			t.Error(err)
+		}
+	})
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
+		if _, found, _ := r.lease.Get(key); found {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal("the write waits to be counted")
+		}
 	}
 }
