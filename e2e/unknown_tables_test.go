@@ -54,6 +54,18 @@ func TestAnEmptyTableThatTheSurvivorMissedComesBack(t *testing.T) {
 	o.checkData(o.awaitRecovered(contents{"emptied": {}, "empty": {}}).add("", contents{"known": {}}))
 }
 
+func TestACreateWaitsUntilItsShardHasStoredTheTable(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.run("table", "create", "first")
+	o.kill("node-1", "node-2")
+	if create := o.start("table", "create", "second"); create.status() == 0 || !strings.Contains(create.stderr.String(), "will complete by itself") {
+		t.Errorf("with its shard down: %v", create)
+	}
+	o.up(3)
+	o.run("put", "second", "k", "v")
+}
+
 // Nothing is written between the restore's success and the crash.
 func TestARestoreThatTheSurvivorMissedOutlastsACrashAtItsEnd(t *testing.T) {
 	o := newTidyOperator(t)

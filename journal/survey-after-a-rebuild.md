@@ -26,7 +26,7 @@ then ordered every shard into line with its record. That treats the older of two
 | Correct a record only when its leader reports another end | A shard that has moved away has no leader on the nodes that are asked, and its copies are deleted meanwhile |
 
 **Tests.** `TestASurvivorThatMissedEveryKindOfChange` runs real processes. A saved coordinator misses a create, drops, a rename, a split, a merge, moves onto new nodes, a seal and report,
-a cancel and a backup's end, in a seeded order. The catalog is rebuilt from it twice; each time the test writes, restarts everything and compares every pair.
+a cancel, a whole restore and a backup's end, in a seeded order. The catalog is rebuilt from it twice; each time the test writes, restarts everything and compares every pair.
 CI runs 2 seeds, `-survivor-seeds` runs more, and 16 passed. The orders in flight are in `internal/coordinator/survey_test.go`.
 A script that is not kept killed every process amid writes, splits, drops and drains, and started them in a random order after the rebuild; 18 of 18 runs kept every acknowledged write.
 With 236 shards on 4 nodes, all served 0.9 s after the start. Nothing larger was tried.

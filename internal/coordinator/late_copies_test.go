@@ -8,6 +8,7 @@ import (
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -61,6 +62,21 @@ func TestShardsGiveUpTheKeysOfACopyThatComesAfterTheyMergedAcrossIt(t *testing.T
 				t.Fatalf("merged: %t; table %v is in %v of %v", merged, table, shards, l.shards())
 			}
 		}
+	}
+}
+
+func TestACopyThatComesAfterAMergeAndASecondRebuildIsKept(t *testing.T) {
+	knownbug.Open(t, "`recover --catalog` can lose a table that the surviving coordinator never knew")
+	l := newTestLeader(t)
+	l.mergeAcrossUnknownKeys()
+	l.settleReshaping()
+	merged := leaderOf(l.shards()[0])
+	l.beginSurvey(someRebuild+1000, 0)
+	l.survey(merged)
+	found := l.stranger(50, keys.TableSpan(strangeTable))
+	l.moveToLateNodes(found)
+	if l.survey(found); len(l.view.Unneeded("late-0")) > 0 {
+		t.Error("the copy is given up")
 	}
 }
 
