@@ -41,7 +41,9 @@ func (s *stamps) reviewListLocked() {
 		}
 	}
 	for name, c := range s.contacts {
-		if _, ok := s.listed[name]; !ok && s.proven.Load() && c.answering && c.reply.Sure && s.isWitnessLocked(name) && !s.overdueLocked(c) {
+		// A call to a silent witness hangs for long. Only a recent answer keeps a run that was overdue from being listed again.
+		recent := c.answering && s.host.beats.Load() < c.answeredAt+overdueBeats
+		if _, ok := s.listed[name]; !ok && s.proven.Load() && recent && c.reply.Sure && s.isWitnessLocked(name) {
 			s.listed[name], s.changed = listedRun{run: c.reply.Run, changedAt: s.begun + 1}, true
 		}
 	}

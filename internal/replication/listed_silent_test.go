@@ -3,14 +3,13 @@ package replication
 import (
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
-func TestSilentWitnessesAreNotListedAgainWhenAThirdStops(t *testing.T) {
-	knownbug.Open(t, "A reboot within 10 s after a zone falls silent stops shards until the zone returns")
-	s := &stamps{listed: map[string]listedRun{}, contacts: map[string]*contact{}}
+func TestAWitnessIsListedOnlyOnARecentAnswer(t *testing.T) {
+	s := &stamps{host: new(Host), listed: map[string]listedRun{}, contacts: map[string]*contact{}}
 	s.proven.Store(true)
+	s.host.beats.Store(overdueBeats)
 	// The calls to a and b hang, so they still count as answering.
 	for name, answeredAt := range map[string]int64{"a": 0, "b": 0, "c": overdueBeats, "d": overdueBeats, "e": overdueBeats} {
 		s.witnesses = append(s.witnesses, &wire.Witness{Name: name})

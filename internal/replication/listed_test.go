@@ -188,3 +188,20 @@ func TestACopyFromJustAfterARebootIsNotProvenByThree(t *testing.T) {
 		}
 	})
 }
+
+// Calls to a silent zone hang, so its witnesses still count as answering long after their runs were withdrawn.
+func TestSilentWitnessesAreNotListedAgainWhenAThirdStops(t *testing.T) {
+	for _, gap := range []time.Duration{4 * time.Second, 6 * time.Second, 8 * time.Second} {
+		t.Run(gap.String(), func(t *testing.T) {
+			playScript(t, 6, func(w *world, r *simRecord) {
+				w.setApart(w.zone("0")...)
+				w.runFor(gap)
+				rebooted := pick(w, w.zone("1")...)
+				w.crash(rebooted)
+				w.runFor(3 * time.Second)
+				w.boot(rebooted)
+				w.mustServe(r.keys.lo)
+			})
+		})
+	}
+}

@@ -183,7 +183,12 @@ func (p *simProcess) transfer(ctx context.Context, g *Group, l *leadership, to u
 
 func (p *simProcess) note(address string, request *wire.NoteRequest, done func(*wire.NoteReply, error)) {
 	var reply *wire.NoteReply
-	p.request(p.route(address), 4*defaultBeat, func(to *simProcess) (err error) {
+	node, limit := p.route(address), 4*defaultBeat
+	// A machine that is back resets the connection. A call to one that stays silent may hang until its deadline.
+	if (node.absent || !p.w.reaches(p.simNode, node)) && p.w.chance(0.5) {
+		limit = callBeats * defaultBeat
+	}
+	p.request(node, limit, func(to *simProcess) (err error) {
 		reply, err = to.host.note(request)
 		return err
 	}, func(err error) { done(reply, err) })
