@@ -3,8 +3,10 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/units"
 )
@@ -34,6 +36,17 @@ func (l *leader) checkDrain(name string) error {
 	defer l.rlock()()
 	if maintained := l.view.MaintainedRelyingOn(name, l.coordinatorsReliance()); len(maintained) > 0 {
 		return fmt.Errorf("%s is needed as a witness while %s may be stopped; end that maintenance first", name, units.Some(maintained))
+	}
+	return l.checkRoomToDrain(name)
+}
+
+// checkRoomToDrain refuses to drain a working node whose replicas have too few nodes to go to, as a drain cannot be called off.
+// The catalog's own check counts absent nodes too. The caller holds the lock.
+func (l *leader) checkRoomToDrain(name string) error {
+	usable, absent := l.view.Usable(), l.view.Absent()
+	works := slices.ContainsFunc(usable, func(n *pb.NodeRecord) bool { return n.Name == name })
+	if works && l.view.Holding(name).Replicas > 0 && len(usable) <= catalog.Copies && len(absent) > 0 {
+		return fmt.Errorf("draining %s would leave fewer than %d working nodes; bring back %s, or add a node first", name, catalog.Copies, units.Some(absent))
 	}
 	return nil
 }

@@ -36,7 +36,6 @@ type session struct {
 
 	witnesses        *pb.Witnesses // as last sent
 	witnessesCurrent bool          // no node has changed since
-	missingWitnesses []string      // as the node last reported them
 }
 
 func newSession(v *health.View, h *pb.Hello, end func()) *session {

@@ -191,7 +191,6 @@ func (l *leader) take(s *session, report *pb.Report) {
 		return
 	}
 	l.view.Take(s.node, report)
-	s.missingWitnesses = report.MissingWitnesses
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity
 	}

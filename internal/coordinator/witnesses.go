@@ -25,6 +25,10 @@ const offerDelay = 500 * time.Millisecond
 // seconds, unless a process is absent, is recovering or has lost other witnesses.
 const replacePatience = 5 * time.Second
 
+// stoppedAfter is how long a drained node must be without a session before it is taken to have stopped. One that runs
+// finds the leader again sooner, and by then the processes that cannot reach it replace it unasked.
+const stoppedAfter = 10 * time.Second
+
 // candidatesFor returns the nodes that may witness a process's disk, and those that will never return.
 // A drained node is neither, since it may be stopped at any time. One under maintenance is the last choice.
 func candidatesFor(self replication.Candidate, c *catalog.Catalog) (candidates []replication.Candidate, gone []string) {
@@ -92,15 +96,21 @@ func (l *leader) replaceWitness(ctx context.Context, name string) (relying []str
 	limited, cancel := context.WithTimeout(ctx, replacePatience)
 	defer cancel()
 	err = l.await(limited, func() bool {
-		if relying = nil; l.sessions[name] != nil {
-			relying = l.view.RelyingOn(name, l.coordinatorsReliance())
-		}
+		relying = l.stillRelyingOn(name, l.coordinatorsReliance())
 		return len(relying) == 0
 	})
 	if errors.Is(err, context.DeadlineExceeded) && len(relying) > 0 {
 		return relying, nil
 	}
 	return nil, err
+}
+
+// stillRelyingOn names the processes that may have a node as a witness, unless it has stopped. The caller holds the lock.
+func (l *leader) stillRelyingOn(name string, coordinators map[string]health.Reliance) []string {
+	if !l.view.Status(name).Live && l.view.Away(name) > stoppedAfter || l.view.Node(name).State == pb.NodeRecord_GONE {
+		return nil
+	}
+	return l.view.RelyingOn(name, coordinators)
 }
 
 // coordinatorsReliance returns the witnesses of each coordinator.
@@ -115,9 +125,9 @@ func (l *leader) coordinatorsReliance() map[string]health.Reliance {
 // missingWitnesses returns the silent witnesses of each process that has too few left. The caller holds the lock.
 func (l *leader) missingWitnesses() map[string][]string {
 	missing := map[string][]string{}
-	for name, s := range l.sessions {
-		if len(s.missingWitnesses) > 0 {
-			missing[name] = s.missingWitnesses
+	for _, n := range l.view.Nodes() {
+		if names := l.view.MissingWitnesses(n.Name); len(names) > 0 {
+			missing[n.Name] = names
 		}
 	}
 	maps.Copy(missing, l.quorum.MissingWitnesses())

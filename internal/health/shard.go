@@ -160,7 +160,7 @@ func (v *View) Serves(s *pb.Shard) bool {
 			running++
 		}
 	}
-	return running > catalog.Copies/2 || v.ledAlone(s)
+	return v.decides(s, running)
 }
 
 // Sizes returns a shard's latest known sizes.
@@ -189,7 +189,7 @@ func (v *View) Note(s *pb.Shard) string {
 	}
 	var awaited []string
 	_, leading := v.Leader(s)
-	notes := slices.DeleteFunc([]string{v.disagreement(s, leading), v.surveyNote(s)}, func(note string) bool { return note == "" })
+	notes := slices.DeleteFunc([]string{v.disagreement(s, leading), v.surveyNote(s), v.witnessNote(s)}, func(note string) bool { return note == "" })
 	for _, r := range s.Members() {
 		switch report := v.Report(s, r); {
 		case v.Ruined(s, r):
@@ -251,7 +251,7 @@ func (v *View) Down(s *pb.Shard) bool {
 			able++
 		}
 	}
-	return s.State == pb.Shard_SEALED && able <= catalog.Copies/2 && !v.ledAlone(s)
+	return s.State == pb.Shard_SEALED && !v.decides(s, able)
 }
 
 // Holders returns a shard's replicas as they stand: until its replacement has

@@ -69,6 +69,8 @@ type Status struct {
 
 	inventory *pb.Inventory // nil until this session has sent one
 
+	missingWitnesses []string // as it last reported them
+
 	reliance    Reliance // outlasts the session
 	expiresUnix int64    // when its certificate does; zero if it has not said
 
@@ -187,6 +189,7 @@ func (v *View) Take(node string, report *pb.Report) {
 	}
 	n.Free, n.reliance = report.FreeBytes, Reliance{Known: true, Witnesses: report.Witnesses}
 	n.WritesStuck = report.WritesStuck
+	v.takeMissingWitnesses(node, report.MissingWitnesses)
 	if report.Connectivity != nil {
 		n.expiresUnix = report.Connectivity.CertificateExpiresUnix
 	}
