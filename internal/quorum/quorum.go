@@ -118,6 +118,7 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 	}
 	q.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DiskName: "coordinator/" + cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
+		LockID:       q.disk.LockID(),
 		Resolve:      q.addressOf,
 		Full:         q.refusesFiles,
 		OnFailedRead: q.disk.ReadFailed,

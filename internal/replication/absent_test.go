@@ -27,7 +27,6 @@ func TestCleanStopsInQuickSuccessionWhileAZoneIsAway(t *testing.T) {
 }
 
 func TestCleanRebootsInQuickSuccessionWhileAZoneIsAway(t *testing.T) {
-	knownbug.Open(t, rebootBesideALostZone)
 	stopInQuickSuccession(t, (*world).restart)
 }
 
@@ -68,16 +67,19 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) {
 	for _, node := range c.nodes {
 		c.process(node).host.Repaired()
 	}
-	c.offerWitnesses("a")
-	a := c.process("a").host
-	c.eventually("a's witnesses are sure", func() (sure bool) {
-		a.stamps.update(func() {
-			a.stamps.reviewedAt = -1
-			sure = a.stamps.witnessed >= a.stamps.changedAt && len(a.stamps.witnesses) > 0 &&
-				!slices.ContainsFunc(a.stamps.sortedContactsLocked(), func(c *contact) bool { return c.calling || !c.reply.GetSure() })
+	for _, node := range []string{"a", "d"} { // d needs its own to show that its last run has ended
+		c.offerWitnesses(node)
+		s := &c.process(node).host.stamps
+		c.eventually(node+"'s witnesses are sure", func() (sure bool) {
+			s.update(func() {
+				s.reviewedAt = -1
+				sure = s.witnessed >= s.changedAt && len(s.witnesses) > 0 && s.begun == s.stored &&
+					!slices.ContainsFunc(s.sortedContactsLocked(), func(c *contact) bool { return c.calling || !c.reply.GetSure() })
+			})
+			return sure
 		})
-		return sure
-	})
+	}
+	a := c.process("a").host
 	c.powerOff("c")
 	c.powerOff("f")
 	restart(c, "d")

@@ -182,6 +182,7 @@ func witnessNames(witnesses []*wire.Witness) (names []string) {
 func (s *stamps) callLocked() {
 	h, now, proven := s.host, s.host.beats.Load(), s.proven.Load()
 	if !h.Admitted() {
+		s.peekLocked()
 		return
 	}
 	for _, c := range s.sortedContactsLocked() {
@@ -191,7 +192,7 @@ func (s *stamps) callLocked() {
 			continue
 		}
 		request := &wire.NoteRequest{
-			Disk: h.config.DiskName, Witness: c.name, Lineage: h.runs.own,
+			Disk: h.config.DiskName, Witness: c.name, Lineage: h.runs.own, WantsFirm: witness && s.mayBeClone && !proven,
 			Stamp: &wire.Stamp{Run: h.incarnation, Count: s.stored, Epoch: h.runs.own.Epoch},
 		}
 		for _, stamp := range c.reply.GetRecord().GetStamps() {
@@ -234,7 +235,10 @@ func (s *stamps) endCallLocked(c *contact, request *wire.NoteRequest, reply *wir
 		return
 	}
 	c.reply, c.stored, c.answeredAt, c.due = reply, request.Stamp.Count, now, now+candidateBeats
-	if s.isWitnessLocked(c.name) {
+	if reply.NotFirm {
+		c.due = now + 1
+	} else if s.isWitnessLocked(c.name) {
 		c.due = now + refreshBeats
 	}
+	s.auditLocked(c.name, reply)
 }

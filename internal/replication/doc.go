@@ -85,7 +85,8 @@
 // A witness that restarts may be a clone, whose original still answers and has missed
 // the later stamps. So three holders are enough for a stamp only while fewer than three
 // listed runs lack it. A run leaves the list once a stamp that withdraws it is
-// witnessed, or its successor shows that it has ended (Config.LockID).
+// witnessed, or its successor shows that it has ended: by Config.LockID, or by the record
+// of a clean stop.
 //
 // A commit or an election must therefore survive an old disk that is proven. It needs
 // the promises of all three voters, or of two whose hosts have since had a stamp
@@ -104,8 +105,12 @@
 // thereby shut its twin out before it votes. Members that join later learn the epochs from the
 // roster. Reads need the same answers as commits, so that a twin cannot confirm them either.
 //
+// A witness that is rolled back forgets whom it refuses. So a run that may be a clone is proven by three only
+// once their refusals are firm: each has since had a stamp of its own witnessed. And a witness says that its
+// last run has ended only if its own witnesses hold no stamp that it lacks (ended.go).
+//
 // A run that is refused closes Host.Superseded. Its owner opens the Host again, and the new
-// run recovers like any other. It contacts nobody until Host.Admit, so the owner decides
+// run recovers like any other. It makes itself known to nobody until Host.Admit, so the owner decides
 // which of two twins works. Safety does not depend on that choice.
 //
 // A disk accounts for its own runs, and for all before its last repair. Any other run may have

@@ -320,6 +320,7 @@ func (h *Host) Close() {
 		g.stop()
 	}
 	h.running.Wait()
+	h.runs.stopOnce.Do(h.runs.storeStop)
 }
 
 // sleep waits for a number of beats, and reports whether ctx is still alive.

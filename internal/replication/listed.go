@@ -91,17 +91,17 @@ func (s *stamps) quorumLocked(set []*wire.Witness, count func(*contact) uint64, 
 
 // inheritList takes the runs that may prove the disk from its record, before this run's epoch is stored.
 //
-// After a reboot, or with too few of them left, the list may hold this run up for good, so it starts afresh. That is safe
+// After a power cut, or with too few of them left, the list may hold this run up for good, so it starts afresh. That is safe
 // for copies from before this run: it is proven by witnesses that would disprove them, or else asks every member, and the
 // members then doubt them. Later copies account for this run, so the list must first be gone from the disk.
-func (s *stamps) inheritList(record *wire.StampRecord, rebooted bool) {
+func (s *stamps) inheritList(record *wire.StampRecord) {
 	s.provers, s.listed = map[string]uint64{}, map[string]listedRun{}
 	for _, l := range record.Listed {
 		if s.listed[l.Witness] = (listedRun{run: l.Run, withdrawn: l.Withdrawn, changedAt: 1}); !l.Withdrawn {
 			s.provers[l.Witness] = l.Run
 		}
 	}
-	if len(s.listed) > 0 && (rebooted || len(s.provers) < sureQuorum(len(record.Witnesses))) {
+	if len(s.listed) > 0 && (s.mayBeClone || len(s.provers) < sureQuorum(len(record.Witnesses))) {
 		clear(s.listed)
 		record.Listed = nil
 		s.host.store([]byte(stampKey), record)

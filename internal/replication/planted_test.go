@@ -14,7 +14,7 @@ import (
 var plantedSeeds = flag.String("planted-seeds", "", "run TestPlantedBugs, with this many seeds for each bug")
 
 // simulations matches the random simulation and the scripted ones.
-const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust"
+const simulations = "^TestSimulation$|^TestLeaderlessReads|^TestAnOriginal|^TestANewMemberRefuses|^TestADiskIsNotProvenBy|^TestAStampFrom|^TestAReplacedWitness|^TestAWitnessThatIsRolled|^TestACopyFromJust|^TestTwinsBeside|^TestAWitnessEnds"
 
 // A plantedBug replaces one piece of a source file.
 type plantedBug struct{ name, file, right, wrong string }
@@ -33,16 +33,20 @@ var plantedBugs = []plantedBug{
 	{"leaderless reads ignore unapplied entries", "leaderless.go", " || q.tail.keys.anyIn(start, end)", ""},
 
 	{"a member accepts an earlier run", "link.go", "p.host.runs.meet(p.node, frame.Lineage)", ""},
-	{"a witness accepts an earlier run", "witness.go", "if !h.runs.meet(request.Disk, request.Lineage) {", "if false {"},
+	{"a witness accepts an earlier run", "witness.go", "!h.runs.meet(request.Disk, request.Lineage) {", "false {"},
 	{"the latest runs are not stored", "runs.go", "&wire.KnownRuns{Epochs: changed[name]}", "&wire.KnownRuns{}"},
 	{"a new member does not learn the latest runs", "runs.go", "s.Node != r.host.config.Name && s.Epoch >", "false && s.Epoch >"},
 	{"reads need no witnesses", "confirm.go", "s != twinned && slices", "slices"},
 	{"a disk need not account for the runs that members know", "runs.go", "answer.Unaccounted = unaccounted", "answer.Unaccounted = unaccounted && false"},
 	{"a repair does not make up for earlier runs' stamps", "stamps.go", "stamp.Epoch != 0 &&", "false &&"},
 	{"any three witnesses may hold a stamp", "listed.go", "if len(byRun) < provers {", "if true {"},
-	{"any run of a witness may prove a disk", "stamps.go", "case c.reply.Run != s.provers[w.Name]:", "case s.provers[w.Name] == 0:"},
+	{"any run of a witness may prove a disk", "stamps.go", "case reply.Run != s.provers[w.Name],", "case s.provers[w.Name] == 0,"},
 	{"a withdrawn run is unlisted at once", "listed.go", "l.withdrawn && s.witnessed >= l.changedAt,", "l.withdrawn,"},
 	{"a clone says that its original has ended", "runs.go", "record.LockId == h.config.LockID", "true"},
+	{"a witness ends its last run without an audit", "ended.go", "if !s.audit.passed {", "if s.audit.run == 0 {"},
+	{"an audit ignores the stamps that the disk lacks", "ended.go", "case s.lacksLocked(reply):", "case false:"},
+	{"a clone needs no firm refusals", "contacts.go", "witness && s.mayBeClone && !proven", "false"},
+	{"an audit waits for admission", "contacts.go", "s.peekLocked()", ""},
 	{"a list that is dropped stays on the disk", "listed.go", "record.Listed = nil", ""},
 	{"absent witnesses stay listed", "listed.go", "return ahead >= witnessQuorum", "return ahead < 0"},
 

@@ -22,8 +22,6 @@ const (
 	knownRunsPrefix = "we"
 	// epochSpread is the range of the random part of an epoch, which keeps two copies of a disk from choosing the same one.
 	epochSpread = 1 << 24
-	// keptHolders is how many ended runs a witness tells of. One that it leaves out only counts as a possible twin.
-	keptHolders = 8
 )
 
 // ErrSuperseded says that a later run has used this host's name. The owner must close the Host, and may open it again.
@@ -56,11 +54,11 @@ func LatestEpoch(known []uint64) uint64 {
 type runs struct {
 	host       *Host
 	own        *Lineage
-	ended      []uint64 // the incarnations that held Config.LockID before this one
 	admitted   chan struct{}
 	admitOnce  sync.Once
 	outrun     atomic.Bool   // it has heard of a later run
 	superseded chan struct{} // closed once that is stored
+	stopOnce   sync.Once
 
 	writing sync.Mutex // held across a write, and taken before mu
 
@@ -88,22 +86,37 @@ func (r *runs) open(h *Host, repaired uint64) error {
 		epoch := max(LatestEpoch(record.Epochs), record.SupersededBy, uint64(max(h.env.now().UnixNano(), 0))) + 1 + h.env.random()%epochSpread
 		earlier := slices.DeleteFunc(record.Epochs, func(e uint64) bool { return e <= repaired })
 		r.own = &Lineage{Epoch: epoch, Repaired: repaired, Earlier: earlier[max(len(earlier)-keptRuns, 0):]}
-		if h.holdsSameLock(record) {
-			r.ended = record.Holders[max(len(record.Holders)-keptHolders, 0):]
-		}
 		h.store([]byte(ownRunsKey), r.record(0))
 	})
 }
 
-// holdsSameLock reports whether this run holds the very lock that the run which wrote a record held.
-func (h *Host) holdsSameLock(record *wire.RunRecord) bool {
-	return record.LockId != "" && record.LockId == h.config.LockID
+// endedRun returns the run that wrote a record, or 0 if it may still be running. It has ended if it said so, or if this
+// run holds the very lock that it held.
+func (h *Host) endedRun(record *wire.RunRecord) uint64 {
+	sameLock := record.LockId != "" && record.LockId == h.config.LockID
+	if len(record.Holders) == 0 || !sameLock && !record.Stopped {
+		return 0
+	}
+	return record.Holders[len(record.Holders)-1]
+}
+
+// storeStop records a clean stop, so that a reboot is not taken for a clone. The run must do nothing after it.
+func (r *runs) storeStop() {
+	h := r.host
+	if !h.stopping.Load() || h.stalled.Load() || r.outrun.Load() {
+		return
+	}
+	record := r.record(0)
+	record.Stopped = true
+	if err := catch(func() { h.store([]byte(ownRunsKey), record) }); err != nil {
+		h.config.Log.Warn("cannot record the clean stop", "error", err)
+	}
 }
 
 func (r *runs) record(supersededBy uint64) *wire.RunRecord {
 	return &wire.RunRecord{
 		Epochs: append(slices.Clone(r.own.Earlier), r.own.Epoch), SupersededBy: supersededBy,
-		Holders: append(slices.Clone(r.ended), r.host.incarnation), LockId: r.host.config.LockID,
+		Holders: []uint64{r.host.incarnation}, LockId: r.host.config.LockID,
 	}
 }
 

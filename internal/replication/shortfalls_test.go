@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -50,36 +49,4 @@ func TestReadsGoOnWithoutAMemberAndThreeWitnesses(t *testing.T) {
 		}
 	}
 	t.Error("no read was served")
-}
-
-// The clone works with one zone. Its witness forgets that, and then vouches for the original to the other zone.
-func TestTwinsBesideARolledBackWitnessLoseNothing(t *testing.T) {
-	knownbug.Open(t, "A process and its clone can both count if a witness is rolled back while they run")
-	playScript(t, 6, func(w *world, r *simRecord) {
-		original, witness := w.witnessedApart(r)
-		if original == nil {
-			return
-		}
-		others := slices.DeleteFunc(w.shuffledMembers(r), func(n *simNode) bool { return n == original })
-		far := append(w.zone(others[0].zone), original)
-		w.setApart(w.zone(others[0].zone)...)
-		w.runFor(5 * time.Second)
-		w.copyDisk(witness)
-		w.cloneNow(original)
-		w.isolate(original)
-		for _, n := range w.zone(others[0].zone) {
-			w.separate(w.twin, n)
-		}
-		original.process.cutFromCatalog = true
-		w.runFor(15 * time.Second)
-		lockID := witness.lockID
-		w.crash(witness)
-		witness.disk, witness.lockID = witness.images[len(witness.images)-1], lockID
-		clear(w.cuts)
-		w.setApart(append(far, witness)...)
-		w.boot(witness)
-		w.runFor(30 * time.Second)
-		w.stopTwin()
-		clear(w.cuts)
-	})
 }

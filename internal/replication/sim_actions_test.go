@@ -31,7 +31,14 @@ func stopCleanlyAnd(p *simProcess, restart func(*world, *simNode)) {
 			return
 		}
 		p.w.at(0, func() {
+			if p.off {
+				return
+			}
+			if !p.stalled {
+				p.execute(p.host.runs.storeStop)
+			}
 			if !p.off {
+				p.w.maybe(0.3, func() { p.w.copyDisk(p.simNode) })
 				restart(p.w, p.simNode)
 			}
 		})

@@ -12,7 +12,7 @@ func (w *world) play() {
 	w.runFor(w.upTo(2 * time.Second))
 	for range 2 {
 		pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.splitSpell, w.installSpell, w.absentSpell, w.twinSpell, w.twinSpell, w.forkSpell,
-			w.witnessTwinSpell)()
+			w.witnessTwinSpell, w.forgetfulWitnessSpell)()
 		w.awaitWhole()
 	}
 	w.clients.finish()

@@ -45,6 +45,9 @@ type stamps struct {
 	doubted bool
 	provers map[string]uint64 // by witness, the run that was sure when the disk was opened
 	checks  checks
+	// mayBeClone is set unless the last run is known to have ended.
+	mayBeClone bool
+	audit      audit
 
 	// Counts of this run's stamps.
 	wanted, begun, stored, witnessed uint64
@@ -68,7 +71,12 @@ func (s *stamps) open(h *Host) error {
 		record := readMessage(h.disk, []byte(stampKey), new(wire.StampRecord))
 		s.held, s.witnesses, s.former, s.repaired = record.Stamps, record.Witnesses, record.Former, record.Repaired
 		s.contacts, s.waiting, s.changedAt = map[string]*contact{}, map[certification]uint64{}, 1
-		s.inheritList(record, !h.holdsSameLock(readMessage(h.disk, []byte(ownRunsKey), new(wire.RunRecord))))
+		s.audit = audit{
+			run:       h.endedRun(readMessage(h.disk, []byte(ownRunsKey), new(wire.RunRecord))),
+			witnesses: s.witnesses, former: s.former, replies: map[string]*wire.NoteReply{}, due: map[string]int64{},
+		}
+		s.mayBeClone = s.audit.run == 0
+		s.inheritList(record)
 		s.updateContactsLocked()
 	})
 }
@@ -153,6 +161,21 @@ func (s *stamps) certify(asker certification, stamp *wire.Stamp) {
 	}
 }
 
+// request has a stamp witnessed that follows all that has been written, and returns its count.
+func (s *stamps) request() (count uint64) {
+	s.update(func() {
+		count = s.begun + 1
+		s.wanted = max(s.wanted, count)
+	})
+	return count
+}
+
+func (s *stamps) isWitnessed(count uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return count <= s.witnessed
+}
+
 func (s *stamps) tell(asker certification, witnessed uint64) {
 	s.host.peer(asker.node, nil).send(&wire.Envelope{
 		Kind: wire.Envelope_CERTIFIED, Group: asker.group, To: asker.replica, Stamp: &wire.Stamp{Run: s.host.incarnation, Count: witnessed},
@@ -197,25 +220,32 @@ func (s *stamps) provesLocked() bool {
 		return false
 	}
 	for _, c := range s.contacts {
-		if slices.ContainsFunc(c.reply.GetRecord().GetStamps(), func(stamp *wire.Stamp) bool { return !s.accountsFor(s.held, stamp) }) {
+		if s.lacksLocked(c.reply) {
 			return false
 		}
 	}
-	return s.heardEnoughLocked(s.witnesses) && s.heardEnoughLocked(s.former)
+	replyOf := func(name string) *wire.NoteReply { return s.contacts[name].reply }
+	return s.heardEnough(s.witnesses, replyOf) && s.heardEnough(s.former, replyOf)
 }
 
-// heardEnoughLocked reports whether every quorum of a set includes a witness that has answered from
+// lacksLocked reports whether a witness holds a stamp that the disk does not account for.
+func (s *stamps) lacksLocked(reply *wire.NoteReply) bool {
+	return slices.ContainsFunc(reply.GetRecord().GetStamps(), func(stamp *wire.Stamp) bool { return !s.accountsFor(s.held, stamp) })
+}
+
+// heardEnough reports whether every quorum of a set includes a witness that has answered from
 // an up-to-date disk. One witness that is not sure may have an old disk or a twin, unless another has been emptied:
 // at most one is lost along with this disk. All that look emptied are left out, however many they are.
-func (s *stamps) heardEnoughLocked(set []*wire.Witness) bool {
+// One whose refusal of earlier runs is not firm may yet forget it unnoticed, and so is not sure either.
+func (s *stamps) heardEnough(set []*wire.Witness, replyOf func(name string) *wire.NoteReply) bool {
 	silent, emptied, unsure := 0, 0, 0
 	for _, w := range set {
-		switch c := s.contacts[w.Name]; {
-		case c.reply == nil:
+		switch reply := replyOf(w.Name); {
+		case reply == nil:
 			silent++
-		case !c.reply.Record.GetComplete():
+		case !reply.Record.GetComplete():
 			emptied++
-		case c.reply.Run != s.provers[w.Name]:
+		case reply.Run != s.provers[w.Name], reply.NotFirm:
 			unsure++
 		}
 	}

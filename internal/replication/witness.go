@@ -24,6 +24,8 @@ type witnessedDisk struct {
 	mu     sync.Mutex          // held across the write
 	record *wire.WitnessRecord // as stored; nil until it has been read
 	sure   bool
+	// firmAt is this host's own stamp that follows its meeting with the run whose epoch is firmFor.
+	firmFor, firmAt uint64
 }
 
 // Note implements wire.RaftServer.
@@ -39,10 +41,10 @@ func (s linkServer) Note(_ context.Context, request *wire.NoteRequest) (*wire.No
 func (h *Host) Retire() { h.retired.Store(true) }
 
 // note stores another disk's stamp durably, and returns all the stamps that it holds of that disk. From then on it
-// refuses earlier runs than the sender's.
+// refuses earlier runs than the sender's. A request without a stamp changes nothing.
 func (h *Host) note(request *wire.NoteRequest) (reply *wire.NoteReply, err error) {
 	switch {
-	case request.Witness != h.config.Name || request.Disk == "" || request.Stamp == nil:
+	case request.Witness != h.config.Name || request.Disk == "":
 		return nil, fmt.Errorf("this is %s, which takes no stamp from %q for %q", h.config.Name, request.Disk, request.Witness)
 	case h.retired.Load():
 		return nil, errors.New("the witness was removed from the cluster")
@@ -55,15 +57,18 @@ func (h *Host) note(request *wire.NoteRequest) (reply *wire.NoteReply, err error
 	d, key := known.(*witnessedDisk), []byte(witnessPrefix+request.Disk)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !h.runs.meet(request.Disk, request.Lineage) {
+	if request.Stamp != nil && !h.runs.meet(request.Disk, request.Lineage) {
 		return &wire.NoteReply{SupersededBy: h.runs.latest(request.Disk)}, nil
 	}
 	err = catch(func() {
-		if stored, _ := h.runs.standing(request.Disk); !stored {
-			must(h.runs.store())
-		}
 		if d.record == nil {
 			d.record = readMessage(h.disk, key, new(wire.WitnessRecord))
+		}
+		if request.Stamp == nil {
+			return
+		}
+		if stored, _ := h.runs.standing(request.Disk); !stored {
+			must(h.runs.store())
 		}
 		proven := request.ProvenTo == h.incarnation
 		if next := noted(d.record, request, proven); !proto.Equal(next, d.record) {
@@ -71,8 +76,14 @@ func (h *Host) note(request *wire.NoteRequest) (reply *wire.NoteReply, err error
 			d.record = next
 		}
 		d.sure = d.sure || proven
+		if epoch := request.Lineage.GetEpoch(); request.WantsFirm && d.firmFor != epoch {
+			d.firmFor, d.firmAt = epoch, h.stamps.request()
+		}
 	})
-	return &wire.NoteReply{Record: d.record, Run: h.incarnation, Sure: d.sure, Ended: h.runs.ended}, err
+	return &wire.NoteReply{
+		Record: d.record, Run: h.incarnation, Sure: d.sure,
+		Ended: h.stamps.ended(), NotFirm: request.WantsFirm && !h.stamps.isWitnessed(d.firmAt),
+	}, err
 }
 
 // noted returns a record with a request's stamp added. That stamp stands for those that the sender's

@@ -28,6 +28,10 @@ fails witness_twins -DSTAMPS=2 -DANY_THREE_HOLD
 fails witness_twins -DSTAMPS=2 -DANY_RUN_PROVES
 fails witness_twins -DSTAMPS=2 -DUNLISTS_AT_ONCE
 fails witness_twins -DSTAMPS=2 -DANY_RUN_HAS_ENDED
+holds ended
+fails ended -DNO_AUDIT
+fails ended -DNOT_FIRM
+fails ended -DEVERY_HOLDER_HAS_ENDED
 holds twins -DTERMS=2
 holds twins -DNO_WITNESSES
 fails twins -DNO_WITNESSES -DMEMBERS_TAKE_ANY_RUN

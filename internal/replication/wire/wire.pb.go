@@ -1350,12 +1350,15 @@ type NoteRequest struct {
 	// Names the sender's disk, and the witness that the request is meant for.
 	Disk    string `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	Witness string `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
-	Stamp   *Stamp `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Without one, the request only reads the witness's record.
+	Stamp *Stamp `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Stamps from the witness's last reply that the disk holds, and that the witness may now forget.
 	Held []*Stamp `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	// If the sender has proven its disk: the run in the witness's last reply.
-	ProvenTo      uint64   `protobuf:"fixed64,5,opt,name=proven_to,json=provenTo,proto3" json:"proven_to,omitempty"`
-	Lineage       *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	ProvenTo uint64   `protobuf:"fixed64,5,opt,name=proven_to,json=provenTo,proto3" json:"proven_to,omitempty"`
+	Lineage  *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The sender may be a clone. It asks the witness to have its own disk witnessed, now that it refuses earlier runs.
+	WantsFirm     bool `protobuf:"varint,7,opt,name=wants_firm,json=wantsFirm,proto3" json:"wants_firm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1435,13 @@ func (x *NoteRequest) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *NoteRequest) GetWantsFirm() bool {
+	if x != nil {
+		return x.WantsFirm
+	}
+	return false
+}
+
 type NoteReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *WitnessRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -1441,8 +1451,10 @@ type NoteReply struct {
 	Sure bool   `protobuf:"varint,3,opt,name=sure,proto3" json:"sure,omitempty"`
 	// If set, nothing else is: the sender's run is not the latest, and this is the epoch of one that is later.
 	SupersededBy uint64 `protobuf:"fixed64,4,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
-	// Earlier runs of the witness that have certainly ended.
-	Ended         []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	// Earlier runs of the witness that have certainly ended, and whose firm refusals it still keeps.
+	Ended []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	// The sender wants the refusal of its earlier runs to be firm, and it is not yet.
+	NotFirm       bool `protobuf:"varint,6,opt,name=not_firm,json=notFirm,proto3" json:"not_firm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1522,13 @@ func (x *NoteReply) GetEnded() []uint64 {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *NoteReply) GetNotFirm() bool {
+	if x != nil {
+		return x.NotFirm
+	}
+	return false
 }
 
 // Lineage names a run of a host, and says which earlier runs its disk accounts for.
@@ -1583,9 +1602,11 @@ type RunRecord struct {
 	Epochs []uint64 `protobuf:"fixed64,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// The next run's epoch must be above this.
 	SupersededBy uint64 `protobuf:"fixed64,2,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
-	// The latest runs that have held the lock that `lock_id` names, in order.
-	Holders       []uint64 `protobuf:"fixed64,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
-	LockId        string   `protobuf:"bytes,4,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	// The last of these is the run that wrote the record, and held the lock that `lock_id` names.
+	Holders []uint64 `protobuf:"fixed64,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	LockId  string   `protobuf:"bytes,4,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	// That run has stopped, and this was its last write.
+	Stopped       bool `protobuf:"varint,5,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1667,13 @@ func (x *RunRecord) GetLockId() string {
 		return x.LockId
 	}
 	return ""
+}
+
+func (x *RunRecord) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 // KnownRuns is what a host stores about the runs under another name.
@@ -1825,29 +1853,33 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"c\n" +
 	"\rWitnessRecord\x126\n" +
 	"\x06stamps\x18\x01 \x03(\v2\x1e.longshore.internal.raft.StampR\x06stamps\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xfe\x01\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x9d\x02\n" +
 	"\vNoteRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\tR\x04disk\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\x124\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x1e.longshore.internal.raft.StampR\x05stamp\x122\n" +
 	"\x04held\x18\x04 \x03(\v2\x1e.longshore.internal.raft.StampR\x04held\x12\x1b\n" +
 	"\tproven_to\x18\x05 \x01(\x06R\bprovenTo\x12:\n" +
-	"\alineage\x18\x06 \x01(\v2 .longshore.internal.raft.LineageR\alineage\"\xac\x01\n" +
+	"\alineage\x18\x06 \x01(\v2 .longshore.internal.raft.LineageR\alineage\x12\x1d\n" +
+	"\n" +
+	"wants_firm\x18\a \x01(\bR\twantsFirm\"\xc7\x01\n" +
 	"\tNoteReply\x12>\n" +
 	"\x06record\x18\x01 \x01(\v2&.longshore.internal.raft.WitnessRecordR\x06record\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04sure\x18\x03 \x01(\bR\x04sure\x12#\n" +
 	"\rsuperseded_by\x18\x04 \x01(\x06R\fsupersededBy\x12\x14\n" +
-	"\x05ended\x18\x05 \x03(\x06R\x05ended\"U\n" +
+	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12\x19\n" +
+	"\bnot_firm\x18\x06 \x01(\bR\anotFirm\"U\n" +
 	"\aLineage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
 	"\brepaired\x18\x02 \x01(\x06R\brepaired\x12\x18\n" +
-	"\aearlier\x18\x03 \x03(\x06R\aearlier\"{\n" +
+	"\aearlier\x18\x03 \x03(\x06R\aearlier\"\x95\x01\n" +
 	"\tRunRecord\x12\x16\n" +
 	"\x06epochs\x18\x01 \x03(\x06R\x06epochs\x12#\n" +
 	"\rsuperseded_by\x18\x02 \x01(\x06R\fsupersededBy\x12\x18\n" +
 	"\aholders\x18\x03 \x03(\x06R\aholders\x12\x17\n" +
-	"\alock_id\x18\x04 \x01(\tR\x06lockId\"#\n" +
+	"\alock_id\x18\x04 \x01(\tR\x06lockId\x12\x18\n" +
+	"\astopped\x18\x05 \x01(\bR\astopped\"#\n" +
 	"\tKnownRuns\x12\x16\n" +
 	"\x06epochs\x18\x01 \x03(\x06R\x06epochs2\xa4\x01\n" +
 	"\x04Raft\x12J\n" +
