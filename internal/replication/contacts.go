@@ -28,7 +28,8 @@ type contact struct {
 	home          string // its address among the candidates, or else on the disk
 	claimed       string // an address from Relocate, to try after a call to its home has failed
 	calling       bool
-	due           int64 // the beat of the next call
+	callChecks    uint64 // how many checks had been asked for when the latest call began
+	due           int64  // the beat of the next call
 	// Whether any call has ended, whether the last one succeeded, and the beat at which one last did.
 	tried, answering bool
 	answeredAt       int64
@@ -210,13 +211,16 @@ func (s *stamps) callLocked() {
 		case c.claimed != "":
 			c.address, c.claimed = c.claimed, ""
 		}
-		c.calling = true
 		checks := s.checks.asked
+		c.calling, c.callChecks = true, checks
 		h.env.note(c.address, request, func(reply *wire.NoteReply, err error) {
 			if h.HearOfRun(reply.GetSupersededBy()) {
 				err = ErrSuperseded
 			}
 			s.update(func() {
+				if c.callChecks != checks {
+					return // callUnsure has given this call up
+				}
 				if s.endCallLocked(c, request, reply, err); err == nil {
 					c.checked = checks
 				}

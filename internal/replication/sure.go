@@ -62,6 +62,8 @@ func (s *stamps) callUnsure(since uint64) []string {
 			for _, w := range unsure {
 				c := s.contacts[w.Name]
 				c.due, addresses[c.address] = 0, true
+				// A call from before the check cannot count, and may hang on a run that has ended.
+				c.calling = c.calling && c.callChecks >= since
 			}
 		}
 	})
