@@ -35,10 +35,16 @@ The bug is both at once, with a clone for the new e and a copy for b's disk, and
 | Take a proof back when a late answer shows a stamp that the disk lacks | By then the replicas have voted, and in the bug that answer never comes |
 | Only a clean stop shows that a run has ended | A process that crashed just as a zone was lost would stop writes, which P11 forbids |
 
+### Two more waits that stay
+
+**A second stop before the proof.** A run that follows a power cut deletes the list before it does anything else, since it cannot yet know whether it will be proven or repaired by its members. Stopped in that second, it leaves a disk that needs four answers.
+Safety does not demand this wait, only that no copy both has the list and accounts for a run that ignored it. The run could keep the list, and start again without it if too few listed runs answer. That was not built.
+
+**Reads without a member and three witnesses of another.** Let A and B be present, and C and three of B's witnesses absent. Those four could have proven a clone of B and taken writes with it, as P11 demands of them. A and B see the same either way, so no read of theirs is safe without clocks.
+
 ## What stays
 
-- [Twins beside a rolled-back witness](twins.md#what-cannot-be-made-safe) stay [open](bug-shortfalls.md). The rule narrows that history to a rollback in place, which keeps the lock file and needs no reboot, and so looks
-  like a crash of the witness's process.
+- The rule left one history open: a witness that is rolled back in place, beside twins. [A later fix](bug-twins-beside-a-rolled-back-witness.md) closed it. Since then a clean stop also shows that a run has ended, and a reboot below means one without it.
 - Two witnesses of one disk that both have twins are two old disks.
 - A node that was given up with `recover --gone` is taken to have stopped, as its question says. If two of a disk's witnesses are, the other three suffice.
 

@@ -4,9 +4,8 @@ Found by a review of the fixes against the promises and the earlier tests. Four 
 
 | Bug | Cause, and what was tried | Tests, expected to fail |
 |---|---|---|
-| Twins beside a rolled-back witness give a group two leaders | [No rule was found](twins.md#what-cannot-be-made-safe) | `TestTwinsBesideARolledBackWitnessLoseNothing` |
-| Reboots beside a lost zone wait | [A reboot looks like a clone](bug-cloned-witness.md#why-something-must-wait) | `TestAMachineMayRebootAsAZoneIsLost`, `TestAProcessMayStopJustAfterARebootWhileAZoneIsAway`, `TestCleanRebootsInQuickSuccessionWhileAZoneIsAway`, `TestACleanStopMakesARebootedWitnessSure` |
-| Reads wait without a member and three witnesses | [They could be at work with a clone](twins.md) | `TestReadsGoOnWithoutAMemberAndThreeWitnesses` |
+| Reboots without a clean stop wait beside a lost zone | [Such a reboot looks like a clone](bug-cloned-witness.md#why-something-must-wait) | `TestAMachineMayRebootAsAZoneIsLost`, `TestAProcessMayStopJustAfterARebootWhileAZoneIsAway`, `TestACleanStopMakesARebootedWitnessSure` |
+| Reads wait without a member and three witnesses | [They could be at work with a clone](bug-cloned-witness.md#two-more-waits-that-stay) | `TestReadsGoOnWithoutAMemberAndThreeWitnesses` |
 | Full disks stall a shard, or free nothing | [Votes](bug-waiting-delete-stops-reads.md), [backlogs](bug-full-disk-and-crash-stop-reads.md) and [rewrites](bug-deletes-free-no-space.md) need room | `TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes`, `TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit`, `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` |
 | One full disk of five pauses a restore | [Success now needs the bounds](bug-success-past-the-bounds.md) | `TestOneFullDiskOfFiveDoesNotHoldUpAJob` |
 | Leaders pass the bound beside an expired node | [It may not lead](bug-expired-node-stalls-restore.md) | `TestLeadersStayWithinTheBoundBesideAnExpiredNode` |

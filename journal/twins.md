@@ -39,10 +39,10 @@ An epoch is the clock's time, or above the last one known if that is higher. A w
 
 ## What cannot be made safe
 
-- **Twins, and one of their witnesses rolled back while both run.** The clone is proven by witnesses 1, 2 and 3, and 3 then forgets it. The original, cut off from 1 and 2, has a stamp witnessed by 3, 4 and 5. It sees just what
-  it would see with a zone away and one witness restarted, where P11 demands that it go on.
 - **Twins, and another member's disk old.** A twin is an old disk for as long as it runs, so that is two.
 - **A copy of a running process's memory.** Both have one epoch, and neither starts. Nothing that they send can tell them apart.
+
+Twins beside a rolled-back witness were once on this list, by a wrong argument. They are [safe now](bug-twins-beside-a-rolled-back-witness.md).
 
 ## Cost
 
