@@ -6,9 +6,7 @@ Found by a review of the fixes against the promises and the earlier tests. Four 
 |---|---|---|
 | Reboots without a clean stop wait beside a lost zone | [Such a reboot looks like a clone](bug-cloned-witness.md#why-something-must-wait) | `TestAMachineMayRebootAsAZoneIsLost`, `TestAProcessMayStopJustAfterARebootWhileAZoneIsAway`, `TestACleanStopMakesARebootedWitnessSure` |
 | Reads wait without a member and three witnesses | [They could be at work with a clone](bug-cloned-witness.md#two-more-waits-that-stay) | `TestReadsGoOnWithoutAMemberAndThreeWitnesses` |
-| Full disks stall a shard, or free nothing | [Votes](bug-waiting-delete-stops-reads.md), [backlogs](bug-full-disk-and-crash-stop-reads.md) and [rewrites](bug-deletes-free-no-space.md) need room | `TestTwoDisksWithNoFreeByteServeReadsAfterTheLeaderCrashes`, `TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit`, `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` |
-| One full disk of five pauses a restore | [Success now needs the bounds](bug-success-past-the-bounds.md) | `TestOneFullDiskOfFiveDoesNotHoldUpAJob` |
-| Leaders pass the bound beside an expired node | [It may not lead](bug-expired-node-stalls-restore.md) | `TestLeadersStayWithinTheBoundBesideAnExpiredNode` |
+| Full disks stall a shard, or free nothing | [Backlogs](bug-full-disk-and-crash-stop-reads.md) and [rewrites](bug-deletes-free-no-space.md) need room | `TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit`, `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` |
 | An earlier release's stuck job holds every name | [It stored no hashes](bug-huge-stuck-job-holds-all-names.md) | `TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames` |
 | Memory under bursts | [Replies are predicted](admission.md#replies). The test covers reads only | `TestABurstOfLargeReadsStaysWithinTheBudget` |
 
