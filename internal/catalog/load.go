@@ -59,7 +59,8 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 		return fmt.Errorf("shard %d read back as %v, which is not its tables' sum", s.Id, cmd.ReadBack)
 	}
 	s.State, s.Gen, s.Settled = pb.Shard_SEALED, c.header.Revision, true
-	s.Content.ReadBack, s.Content.Tables = cmd.ReadBack, nil
+	s.Content.ReadBack = cmd.ReadBack
+	s.Content.Tables = nil
 	for _, t := range c.Pending(s) {
 		s.Content.Tables = withFenceOf(s.Content.Tables, t)
 	}
