@@ -57,6 +57,7 @@ type Disk struct {
 	mounted    []string  // those of them that are on other volumes
 	volumes    []*volume // the data directory's own comes first
 	dataVolume *volume
+	logVolume  *volume
 
 	seals         sync.Map     // the path of each seal, and of its journal
 	manifestNotes atomic.Int64 // counts the notes on the data database's MANIFEST
@@ -98,7 +99,7 @@ func newDisk(cfg Config) *Disk {
 	d := &Disk{dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
 	d.fs = countingFS{cfg.FS, &d.answers}
 	d.dataVolume = &volume{dir: d.dir, bulk: true}
-	d.volumes = []*volume{d.dataVolume}
+	d.logVolume, d.volumes = d.dataVolume, []*volume{d.dataVolume}
 	d.fullWarnings.Interval = time.Minute
 	d.closeBroken = sync.OnceFunc(func() { close(d.broken) })
 	d.beginClose = sync.OnceFunc(func() { close(d.closing) })

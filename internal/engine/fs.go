@@ -27,7 +27,8 @@ var switchedName = regexp.MustCompile(`^(MANIFEST-|REMOTE-OBJ-CATALOG-|marker\.)
 type databaseFS struct {
 	vfs.FS
 	disk     *Disk
-	noted    bool // each sync of a journal is noted in the log database
+	volume   *volume // that holds the database
+	noted    bool    // each sync of a journal is noted in the log database
 	replayed *replayedLogs
 }
 
@@ -40,7 +41,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			return nil, err
 		}
 		if file = (upkeepFile{file, &f.disk.budget}); category == compactionWrites {
-			file = &yieldingFile{File: file, disk: f.disk, delay: compactionRetry}
+			file = &yieldingFile{File: file, disk: f.disk, volume: f.volume, delay: compactionRetry}
 		}
 		return file, nil
 	}

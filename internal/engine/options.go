@@ -28,8 +28,8 @@ const (
 )
 
 // baseOptions returns what the two databases have in common.
-func (d *Disk) baseOptions(noted bool) *pebble.Options {
-	fs := &databaseFS{FS: d.fs, disk: d, noted: noted, replayed: new(replayedLogs)} // a pointer, since Pebble compares file systems
+func (d *Disk) baseOptions(v *volume, noted bool) *pebble.Options {
+	fs := &databaseFS{FS: d.fs, disk: d, volume: v, noted: noted, replayed: new(replayedLogs)} // a pointer, since Pebble compares file systems
 	options := &pebble.Options{
 		FS:                          fs,
 		FormatMajorVersion:          diskFormat,
@@ -55,7 +55,7 @@ func (d *Disk) memTableSize(usual int64) uint64 {
 }
 
 func (d *Disk) logOptions() *pebble.Options {
-	options := d.baseOptions(false)
+	options := d.baseOptions(d.logVolume, false)
 	options.CacheSize = logCacheSize
 	options.MemTableSize = d.memTableSize(logMemTableSize)
 	_, options.MaxOpenFiles, _ = openFiles()
@@ -70,7 +70,7 @@ func (d *Disk) logOptions() *pebble.Options {
 }
 
 func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
-	options := e.baseOptions(true)
+	options := e.baseOptions(e.dataVolume, true)
 	options.MemTableSize = e.memTableSize(dataMemTableSize)
 	options.MaxOpenFiles, _, _ = openFiles()
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) }

@@ -53,6 +53,12 @@ func (d *Disk) Usage() (space.Usage, error) {
 	return smallest, nil
 }
 
+// LogVolumeSize returns the size of the file system that holds the log database, or 0 if it cannot be measured.
+func (d *Disk) LogVolumeSize() int64 {
+	usage, _ := d.measure(d.logVolume) // Usage reports the error
+	return usage.Total
+}
+
 // measure gives a file system with no size, such as one in memory, plenty of room.
 func (d *Disk) measure(v *volume) (space.Usage, error) {
 	usage, err := d.fs.GetDiskUsage(v.dir)
@@ -160,25 +166,26 @@ func (d *Disk) releaseReserveOf(v *volume) {
 	v.reserved.Store(0)
 }
 
-// yieldingFile is a table whose writes fail with ErrDiskFull before they take the disk's last
+// yieldingFile is a table whose writes fail with ErrDiskFull before they take its volume's last
 // bytes, which are left for the databases' logs.
 type yieldingFile struct {
 	vfs.File
 	disk    *Disk
+	volume  *volume
 	delay   time.Duration // before a write is refused
 	allowed int           // bytes that may be written before the next check
 }
 
 func (f *yieldingFile) Write(p []byte) (int, error) {
 	if len(p) > f.allowed {
-		usage, err := f.disk.measure(f.disk.dataVolume)
+		usage, err := f.disk.measure(f.volume)
 		if err != nil {
 			return 0, err
 		}
 		spare := usage.Free() - f.disk.reserveSize(usage)/2
 		if spare < int64(len(p)) {
 			f.disk.pause(f.delay)
-			return 0, fmt.Errorf("%w: the last %s of %s are kept for logs", ErrDiskFull, units.Size(usage.Free()), f.disk.dataVolume.dir)
+			return 0, fmt.Errorf("%w: the last %s of %s are kept for logs", ErrDiskFull, units.Size(usage.Free()), f.volume.dir)
 		}
 		f.allowed = int(min(spare, spareCheckBytes))
 	}

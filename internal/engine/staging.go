@@ -38,7 +38,7 @@ func (s *staging) create() (objstorage.Writable, error) {
 		return nil, err
 	}
 	s.paths = append(s.paths, path)
-	return objstorageprovider.NewFileWritable(&yieldingFile{File: &stagedFile{File: file, engine: e}, disk: e.Disk}), nil
+	return objstorageprovider.NewFileWritable(&yieldingFile{File: &stagedFile{File: file, engine: e}, disk: e.Disk, volume: e.dataVolume}), nil
 }
 
 // discard deletes the tables that were not ingested.

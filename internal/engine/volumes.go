@@ -27,7 +27,7 @@ type volume struct {
 	reserved atomic.Int64 // the size of the reserve file, or 0 if this run has not made or has deleted it
 }
 
-// findVolumes sets d.volumes, d.dataVolume and d.mounted.
+// findVolumes sets d.volumes, d.dataVolume, d.logVolume and d.mounted.
 func (d *Disk) findVolumes() error {
 	top, err := d.fs.Stat(d.dir)
 	if err != nil {
@@ -47,8 +47,11 @@ func (d *Disk) findVolumes() error {
 			v = &volume{dir: d.path(name)}
 			byDevice[info.DeviceID()], d.volumes = v, append(d.volumes, v)
 		}
-		if v.bulk = v.bulk || name != logDir; name == dataDir {
+		switch v.bulk = v.bulk || name != logDir; name {
+		case dataDir:
 			d.dataVolume = v
+		case logDir:
+			d.logVolume = v
 		}
 		if v != d.volumes[0] {
 			d.mounted = append(d.mounted, name)

@@ -53,25 +53,35 @@ func allowance(offer replication.Offer, held int64, disk space.Usage) (most int6
 	return min(most, disk.Free()/2), offer.Size+least <= most && offer.Size <= disk.Free()/2
 }
 
-// backlog counts the missed puts that a full disk has lately been promised, which its usage may not show yet.
+// backlog counts the missed puts that a disk has been promised, and that its usage may not show yet.
 type backlog struct {
 	mu    sync.Mutex
 	bytes int64
-	last  time.Time
+}
+
+// take counts more bytes, if the disk stays below space.CatchUp with all of them. A disk that is not
+// full always takes one part, since no leader would know that it had stopped for good.
+func (b *backlog) take(bytes int64, disk space.Usage) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if putCopies*(b.bytes+bytes) > disk.Room(space.CatchUp) && (b.bytes > 0 || disk.Above(space.Writes)) {
+		return false
+	}
+	b.bytes += bytes
+	return true
+}
+
+func (b *backlog) give(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.bytes -= bytes
 }
 
 // TakeRoom implements replication.SizedMachine.
-func (r *replica) TakeRoom(bytes int64) bool {
+func (r *replica) TakeRoom(bytes int64) bool { return r.n.backlog.take(bytes, r.n.usage()) }
+
+// ReturnRoom implements replication.SizedMachine. It leaves the databases time to flush.
+func (r *replica) ReturnRoom(bytes int64) {
 	const shownAfter = time.Second
-	room, b := r.n.usage().Room(space.CatchUp), &r.n.backlog
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if time.Since(b.last) > shownAfter {
-		b.bytes = 0
-	}
-	if putCopies*(b.bytes+bytes) > room {
-		return false
-	}
-	b.bytes, b.last = b.bytes+bytes, time.Now()
-	return true
+	time.AfterFunc(shownAfter, func() { r.n.backlog.give(bytes) })
 }

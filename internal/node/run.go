@@ -23,6 +23,7 @@ func serve(ctx context.Context, cfg process.Config) error {
 	n.tasks.Go(func() { n.engine.Watch(n.ctx) })
 	n.tasks.Go(n.deleteSetAside)
 	n.tasks.Go(n.awaitRepair)
+	n.tasks.Go(func() { n.host.LimitLogs(n.ctx, n.engine.LogVolumeSize) })
 	n.tasks.Go(func() { cfg.StepAsideOnceExpired(n.ctx, n.host.StepAside) })
 	select {
 	case <-ctx.Done():

@@ -16,7 +16,7 @@ const (
 	checkpointBytes = 64 << 20
 
 	// keptLog is how much log is kept for a member that is away, and keptLogCatchingUp
-	// for one that is catching up. Beyond that the member needs a snapshot.
+	// for one that is catching up. Beyond that the member needs a snapshot. LimitLogs may keep less.
 	keptLog           = 16 << 20
 	keptLogCatchingUp = 256 << 20
 )
@@ -105,11 +105,19 @@ func (r *replica) recordDurable(index uint64) {
 	if m, ok := r.machine.(Checkpointer); ok {
 		index = min(r.log.applied, m.Durable())
 	}
+	r.trim(index, r.host.keptLog, keptLogCatchingUp)
+}
+
+// trim records that the data is durable up to at least index. Of the entries that are durable and that
+// some member lacks, it keeps limit bytes, or catchingUp bytes if that member is live.
+func (r *replica) trim(index uint64, limit, catchingUp int64) {
+	if !r.active() {
+		return
+	}
 	record := r.log.record
 	durable := max(record.Applied, index)
-	limit := r.host.keptLog
 	if r.neededByLiveMembers() < durable {
-		limit = keptLogCatchingUp
+		limit = catchingUp
 	}
 	base := min(durable, max(r.matchedByAll, r.log.overflow(limit)))
 	if durable == record.Applied && base == record.BaseIndex {

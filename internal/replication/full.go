@@ -129,18 +129,35 @@ func (r *replica) resumeSkipped() {
 
 // hasRoomToCatchUp reports whether a follower may store an append. Only a backlog of committed commands can be too much: a
 // leader soon stops accepting those that grow, and what it had accepted by then would hold up all that free room.
+// The disk need not be full yet, since the backlogs of all its groups arrive at once.
 func (r *replica) hasRoomToCatchUp(m *raftpb.Message) bool {
 	machine, sized := r.machine.(SizedMachine)
-	if !sized || !r.full(r.id) {
+	if !sized {
 		return true
 	}
+	full := r.full(r.id)
 	var missed int64
 	for _, e := range m.Entries {
-		if r.log.hard.commit < e.GetIndex() && e.GetIndex() <= m.GetCommit() && r.grows(e) {
+		if r.log.hard.commit < e.GetIndex() && e.GetIndex() <= m.GetCommit() && (!full || r.grows(e)) {
 			missed += int64(len(e.Data))
 		}
 	}
-	return missed <= smallBacklog || machine.TakeRoom(missed)
+	if missed <= smallBacklog {
+		return true
+	}
+	if !machine.TakeRoom(missed) {
+		return false
+	}
+	r.roomTaken += missed
+	return true
+}
+
+// returnRoom ends a round, by when the backlog that it admitted is stored and applied.
+func (r *replica) returnRoom() {
+	if r.roomTaken > 0 {
+		r.machine.(SizedMachine).ReturnRoom(r.roomTaken)
+		r.roomTaken = 0
+	}
 }
 
 func (r *replica) grows(e *raftpb.Entry) bool { return !isConfig(e) && r.host.config.Grows(e.Data) }

@@ -114,3 +114,19 @@ func TestAFullMemberIsOfferedWhatFreesRoom(t *testing.T) {
 	c.awaitValue("c", 1, 1, "short")
 	c.eventually("c has caught up", func() bool { return !c.lagging("c", "a", "b") })
 }
+
+func TestAMemberThatIsNotYetFullTakesNoMoreOfABacklogThanFits(t *testing.T) {
+	c := three(t, 3)
+	c.process("c").cramped.Store(true)
+	c.isolate("c")
+	c.eventually("nothing is sent to c", func() bool {
+		return !c.process("a").host.findPeer("c").connected.Load() && !c.process("b").host.findPeer("c").connected.Load()
+	})
+	c.putLong(2, growing+strings.Repeat("x", 2*smallBacklog))
+	c.put(3, "later")
+	c.heal()
+	c.always("c does not store the backlog", func() bool { return c.replica("c", 1).get(2) == "" })
+	c.process("c").cramped.Store(false)
+	c.awaitValue("c", 1, 3, "later")
+	c.eventually("c returns the room that it took", func() bool { return c.process("c").roomTaken.Load() == 0 })
+}

@@ -41,6 +41,8 @@ type logSummary struct {
 	term   uint64
 	end    position
 	roster *wire.Roster
+	// entryBytes and recordBytes are about how much room its entries, and all the rest, take in the database.
+	entryBytes, recordBytes int64
 	// knowsItsVotes is whether term covers every vote that an earlier run may have cast.
 	knowsItsVotes bool
 	// showsItsLog is whether end covers every entry that a leader may count on it to have.

@@ -143,7 +143,15 @@ func (m *testMachine) StageOffer(ctx context.Context, state []byte, body io.Read
 	return m.Stage(ctx, state, body)
 }
 
-func (*testMachine) TakeRoom(int64) bool { return false }
+func (m *testMachine) TakeRoom(bytes int64) bool {
+	if m.p.full.Load() || m.p.cramped.Load() {
+		return false
+	}
+	m.p.roomTaken.Add(bytes)
+	return true
+}
+
+func (m *testMachine) ReturnRoom(bytes int64) { m.p.roomTaken.Add(-bytes) }
 
 type testStaged struct {
 	m     *testMachine

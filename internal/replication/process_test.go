@@ -23,11 +23,13 @@ import (
 
 // A process is one run of a host, with an owner that follows the cluster's records.
 type process struct {
-	full    atomic.Bool
-	cluster *cluster
-	node    string
-	addr    string
-	fs      *vfs.MemFS
+	full      atomic.Bool
+	cramped   atomic.Bool // it has no room for a backlog, though it is not full
+	roomTaken atomic.Int64
+	cluster   *cluster
+	node      string
+	addr      string
+	fs        *vfs.MemFS
 	// stall, while write-locked, blocks syncs.
 	stall      sync.RWMutex
 	syncs      atomic.Int64

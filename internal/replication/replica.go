@@ -92,6 +92,8 @@ type replica struct {
 	unsynced position
 	// tail is what showTail last showed to readers.
 	tail *logTail
+	// roomTaken is what this round has asked of SizedMachine.TakeRoom, and got.
+	roomTaken int64
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
 	// staging is the snapshot that is being received, if any, and arrived is that snapshot
@@ -164,6 +166,7 @@ func (r *replica) resumeFrom(checkpoint uint64) {
 
 // round does all the work that has gathered, with one write for its entries.
 func (r *replica) round(work mail) {
+	defer r.returnRoom()
 	for _, task := range work.tasks {
 		r.guard(task)
 		r.log.reading.release()

@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestLogsKeepToTheirShareOfADiskAndGiveItBack(t *testing.T) {
+	const disk, value = 32 << 20, 64 << 10
+	c := three(t, 3, realDisk)
+	h := c.process("a").host
+	stored := func() int64 {
+		c.check(h.limitLogs(t.Context(), disk))
+		size, err := h.config.DB.EstimateDiskUsage([]byte{keyPrefix}, []byte{keyPrefix + 1})
+		c.check(err)
+		return int64(size)
+	}
+	c.powerOff("c")
+	noise := make([]byte, value)
+	random := rand.NewChaCha8([32]byte{})
+	for range 4 * disk / diskPerKeptByte / value { // well within keptLog
+		_, _ = random.Read(noise) // it never fails
+		c.putLong(2, string(noise))
+	}
+	c.check(h.config.DB.Flush())
+	c.eventually("the log for the absent member is cut, and its space freed", func() bool {
+		return stored() < 2*disk/diskPerKeptByte
+	})
+	c.check(c.replica("a", 1).handle.Destroy())
+	c.eventually("a destroyed replica's space is freed", func() bool { return stored() <= disk/diskPerDeadByte })
+}
+
+func TestOnlyTheLongestLogsAreCut(t *testing.T) {
+	for _, c := range []struct {
+		sizes []int64
+		want  int64
+	}{
+		{nil, math.MaxInt64},
+		{[]int64{90, 0, 10}, math.MaxInt64},
+		{[]int64{500, 0, 10}, 90},
+		{[]int64{500, 60, 10}, 45},
+		{[]int64{50, 50, 50, 50}, 25},
+	} {
+		if got := fairLimit(c.sizes, 100); got != c.want {
+			t.Errorf("logs of %v are cut to %d to fit in 100, want %d", c.sizes, got, c.want)
+		}
+	}
+}
