@@ -58,6 +58,7 @@ type Disk struct {
 	volumes    []*volume // the data directory's own comes first
 	dataVolume *volume
 	logVolume  *volume
+	packVolume *volume // nil if it has no packs
 
 	seals         sync.Map     // the path of each seal, and of its journal
 	manifestNotes atomic.Int64 // counts the notes on the data database's MANIFEST

@@ -114,6 +114,9 @@ func (e *Engine) openData(fresh bool) error {
 	if err != nil {
 		return err
 	}
+	if e.packVolume != e.dataVolume {
+		packs.measure() // for Committed
+	}
 	options := e.dataOptions(packs)
 	cache := newBlockCache(e.cacheSize)
 	options.Cache = cache.Cache

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"io/fs"
 	"regexp"
 	"strings"
 	"syscall"
@@ -22,8 +23,8 @@ const (
 var switchedName = regexp.MustCompile(`^(MANIFEST-|REMOTE-OBJ-CATALOG-|marker\.)`)
 
 // databaseFS adapts a file system for Pebble's journals: its write-ahead logs, MANIFEST and
-// catalog. Pebble treats a failed write to one as fatal, so on a full or read-only disk they
-// wait instead. They are not preallocated either, which would cost an idle node 13 MB.
+// catalog. Pebble treats a failed write to one as fatal, so on a full or read-only disk, or with no
+// file descriptor to be had, they wait instead. They are not preallocated either, which would cost an idle node 13 MB.
 type databaseFS struct {
 	vfs.FS
 	disk     *Disk
@@ -53,7 +54,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return nil, err
 	}
 	if switchedName.MatchString(f.PathBase(name)) {
-		if err := SyncDir(f.FS, f.PathDir(name)); err != nil {
+		if err := f.disk.syncDirPatiently(f.PathDir(name)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
@@ -100,7 +101,13 @@ func (f databaseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 	if err := f.retire(oldName); err != nil {
 		return nil, err
 	}
-	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	file, err := f.disk.openPatiently(func() (vfs.File, error) {
+		file, err := f.FS.ReuseForWrite(oldName, newName, category)
+		if errors.Is(err, fs.ErrNotExist) { // an earlier try has renamed it, and then failed to open it
+			return f.FS.ReuseForWrite(newName, newName, category)
+		}
+		return file, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -133,19 +140,31 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 }
 
 func (d *Disk) createPatiently(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.openPatiently(func() (vfs.File, error) { return d.fs.Create(path, category) })
+}
+
+func (d *Disk) syncDirPatiently(path string) error {
+	dir, err := d.openPatiently(func() (vfs.File, error) { return d.fs.OpenDir(path) })
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (d *Disk) openPatiently(open func() (vfs.File, error)) (vfs.File, error) {
 	for {
-		if file, err := d.fs.Create(path, category); !d.waitForRoom(err) {
+		if file, err := open(); !d.waitForRoom(err) {
 			return file, err
 		}
 	}
 }
 
-// waitForRoom pauses and reports true if err is a full or read-only disk, and the write is worth
+// waitForRoom pauses and reports true if err is a full or read-only disk or a full table of open files, and the write is worth
 // repeating. While the disk is being closed, only a few more are, since giving up the reserve may have made room.
 func (d *Disk) waitForRoom(err error) bool {
 	if isOutOfSpace(err) {
 		d.releaseReserve()
-	} else if !errors.Is(err, syscall.EROFS) {
+	} else if !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 		return false
 	}
 	d.fullWarnings.Do(func() { d.log.Warn("writes wait until the disk takes them", "dir", d.dir, "error", err) })

@@ -67,11 +67,11 @@ func (f *journalFile) Write(p []byte) (int, error) {
 	if err == nil {
 		f.written.sum, f.written.length = sum, f.written.length+int64(n)
 	}
-	return n, err
+	return n, f.fs.disk.explainFatal(err)
 }
 
-func (f *journalFile) Sync() error     { return f.sync(f.File.Sync) }
-func (f *journalFile) SyncData() error { return f.sync(f.File.SyncData) }
+func (f *journalFile) Sync() error     { return f.fs.disk.explainFatal(f.sync(f.File.Sync)) }
+func (f *journalFile) SyncData() error { return f.fs.disk.explainFatal(f.sync(f.File.SyncData)) }
 
 func (f *journalFile) sync(sync func() error) error {
 	if f.fs.noted {
@@ -98,10 +98,11 @@ func (f *journalFile) sync(sync func() error) error {
 }
 
 func (f *journalFile) Close() error {
-	if err := f.File.Close(); err != nil || !isWriteAheadLog(f.synced.name) {
-		return err
+	err := f.File.Close()
+	if err == nil && isWriteAheadLog(f.synced.name) {
+		err = f.fs.disk.seal(f.dir, f.synced)
 	}
-	return f.fs.disk.seal(f.dir, f.synced)
+	return f.fs.disk.explainFatal(err)
 }
 
 // syncManifestNote makes the latest note on the MANIFEST durable.

@@ -39,7 +39,7 @@ func (d *Disk) baseOptions(v *volume, noted bool) *pebble.Options {
 		L0StopWritesThreshold:       100,
 	}
 	options.EventListener.WALCreated = func(info pebble.WALCreateInfo) {
-		if info.Err == nil {
+		if d.explainFatal(info.Err) == nil {
 			fs.logCreated()
 		}
 	}
@@ -129,6 +129,15 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	}
 	l.log.Error("the database cannot go on", "error", fatal.message)
 	panic(fatal)
+}
+
+// explainFatal logs and returns an error from a journal, if there is one. Pebble panics with it, and as that unwinds
+// through its locks the runtime ends the process without printing the error's text.
+func (d *Disk) explainFatal(err error) error {
+	if err != nil {
+		d.log.Error("the database cannot go on", "dir", d.dir, "error", err.Error())
+	}
+	return err
 }
 
 // fatalError keeps the cause of a panic, so that Open can tell a full disk from damage.

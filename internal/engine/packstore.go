@@ -35,6 +35,7 @@ type packStore struct {
 	creating sync.Mutex
 
 	readFailures atomic.Int64 // counts the reads of attached files that have failed
+	bytes        atomic.Int64 // the sum of the files' lengths
 	mostIdle     int          // descriptors that stay open with no reader
 
 	mu     sync.Mutex
@@ -48,7 +49,7 @@ type packStore struct {
 type packFile struct {
 	id       uint64
 	writer   *packWriter // nil for a file of an earlier run
-	length   int64       // bytes given to packs
+	length   int64       // bytes given to packs; for a file of an earlier run, 0 until measure
 	open     int         // packs that are open
 	opened   int         // packs that have ever been
 	attached bool        // Pebble may know of it
@@ -72,6 +73,16 @@ func openPackStore(fsys vfs.FS, dir string, budget *budget.Budget) (*packStore, 
 		}
 	}
 	return s, nil
+}
+
+// measure counts the files of earlier runs in bytes. It must come before any other use of the store.
+func (s *packStore) measure() {
+	for id, file := range s.files {
+		if info, err := s.fs.Stat(s.path(id)); err == nil { // a fault shows when the file is read
+			file.length = info.Size()
+			s.bytes.Add(file.length)
+		}
+	}
 }
 
 func (s *packStore) path(id uint64) string {
@@ -98,6 +109,7 @@ func (s *packStore) allocate(size int64) (file *packFile, base int64) {
 	}
 	base = file.length
 	file.length += size
+	s.bytes.Add(size)
 	file.open++
 	file.opened++
 	return file, base
@@ -186,6 +198,7 @@ func (s *packStore) deleteUnused(db *pebble.DB) error {
 // forget needs mu.
 func (s *packStore) forget(file *packFile) {
 	delete(s.files, file.id)
+	s.bytes.Add(-file.length)
 	if s.shared == file {
 		s.shared = nil
 	}

@@ -149,11 +149,11 @@ func TestOneFailedStepOfARestartSetsNothingAside(t *testing.T) {
 		disk := original.CrashClone(vfs.CrashCloneCfg{})
 		_, err := Open(testConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && isWriteAheadLog(op.Path) && strings.Contains(op.Path, dir+"/") {
-				return syscall.EMFILE
+				return syscall.ENOMEM
 			}
 			return nil
 		}))))
-		if !errors.Is(err, syscall.EMFILE) {
+		if !errors.Is(err, syscall.ENOMEM) {
 			t.Fatalf("with no new log in %s, opening gave %v", dir, err)
 		}
 		e := open(t, testConfig(disk))
@@ -172,12 +172,12 @@ func TestAFailedSwitchOfCatalogsSetsNothingAside(t *testing.T) {
 		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, catalogMarker) {
 			marked.Store(true)
 		} else if op.Kind == errorfs.OpOpenDir && marked.Swap(false) {
-			return syscall.EMFILE
+			return syscall.ENOMEM
 		}
 		return nil
 	}))))
 	pack, files := newPack(e, randomTables(2, 4, 1, 1, 1), 1)
-	if err := must(e.Claim(keys.TableSpan(4))).Attach(pack, files); !errors.Is(err, syscall.EMFILE) {
+	if err := must(e.Claim(keys.TableSpan(4))).Attach(pack, files); !errors.Is(err, syscall.ENOMEM) {
 		t.Fatalf("attaching gave %v", err)
 	}
 	check(t, pack.Close())

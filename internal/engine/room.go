@@ -31,13 +31,28 @@ const (
 
 // Usage measures the disk. If it has several volumes, it is as small as the smallest that holds bulk data, and as
 // full as the fullest of those. Any other volume counts only once it is full, since its room says nothing about theirs.
-func (d *Disk) Usage() (space.Usage, error) {
+func (d *Disk) Usage() (space.Usage, error) { return d.usageWith(0) }
+
+// Committed is Usage for those who would add replicas. Compactions move what is in packs to the data database's volume,
+// so packs on another volume count there too. That alone never passes space.Emergency, so it refuses no client's write.
+func (e *Engine) Committed() (space.Usage, error) {
+	if e.packVolume == e.dataVolume {
+		return e.Usage()
+	}
+	return e.usageWith(max(e.packs.bytes.Load()-e.promised.Load(), 0))
+}
+
+// usageWith is Usage with so many more bytes on the data database's volume, as far as they fit below space.Emergency.
+func (d *Disk) usageWith(expected int64) (space.Usage, error) {
 	var smallest space.Usage
 	var others []space.Usage
 	for _, v := range d.volumes {
 		usage, err := d.measure(v)
 		if err != nil {
 			return space.Usage{}, err
+		}
+		if v == d.dataVolume {
+			usage.Used += min(expected, usage.Room(space.Emergency))
 		}
 		if v.bulk && (smallest.Total == 0 || usage.Total < smallest.Total) {
 			smallest, usage = usage, smallest
@@ -72,10 +87,14 @@ func (d *Disk) measure(v *volume) (space.Usage, error) {
 }
 
 // CheckRoom fails with ErrDiskFull if size more bytes would take the disk past limit.
-func (d *Disk) CheckRoom(size int64, limit space.Limit) error {
-	usage, err := d.Usage()
+func (e *Engine) CheckRoom(size int64, limit space.Limit) error {
+	measure := e.Usage
+	if limit <= space.Emergency {
+		measure = e.Committed
+	}
+	usage, err := measure()
 	if err == nil && size > usage.Room(limit) {
-		return fmt.Errorf("%w: %s is %d%% full, and %s more would take it past %d%%", ErrDiskFull, d.dir, usage.Percent(), units.Size(size), limit)
+		return fmt.Errorf("%w: %s is %d%% full, and %s more would take it past %d%%", ErrDiskFull, e.dir, usage.Percent(), units.Size(size), limit)
 	}
 	return err
 }

@@ -25,7 +25,7 @@ func (d *Disk) seal(dir string, note journalNote) error {
 		return err
 	}
 	d.seals.Store(path, journal)
-	if err := errors.Join(file.Close(), SyncDir(d.fs, dir)); err != nil {
+	if err := errors.Join(file.Close(), d.syncDirPatiently(dir)); err != nil {
 		return err
 	}
 	_, err = d.removeSeals(journal, path)
@@ -45,7 +45,7 @@ func (d *Disk) sealed(journal string) bool {
 func (d *Disk) unseal(path string) error {
 	removed, err := d.removeSeals(path, "")
 	if removed && err == nil {
-		err = SyncDir(d.fs, d.fs.PathDir(path))
+		err = d.syncDirPatiently(d.fs.PathDir(path))
 	}
 	return err
 }

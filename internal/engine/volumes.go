@@ -27,7 +27,7 @@ type volume struct {
 	reserved atomic.Int64 // the size of the reserve file, or 0 if this run has not made or has deleted it
 }
 
-// findVolumes sets d.volumes, d.dataVolume, d.logVolume and d.mounted.
+// findVolumes sets d.volumes, the volume of each folder, and d.mounted.
 func (d *Disk) findVolumes() error {
 	top, err := d.fs.Stat(d.dir)
 	if err != nil {
@@ -52,6 +52,8 @@ func (d *Disk) findVolumes() error {
 			d.dataVolume = v
 		case logDir:
 			d.logVolume = v
+		case packDir:
+			d.packVolume = v
 		}
 		if v != d.volumes[0] {
 			d.mounted = append(d.mounted, name)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/space"
 )
 
@@ -205,6 +206,53 @@ func TestEachVolumeIsMeasuredAndTested(t *testing.T) {
 		}
 		if check(t, e.probe()); len(filesIn(disk, folder, reserveFile)) == 0 || len(filesIn(disk, folder, probeFile)) == 0 {
 			t.Errorf("%s has no reserve or no probe", folder)
+		}
+	}
+}
+
+// smallDataFS has data/ on a volume of 1 MiB that stays empty, and all else on one of 1 GiB.
+type smallDataFS struct{ mountedFS }
+
+func (m smallDataFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if m.holds(path) {
+		return vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 20}, nil
+	}
+	return m.mountedFS.GetDiskUsage(path)
+}
+
+func TestPacksCountOnTheVolumeThatCompactionsMoveThemTo(t *testing.T) {
+	t.Parallel()
+	const size = 500 << 10
+	cfg := testConfig(smallDataFS{mountedFS{FS: mountPoints(dataDir), folder: dataDir}})
+	e := open(t, cfg)
+	load(t, e, keys.TableSpan(1), randomTables(1, 1, 1, 1, size))
+	for _, when := range []string{"after a load", "after a restart"} {
+		if _, err := e.CreatePack(space.Loads, size); !errors.Is(err, ErrDiskFull) {
+			t.Fatalf("%s, a second pack that data/ has no room for gave %v", when, err)
+		}
+		check(t, must(e.CreatePack(space.Loads, size/2)).Close())
+		if used := must(e.Usage()).Used; used != 0 {
+			t.Errorf("%s, %d bytes count against clients' writes", when, used)
+		}
+		check(t, e.Close())
+		e = open(t, cfg)
+	}
+	check(t, e.Sweep())
+	eventually(t, "a deleted pack no longer counts", func() bool { return must(e.Committed()).Used == 0 })
+}
+
+func TestACompactionNeedsRoomOnItsOwnVolume(t *testing.T) {
+	t.Parallel()
+	for _, full := range []string{logDir, dataDir} {
+		e := open(t, testConfig(mountedFS{mountPoints(full), full, 1 << 30}))
+		var err error
+		for range 2 { // the first table is only moved
+			check(t, e.LogDB().Set([]byte("key"), nil, nil))
+			check(t, e.LogDB().Flush())
+			err = e.LogDB().Compact(t.Context(), []byte("a"), []byte("z"), false)
+		}
+		if errors.Is(err, ErrDiskFull) != (full == logDir) {
+			t.Errorf("with a full %s, compacting the log database gave %v", full, err)
 		}
 	}
 }

@@ -14,9 +14,11 @@ import (
 	"github.com/longshore-db/longshore/internal/space"
 )
 
-// usage measures the disk. One that cannot be measured has no room for loads, and is not full.
-func (n *node) usage() space.Usage {
-	usage, err := n.engine.Usage()
+func (n *node) usage() space.Usage { return n.measureDisk(n.engine.Usage) }
+
+// measureDisk returns what how finds. A disk that cannot be measured has no room for loads, and is not full.
+func (n *node) measureDisk(how func() (space.Usage, error)) space.Usage {
+	usage, err := how()
 	if err != nil {
 		n.log.Debug("cannot read the disk's free space", "error", err)
 	}

@@ -94,7 +94,7 @@ func (n *node) dismissed(why *pb.Dismissal) {
 
 // Vitals implements session.Node.
 func (n *node) Vitals() *pb.Report {
-	usage := n.usage()
+	usage := n.measureDisk(n.engine.Committed)
 	return &pb.Report{
 		FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
 		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(),

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/space"
 )
@@ -147,7 +149,7 @@ func (s *staged) Install(uint64) error {
 			return err
 		}
 	}
-	if err := lease.Install(s.data); err != nil {
+	if err := s.installIn(lease); err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
 	r.sizes.refill()
@@ -162,6 +164,17 @@ func (s *staged) Install(uint64) error {
 	r.n.metrics.snapshots.Inc()
 	r.n.work.kick(r.shard)
 	return nil
+}
+
+// installIn outlasts a passing failure of the disk. The replica's log has gone by now, so an error breaks it.
+func (s *staged) installIn(lease *engine.Lease) error {
+	const tries, pause = 240, 250 * time.Millisecond
+	for try := 1; ; try++ {
+		err := lease.Install(s.data)
+		if _, refused := errors.AsType[syscall.Errno](err); !refused || try == tries || !parallel.Sleep(s.r.n.ctx, pause) {
+			return err
+		}
+	}
 }
 
 func (s *staged) Discard() {

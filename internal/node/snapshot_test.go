@@ -1,7 +1,10 @@
 package node_test
 
 import (
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,4 +65,26 @@ func TestACrashInAnInstallIsNoLostDisk(t *testing.T) {
 	c.move(2, "b", "b")
 	c.agree(1, 4)
 	c.agree(2, 6)
+}
+
+func TestFailedReadsInAnInstallDoNotBreakTheReplica(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d")
+	var failures atomic.Int64
+	c.cut("d")
+	c.machines["d"].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/staging/") && failures.Add(1) <= 3 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.start("d")
+	c.serve(1, 1, 1)
+	want := c.fill("t1", 10, "v")
+	c.move(1, "a", "d")
+	c.awaitState(1, pb.ReplicaReport_RUNNING, "d")
+	c.cut("b")
+	c.expect("t1", want)
+	if failures.Load() <= 3 {
+		t.Errorf("the snapshot's table was read only %d times", failures.Load())
+	}
 }
