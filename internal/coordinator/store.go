@@ -46,14 +46,12 @@ func (l *leader) rootDigest(ctx context.Context, url string) (digest []byte, err
 	return digest, err
 }
 
-// remakeFolder creates the folder of a backup that is being resumed, which an operator may have removed. A job that
-// the operator had paused gets none: it has yet to say that its share is away.
+// remakeFolder creates the folder of a failed backup, which an operator may have removed before resuming it.
 func (l *leader) remakeFolder(ctx context.Context, job *pb.JobRecord) error {
 	unlock := l.rlock()
-	wanted := job.State == pb.JobRecord_FAILED || job.State == pb.JobRecord_RUNNING && !job.Held
-	url, folder := job.Backup.Request.Url, cut.MountProof(job.Backup)
+	failed, url, folder := job.State == pb.JobRecord_FAILED, job.Backup.Request.Url, cut.MountProof(job.Backup)
 	unlock()
-	if !wanted {
+	if !failed {
 		return nil
 	}
 	return l.withStore(ctx, url, func(store objstore.PatientStore) error { return store.MakeFolder(ctx, folder) })

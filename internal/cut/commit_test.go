@@ -117,7 +117,8 @@ func (c *cluster) folder(dir string) backup.Store {
 	return objstore.Patient(store)
 }
 
-func TestResumingABackupThatWaitsForItsDeletedFolderMakesItAgain(t *testing.T) {
+// A deleted folder cannot be told from a share that is away, under whose mount point nothing may be made.
+func TestABackupWhoseFolderIsGoneNamesAStepThatWorks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, someBytes)
 	dir := c.UploadDir("emptied")
@@ -127,17 +128,15 @@ func TestResumingABackupThatWaitsForItsDeletedFolderMakesItAgain(t *testing.T) {
 	c.must(os.Rename(dir, c.UploadDir("deleted")))
 	c.run("job", "limit", "emptied", "0")
 	c.run("job", "resume", "emptied")
-	c.until("emptied", func(job *api.Job) bool { return job.Ended() || strings.Contains(job.Reason, "mount its share") })
-	if _, err := os.Stat(dir); err == nil {
-		t.Fatal("merely ending the operator's pause made the folder")
+	job := c.until("emptied", func(job *api.Job) bool { return job.Ended() || strings.Contains(job.Reason, "mount its share") })
+	if !strings.Contains(job.Reason, "cancel the job") {
+		t.Fatalf("the job says %q", job.Reason)
 	}
 	c.run("job", "resume", "emptied")
-	if _, err := os.Stat(dir); err != nil {
-		t.Fatal(err)
+	if _, err := os.Stat(dir); err == nil {
+		t.Fatal("a resume made the folder")
 	}
-	if job := c.until("emptied", (*api.Job).Ended); job.State == api.JobFailed {
-		c.run("job", "resume", "emptied") // it had stored files in the folder that was deleted
-	}
-	c.run("job", "wait", "emptied")
+	c.run("job", "cancel", "emptied")
+	c.run("backup", "--to", dir, "--id", "again")
 	c.wantPairs(c.read("emptied"), c.pairs())
 }

@@ -40,7 +40,7 @@ func newDirStore(root string, o Options) dirStore {
 type folderGone string
 
 func (f folderGone) Error() string {
-	return "the backup's folder " + string(f) + " is not there: mount its share, at the same path for every process"
+	return "the backup's folder " + string(f) + " is not there: mount its share, at the same path for every process, or if it was deleted, cancel the job that uses it"
 }
 func (folderGone) Unwrap() error { return ErrNoBucket }
 
