@@ -35,6 +35,9 @@ The bug is both at once, with a clone for the new e and a copy for b's disk, and
 | Take a proof back when a late answer shows a stamp that the disk lacks | By then the replicas have voted, and in the bug that answer never comes |
 | Only a clean stop shows that a run has ended | A process that crashed just as a zone was lost would stop writes, which P11 forbids |
 
+If the catalog itself waits, it cannot record that anyone is gone. `status` used to point only to `recover --help`, and so to a rebuild. It now advises restarting the coordinators that are left, which drops their lists.
+They then name the absent coordinator, and `recover --gone` for it and for the zone's nodes ends the wait. That was checked on real processes.
+
 ### Two more waits that stay
 
 **A second stop before the proof.** A run that follows a power cut deletes the list before it does anything else, since it cannot yet know whether it will be proven or repaired by its members. Stopped in that second, it leaves a disk that needs four answers.

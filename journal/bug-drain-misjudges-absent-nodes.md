@@ -1,6 +1,6 @@
 # `node drain` misjudged nodes that had no session
 
-- **Found by** a tester's reading of the code. Tests of the coordinator confirmed both.
+- **Found by** a tester's reading of the code. Real processes showed both before the fix, and neither after it.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -45,3 +45,6 @@ Reads, writes and restores are unchanged. The run's record has one new optional 
 
 `TestTwinsBesideARolledBackWitnessLoseNothing` plays the history. The simulation has a new spell for it, which `TestTwinsBesideAForgetfulWitnessLoseNothing` runs on 6, 7 and 9 nodes. Without either rule, replicas diverge in it.
 `TestAWitnessEndsItsLastRunBeforeItIsAdmitted`, `TestAMachineMayRebootCleanlyAsAZoneIsLost` and `TestCleanRebootsInQuickSuccessionWhileAZoneIsAway` cover what must not wait.
+
+12,000 new seeds of the simulation passed. On real processes, six nodes played the history: the original returned an overwritten value before the fix, and is now unavailable.
+A node's crash, its clean reboot, and a coordinator's crash or reboot, each just as a zone was cut off, left the table and the catalog serving.

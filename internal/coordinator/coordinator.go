@@ -216,6 +216,7 @@ func stallNote(members []quorum.Member) *string {
 }
 
 // witnessNote names the processes that the catalog waits for, if a coordinator is out and another has too few witnesses.
+// It advises a restart, since a coordinator then forgets the runs of witnesses that it waits for in vain.
 func witnessNote(members []quorum.Member) *string {
 	var out, needs []string
 	for _, m := range members {
@@ -228,7 +229,8 @@ func witnessNote(members []quorum.Member) *string {
 	if len(out) == 0 || len(needs) == 0 {
 		return nil
 	}
-	return new(fmt.Sprintf("the catalog needs %s, or more of the nodes that are its disks' witnesses (%s); start them, or if none will return see `longshore recover --help`",
+	return new(fmt.Sprintf("the catalog needs %s, or more of the nodes that are its disks' witnesses (%s); start them. "+
+		"If none will return, restart the coordinators that are left and ask again; only if this answer stays, see `longshore recover --help`",
 		strings.Join(out, " and "), strings.Join(needs, "; ")))
 }
 

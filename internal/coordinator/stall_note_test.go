@@ -1,0 +1,17 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/quorum"
+)
+
+func TestACatalogThatWaitsForWitnessesAdvisesARestartBeforeARebuild(t *testing.T) {
+	note := *stallNote([]quorum.Member{
+		{Name: "c1", Live: true, Running: true, MissingWitnesses: []string{"n5", "n6"}}, {Name: "c2", Live: true, Running: true}, {Name: "c3"},
+	})
+	if restart := strings.Index(note, "restart the coordinators"); restart < 0 || restart > strings.Index(note, "recover") {
+		t.Errorf("the note is %q", note)
+	}
+}
