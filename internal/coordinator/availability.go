@@ -17,11 +17,10 @@ func (c *coordinator) Availability(ctx context.Context, _ *pb.AvailabilityReques
 	if l.ctx.Err() != nil {
 		return nil, errDeposed
 	}
-	response := &pb.AvailabilityResponse{AllServing: true, AllSpare: true}
 	for s := range l.view.ShardsFrom(nil) {
 		if s.State == pb.Shard_SEALED && !l.view.Serves(s) {
-			response.AllServing, response.AllSpare = false, response.AllSpare && l.view.Spares(s)
+			return &pb.AvailabilityResponse{}, nil
 		}
 	}
-	return response, nil
+	return &pb.AvailabilityResponse{AllServing: true}, nil
 }

@@ -45,9 +45,7 @@ type coordinator struct {
 
 // Run serves as a coordinator until ctx ends. If its disk is corrupt, it starts again with an empty
 // one and copies the catalog from the others.
-func Run(ctx context.Context, config process.Config) error {
-	return process.Run(ctx, config, serve, quorum.Spared)
-}
+func Run(ctx context.Context, config process.Config) error { return process.Run(ctx, config, serve) }
 
 func serve(ctx context.Context, config process.Config) (err error) {
 	c := &coordinator{

@@ -10,7 +10,7 @@ import (
 
 // Run serves as a node until ctx ends, and closes cfg.Listener. It outlasts a
 // full disk, and starts again with an empty one if its log database is corrupt.
-func Run(ctx context.Context, cfg process.Config) error { return process.Run(ctx, cfg, serve, spared) }
+func Run(ctx context.Context, cfg process.Config) error { return process.Run(ctx, cfg, serve) }
 
 func serve(ctx context.Context, cfg process.Config) error {
 	n, err := open(context.WithoutCancel(ctx), cfg)

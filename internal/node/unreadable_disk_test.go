@@ -29,7 +29,7 @@ func (c *fakeCatalog) Availability(context.Context, *pb.AvailabilityRequest) (*p
 			return &pb.AvailabilityResponse{}, nil
 		}
 	}
-	return &pb.AvailabilityResponse{AllServing: true, AllSpare: true}, nil
+	return &pb.AvailabilityResponse{AllServing: true}, nil
 }
 
 // failLogReads keeps the log database's MANIFEST from being read so many times, or until the disk starts afresh.

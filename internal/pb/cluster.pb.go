@@ -2155,9 +2155,7 @@ func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
 type AvailabilityResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every sealed shard has a leader and a running majority.
-	AllServing bool `protobuf:"varint,1,opt,name=all_serving,json=allServing,proto3" json:"all_serving,omitempty"`
-	// Every sealed shard serves, or lacks only one member and has readable copies on the others.
-	AllSpare      bool `protobuf:"varint,2,opt,name=all_spare,json=allSpare,proto3" json:"all_spare,omitempty"`
+	AllServing    bool `protobuf:"varint,1,opt,name=all_serving,json=allServing,proto3" json:"all_serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2195,13 +2193,6 @@ func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
 func (x *AvailabilityResponse) GetAllServing() bool {
 	if x != nil {
 		return x.AllServing
-	}
-	return false
-}
-
-func (x *AvailabilityResponse) GetAllSpare() bool {
-	if x != nil {
-		return x.AllSpare
 	}
 	return false
 }
@@ -2831,11 +2822,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\x15\n" +
-	"\x13AvailabilityRequest\"T\n" +
+	"\x13AvailabilityRequest\"7\n" +
 	"\x14AvailabilityResponse\x12\x1f\n" +
 	"\vall_serving\x18\x01 \x01(\bR\n" +
-	"allServing\x12\x1b\n" +
-	"\tall_spare\x18\x02 \x01(\bR\ballSpare\"=\n" +
+	"allServing\"=\n" +
 	"\x0fManifestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"F\n" +

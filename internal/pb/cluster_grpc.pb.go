@@ -40,7 +40,7 @@ type ControlClient interface {
 	Manifest(ctx context.Context, in *ManifestRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ManifestPart], error)
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(ctx context.Context, in *ConnectivityRequest, opts ...grpc.CallOption) (*Connectivity, error)
-	// Availability tells a node whether the damaged data that it has set aside, or cannot read, may still be needed.
+	// Availability tells a node whether the damaged data that it has set aside may still be needed.
 	Availability(ctx context.Context, in *AvailabilityRequest, opts ...grpc.CallOption) (*AvailabilityResponse, error)
 }
 
@@ -119,7 +119,7 @@ type ControlServer interface {
 	Manifest(*ManifestRequest, grpc.ServerStreamingServer[ManifestPart]) error
 	// GetConnectivity is answered by any coordinator, about itself.
 	GetConnectivity(context.Context, *ConnectivityRequest) (*Connectivity, error)
-	// Availability tells a node whether the damaged data that it has set aside, or cannot read, may still be needed.
+	// Availability tells a node whether the damaged data that it has set aside may still be needed.
 	Availability(context.Context, *AvailabilityRequest) (*AvailabilityResponse, error)
 	mustEmbedUnimplementedControlServer()
 }

@@ -25,7 +25,7 @@ var ErrDismissed = errors.New("this run is no longer part of the cluster")
 
 // Run calls serve until ctx ends, and closes cfg.Listener. It calls it again after ErrDismissed, and after a full
 // disk or a corrupt or unreadable log database, found at the start or later, so that none of them needs an operator.
-func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) error, spared Spared) error {
+func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) error) error {
 	door := openDoor(cfg.Listener)
 	defer door.close()
 	for {
@@ -36,7 +36,7 @@ func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) er
 		case errors.Is(err, ErrDismissed):
 			cfg.Log.Error("starting again", "error", err)
 		case errors.Is(err, engine.ErrUnreadable):
-			cfg.giveUpIfSpared(ctx, spared, err)
+			cfg.giveUpIfSpared(ctx, err)
 		case corrupt || errors.Is(err, engine.ErrDiskFull) || errors.Is(err, syscall.ENOSPC):
 			cfg.Log.Error("the storage failed; opening it again", "error", err)
 		default:

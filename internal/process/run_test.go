@@ -49,7 +49,7 @@ func TestRunOutlastsStorageFailuresOnly(t *testing.T) {
 		next := failures[0]
 		failures = failures[1:]
 		return fmt.Errorf("open: %w", next)
-	}, nil)
+	})
 	if !errors.Is(err, other) {
 		t.Fatalf("Run ended with %v", err)
 	}

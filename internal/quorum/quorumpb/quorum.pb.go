@@ -21,87 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type CopyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyRequest) Reset() {
-	*x = CopyRequest{}
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyRequest) ProtoMessage() {}
-
-func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
-func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{0}
-}
-
-type Copy struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The answerer's replica id if it is a voter with a readable copy, or else zero.
-	Voter         uint64 `protobuf:"varint,1,opt,name=voter,proto3" json:"voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Copy) Reset() {
-	*x = Copy{}
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Copy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Copy) ProtoMessage() {}
-
-func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
-func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Copy) GetVoter() uint64 {
-	if x != nil {
-		return x.Voter
-	}
-	return 0
-}
-
 // Seat is a coordinator's place in the group.
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -121,7 +40,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[2]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +52,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[2]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +65,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{2}
+	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Seat) GetReplica() uint64 {
@@ -220,7 +139,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[3]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +151,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[3]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +164,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{3}
+	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Roster) GetGroup() uint64 {
@@ -326,7 +245,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[4]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +257,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[4]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +270,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{4}
+	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Greeting) GetSelf() *Seat {
@@ -450,7 +369,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[5]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +381,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[5]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +394,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{5}
+	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdmitRequest) GetSeat() *Seat {
@@ -514,7 +433,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[6]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +445,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[6]
+	mi := &file_internal_quorum_quorumpb_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +458,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{6}
+	return file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetGroup() uint64 {
@@ -581,10 +500,7 @@ var File_internal_quorum_quorumpb_quorum_proto protoreflect.FileDescriptor
 
 const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\n" +
-	"%internal/quorum/quorumpb/quorum.proto\x12\x19longshore.internal.quorum\"\r\n" +
-	"\vCopyRequest\"\x1c\n" +
-	"\x04Copy\x12\x14\n" +
-	"\x05voter\x18\x01 \x01(\x04R\x05voter\"\xb7\x01\n" +
+	"%internal/quorum/quorumpb/quorum.proto\x12\x19longshore.internal.quorum\"\xb7\x01\n" +
 	"\x04Seat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -627,11 +543,10 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04file\x18\x04 \x01(\tR\x04file\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size2\x84\x02\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size2\xb0\x01\n" +
 	"\x06Quorum\x12Q\n" +
 	"\x05Greet\x12#.longshore.internal.quorum.Greeting\x1a#.longshore.internal.quorum.Greeting\x12S\n" +
-	"\x05Admit\x12'.longshore.internal.quorum.AdmitRequest\x1a!.longshore.internal.quorum.Roster\x12R\n" +
-	"\aGetCopy\x12&.longshore.internal.quorum.CopyRequest\x1a\x1f.longshore.internal.quorum.CopyB<Z:github.com/longshore-db/longshore/internal/quorum/quorumpbb\x06proto3"
+	"\x05Admit\x12'.longshore.internal.quorum.AdmitRequest\x1a!.longshore.internal.quorum.RosterB<Z:github.com/longshore-db/longshore/internal/quorum/quorumpbb\x06proto3"
 
 var (
 	file_internal_quorum_quorumpb_quorum_proto_rawDescOnce sync.Once
@@ -645,35 +560,31 @@ func file_internal_quorum_quorumpb_quorum_proto_rawDescGZIP() []byte {
 	return file_internal_quorum_quorumpb_quorum_proto_rawDescData
 }
 
-var file_internal_quorum_quorumpb_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_quorum_quorumpb_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_quorum_quorumpb_quorum_proto_goTypes = []any{
-	(*CopyRequest)(nil),  // 0: longshore.internal.quorum.CopyRequest
-	(*Copy)(nil),         // 1: longshore.internal.quorum.Copy
-	(*Seat)(nil),         // 2: longshore.internal.quorum.Seat
-	(*Roster)(nil),       // 3: longshore.internal.quorum.Roster
-	(*Greeting)(nil),     // 4: longshore.internal.quorum.Greeting
-	(*AdmitRequest)(nil), // 5: longshore.internal.quorum.AdmitRequest
-	(*Checkpoint)(nil),   // 6: longshore.internal.quorum.Checkpoint
+	(*Seat)(nil),         // 0: longshore.internal.quorum.Seat
+	(*Roster)(nil),       // 1: longshore.internal.quorum.Roster
+	(*Greeting)(nil),     // 2: longshore.internal.quorum.Greeting
+	(*AdmitRequest)(nil), // 3: longshore.internal.quorum.AdmitRequest
+	(*Checkpoint)(nil),   // 4: longshore.internal.quorum.Checkpoint
 }
 var file_internal_quorum_quorumpb_quorum_proto_depIdxs = []int32{
-	2,  // 0: longshore.internal.quorum.Roster.members:type_name -> longshore.internal.quorum.Seat
-	2,  // 1: longshore.internal.quorum.Roster.leaving:type_name -> longshore.internal.quorum.Seat
-	2,  // 2: longshore.internal.quorum.Roster.founders:type_name -> longshore.internal.quorum.Seat
-	2,  // 3: longshore.internal.quorum.Roster.removed:type_name -> longshore.internal.quorum.Seat
-	2,  // 4: longshore.internal.quorum.Greeting.self:type_name -> longshore.internal.quorum.Seat
-	3,  // 5: longshore.internal.quorum.Greeting.roster:type_name -> longshore.internal.quorum.Roster
-	2,  // 6: longshore.internal.quorum.AdmitRequest.seat:type_name -> longshore.internal.quorum.Seat
-	4,  // 7: longshore.internal.quorum.Quorum.Greet:input_type -> longshore.internal.quorum.Greeting
-	5,  // 8: longshore.internal.quorum.Quorum.Admit:input_type -> longshore.internal.quorum.AdmitRequest
-	0,  // 9: longshore.internal.quorum.Quorum.GetCopy:input_type -> longshore.internal.quorum.CopyRequest
-	4,  // 10: longshore.internal.quorum.Quorum.Greet:output_type -> longshore.internal.quorum.Greeting
-	3,  // 11: longshore.internal.quorum.Quorum.Admit:output_type -> longshore.internal.quorum.Roster
-	1,  // 12: longshore.internal.quorum.Quorum.GetCopy:output_type -> longshore.internal.quorum.Copy
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	0, // 0: longshore.internal.quorum.Roster.members:type_name -> longshore.internal.quorum.Seat
+	0, // 1: longshore.internal.quorum.Roster.leaving:type_name -> longshore.internal.quorum.Seat
+	0, // 2: longshore.internal.quorum.Roster.founders:type_name -> longshore.internal.quorum.Seat
+	0, // 3: longshore.internal.quorum.Roster.removed:type_name -> longshore.internal.quorum.Seat
+	0, // 4: longshore.internal.quorum.Greeting.self:type_name -> longshore.internal.quorum.Seat
+	1, // 5: longshore.internal.quorum.Greeting.roster:type_name -> longshore.internal.quorum.Roster
+	0, // 6: longshore.internal.quorum.AdmitRequest.seat:type_name -> longshore.internal.quorum.Seat
+	2, // 7: longshore.internal.quorum.Quorum.Greet:input_type -> longshore.internal.quorum.Greeting
+	3, // 8: longshore.internal.quorum.Quorum.Admit:input_type -> longshore.internal.quorum.AdmitRequest
+	2, // 9: longshore.internal.quorum.Quorum.Greet:output_type -> longshore.internal.quorum.Greeting
+	1, // 10: longshore.internal.quorum.Quorum.Admit:output_type -> longshore.internal.quorum.Roster
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_quorum_quorumpb_quorum_proto_init() }
@@ -687,7 +598,7 @@ func file_internal_quorum_quorumpb_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_quorum_quorumpb_quorum_proto_rawDesc), len(file_internal_quorum_quorumpb_quorum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

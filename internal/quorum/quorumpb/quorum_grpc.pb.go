@@ -19,9 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Quorum_Greet_FullMethodName   = "/longshore.internal.quorum.Quorum/Greet"
-	Quorum_Admit_FullMethodName   = "/longshore.internal.quorum.Quorum/Admit"
-	Quorum_GetCopy_FullMethodName = "/longshore.internal.quorum.Quorum/GetCopy"
+	Quorum_Greet_FullMethodName = "/longshore.internal.quorum.Quorum/Greet"
+	Quorum_Admit_FullMethodName = "/longshore.internal.quorum.Quorum/Admit"
 )
 
 // QuorumClient is the client API for Quorum service.
@@ -34,8 +33,6 @@ type QuorumClient interface {
 	Greet(ctx context.Context, in *Greeting, opts ...grpc.CallOption) (*Greeting, error)
 	// Admit asks the leader for a seat under a new replica id.
 	Admit(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*Roster, error)
-	// GetCopy tells a coordinator that cannot read its disk whether this one has the catalog.
-	GetCopy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*Copy, error)
 }
 
 type quorumClient struct {
@@ -66,16 +63,6 @@ func (c *quorumClient) Admit(ctx context.Context, in *AdmitRequest, opts ...grpc
 	return out, nil
 }
 
-func (c *quorumClient) GetCopy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*Copy, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Copy)
-	err := c.cc.Invoke(ctx, Quorum_GetCopy_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // QuorumServer is the server API for Quorum service.
 // All implementations must embed UnimplementedQuorumServer
 // for forward compatibility.
@@ -86,8 +73,6 @@ type QuorumServer interface {
 	Greet(context.Context, *Greeting) (*Greeting, error)
 	// Admit asks the leader for a seat under a new replica id.
 	Admit(context.Context, *AdmitRequest) (*Roster, error)
-	// GetCopy tells a coordinator that cannot read its disk whether this one has the catalog.
-	GetCopy(context.Context, *CopyRequest) (*Copy, error)
 	mustEmbedUnimplementedQuorumServer()
 }
 
@@ -103,9 +88,6 @@ func (UnimplementedQuorumServer) Greet(context.Context, *Greeting) (*Greeting, e
 }
 func (UnimplementedQuorumServer) Admit(context.Context, *AdmitRequest) (*Roster, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
-}
-func (UnimplementedQuorumServer) GetCopy(context.Context, *CopyRequest) (*Copy, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetCopy not implemented")
 }
 func (UnimplementedQuorumServer) mustEmbedUnimplementedQuorumServer() {}
 func (UnimplementedQuorumServer) testEmbeddedByValue()                {}
@@ -164,24 +146,6 @@ func _Quorum_Admit_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Quorum_GetCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CopyRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(QuorumServer).GetCopy(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Quorum_GetCopy_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(QuorumServer).GetCopy(ctx, req.(*CopyRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Quorum_ServiceDesc is the grpc.ServiceDesc for Quorum service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -196,10 +160,6 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Admit",
 			Handler:    _Quorum_Admit_Handler,
-		},
-		{
-			MethodName: "GetCopy",
-			Handler:    _Quorum_GetCopy_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
