@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// A checkpoint follows the first applied command by this many beats, or this many bytes.
+	// A checkpoint follows the first applied command by this many beats, or this many bytes, or the logs' share of a small disk.
 	checkpointBeats = 10
 	checkpointBytes = 64 << 20
 
@@ -24,8 +25,9 @@ const (
 // checkpoints gathers the replicas whose applied index is not recorded, so that one
 // SyncData serves them all.
 type checkpoints struct {
-	wake, hurry parallel.Signal
-	bytes       atomic.Int64
+	wake, hurry, ended parallel.Signal
+	bytes              atomic.Int64
+	share              atomic.Int64 // what LimitLogs allows all logs, or 0
 
 	mu      sync.Mutex
 	waiting []*Group
@@ -33,7 +35,7 @@ type checkpoints struct {
 
 // note is called by a replica that has applied a command.
 func (c *checkpoints) note(r *replica, size int) {
-	if c.bytes.Add(int64(size)+itemOverhead) > checkpointBytes {
+	if c.bytes.Add(int64(size)+itemOverhead) > min(cmp.Or(c.share.Load(), checkpointBytes), checkpointBytes) {
 		c.hurry.Send()
 	}
 	if !r.unrecorded {
@@ -72,6 +74,7 @@ func (h *Host) checkpointLoop() {
 			return
 		}
 		h.checkpoint(h.checkpoints.take())
+		h.checkpoints.ended.Send()
 	}
 }
 

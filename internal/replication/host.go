@@ -138,7 +138,7 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 		inbound:   budget{limit: config.scaled(inboundBytes)},
 		readers:   make(chan struct{}, logReaders),
 		sendSlots: make(chan struct{}, snapshotSlots), receiveSlots: make(chan struct{}, snapshotSlots),
-		checkpoints: checkpoints{wake: parallel.NewSignal(), hurry: parallel.NewSignal()},
+		checkpoints: checkpoints{wake: parallel.NewSignal(), hurry: parallel.NewSignal(), ended: parallel.NewSignal()},
 		groups:      map[uint64][]*Group{}, peers: map[string]*peer{},
 	}
 	h.incarnation = h.newRun()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 )
 
 // This file keeps the logs from filling a disk. They take room in two ways that nothing else bounds:
@@ -32,14 +33,21 @@ func (h *Host) LimitLogs(ctx context.Context, diskSize func() int64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
-	for h.sleep(ctx, checkpointBeats) {
+	for ctx.Err() == nil {
 		if err := h.limitLogs(ctx, diskSize()); err != nil && ctx.Err() == nil {
 			h.config.Log.Warn("cannot free the space of old log entries yet", "error", err)
+		}
+		select {
+		case <-h.checkpoints.ended: // fast writes fill a small disk within seconds
+		case <-time.After(h.span(checkpointBeats)):
+		case <-ctx.Done():
 		}
 	}
 }
 
 func (h *Host) limitLogs(ctx context.Context, disk int64) error {
+	share := disk / diskPerKeptByte
+	h.checkpoints.share.Store(share)
 	start, end := []byte{keyPrefix}, []byte{keyPrefix + 1}
 	stored, err := h.config.DB.EstimateDiskUsage(start, end)
 	if err != nil || disk == 0 || int64(stored) <= disk/diskPerDeadByte {
@@ -53,7 +61,6 @@ func (h *Host) limitLogs(ctx context.Context, disk int64) error {
 		live += g.summary.entryBytes + g.summary.recordBytes
 		g.mu.Unlock()
 	}
-	share := disk / diskPerKeptByte
 	longest := fairLimit(sizes, share)
 	for i, g := range groups {
 		if sizes[i] > longest {

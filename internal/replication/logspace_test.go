@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 func TestLogsKeepToTheirShareOfADiskAndGiveItBack(t *testing.T) {
@@ -44,6 +46,21 @@ func TestOnlyTheLongestLogsAreCut(t *testing.T) {
 	} {
 		if got := fairLimit(c.sizes, 100); got != c.want {
 			t.Errorf("logs of %v are cut to %d to fit in 100, want %d", c.sizes, got, c.want)
+		}
+	}
+}
+
+func TestASmallDiskHurriesCheckpoints(t *testing.T) {
+	const disk = 32 << 20
+	h := three(t, 3, realDisk).process("a").host
+	if err := h.limitLogs(t.Context(), disk); err != nil {
+		t.Fatal(err)
+	}
+	c, r := checkpoints{hurry: parallel.NewSignal()}, &replica{unrecorded: true}
+	c.share.Store(h.checkpoints.share.Load())
+	for want := range 2 {
+		if c.note(r, disk/diskPerKeptByte/2); len(c.hurry) != want {
+			t.Errorf("after %d halves of the logs' share, %d checkpoints are due", want+1, len(c.hurry))
 		}
 	}
 }
