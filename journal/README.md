@@ -95,6 +95,7 @@ here are those of their day; [the current ones](../docs/performance.md) are in t
 One entry for each bug: who found it, how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) says which are open.
 
 - [What became of the faults that were known at the second release](earlier-faults.md)
+- [A rebuilt catalog served an abandoned load in place of a table's real shard](bug-abandoned-load-adopted.md)
 - [A node aborted at start with a low limit on open files](bug-abort-with-few-descriptors.md)
 - [Pebble's absurd size for part of a file cost a disk its reserve](bug-absurd-size-lost-the-reserve.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](bug-advised-recovery-revives-dropped-table.md)
@@ -105,8 +106,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup waited for one slow node](bug-backup-stays-on-slow-node.md)
 - [A backup or an import succeeded without its files](bug-backup-without-proof.md)
 - [A bad sector in the log database that was met at start-up stopped every start](bug-bad-sector-at-start-up.md)
+- [One bad sector, met when everything restarts, stops a small cluster until an operator acts (open)](bug-bad-sector-stops-small-cluster.md)
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](bug-both-recoveries-refuse-copy-before-split.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](bug-broken-replica-blocks-election.md)
+- [A burst of large values took a node's memory far past its budget (open for writes)](bug-bursts-of-large-values.md)
 - [With the coordinators down, cached routes did not always work](bug-cached-routes-need-the-catalog.md)
 - [A backup that was cancelled while its share was away left its objects](bug-cancel-without-the-mount.md)
 - [`recover --catalog --dry-run` accepted any folder](bug-catalog-dry-run-checks-nothing.md)
@@ -126,18 +129,25 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A separate data volume could fill unnoticed](bug-data-volume-fills.md)
 - [Callers with short deadlines kept a dead connection for 20 s](bug-dead-connection-kept.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](bug-deadline-not-matched.md)
+- [A job that waited for a thaw hid all later trouble with the store](bug-deferred-job-hides-trouble.md)
+- [A job stayed paused for minutes after a refused file was served again](bug-deferred-table-probed-slowly.md)
 - [Shards stayed apart after their few large values were deleted](bug-deleted-large-values-keep-shards.md)
 - [On full disks, deleting large values freed no space](bug-deletes-free-no-space.md)
 - [Without the right to list, a denied file failed its table](bug-denial-without-the-right-to-list.md)
+- [A disk from before a merge counted as no copy](bug-disk-from-before-a-merge.md)
 - [`..` named another backup](bug-dotdot-names-another-folder.md)
 - [A restore just after a node was added could succeed with a shard doubled up](bug-doubled-up-after-a-node-was-added.md)
+- [`node drain` misjudged nodes that had no session](bug-drain-misjudges-absent-nodes.md)
 - [A drop did not free space on a full disk that had missed a put](bug-drop-misses-a-full-disk.md)
 - [Dropping tables during a backup filled every disk](bug-drops-fill-disks.md)
+- [A backup whose folder was emptied gave advice that could not work](bug-emptied-backup-folder.md)
 - [An empty internal request crashed a node](bug-empty-cut-request.md)
+- [A rebuilt catalog lost the empty tables that it had never heard of](bug-empty-table-left-no-trace.md)
 - [A failed request blamed a follower](bug-error-blames-a-follower.md)
 - [A backslash in a glob's class selected other tables](bug-escape-in-a-class.md)
 - [Beside a node whose certificate had expired, a restore neither ended nor paused](bug-expired-node-stalls-restore.md)
 - [A process whose certificate had expired went on leading](bug-expired-process-keeps-leading.md)
+- [Export read far past its budget when values were control characters](bug-export-of-control-characters.md)
 - [An export read too far ahead when large values followed tiny tables](bug-export-reads-far-ahead-after-tiny-tables.md)
 - [`export` read four times its promised 128 MiB ahead](bug-export-reads-far-ahead.md)
 - [`export` failed over a slow link if tiny tables came first](bug-export-slow-link-after-tiny-tables.md)
@@ -146,6 +156,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failed `restore --emergency` could not be resumed](bug-failed-emergency-cannot-resume.md)
 - [An outage of reads broke each leader in turn, and left only the laggard](bug-failed-log-read-breaks-replicas.md)
 - [One failed read during a drop erased other tables' writes](bug-failed-read-in-a-cut.md)
+- [One failed read while a snapshot was installed broke the replica](bug-failed-read-in-an-install.md)
 - [The simplest documented file was merged and split for ever](bug-files-without-size-properties.md)
 - [A shard that was frozen for a merge served nothing while the catalog was down](bug-freeze-outlasts-the-catalog.md)
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](bug-frozen-leader-disk.md)
@@ -156,6 +167,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import deleted an earlier backup](bug-import-sweeps-earlier-backup.md)
 - [An import needed the right to list, and found out after its upload](bug-import-without-listing.md)
 - [A member that needed a snapshot counted as running](bug-lagging-member-counted-as-running.md)
+- [A shard's size could miss its last write for good](bug-last-write-not-measured.md)
+- [A rebuilt catalog deleted tables on nodes that started late](bug-late-nodes-tables-lost.md)
 - [A start before a separate data volume was mounted set a sound disk aside](bug-late-volume.md)
 - [A truncated listing was taken for a whole one](bug-listing-without-token.md)
 - [A restore counted damaged and discarded shards as done](bug-lost-shards-counted-as-done.md)
@@ -169,33 +182,41 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Removing a dead coordinator removed a sound node of the same name](bug-namesakes.md)
 - [`s3://b/a%20b` named another backup than it does for the AWS tools](bug-needless-escapes.md)
 - [Groups waited for one absent process where they need not](bug-needless-waits-for-witnesses.md)
-- [After a change of leading coordinator, status no longer names a broken path to the store (open)](bug-new-leader-forgets-store-paths.md)
-- [What the fixes left short of the promises (open)](bug-shortfalls.md)
+- [After a change of leading coordinator, status no longer named a broken path to the store](bug-new-leader-forgets-store-paths.md)
+- [A moment without file descriptors crashed a node, with no legible reason](bug-no-file-descriptor-crashes-a-node.md)
+- [Two disks with no free byte served no reads once their leader had crashed](bug-no-reads-without-an-election.md)
+- [The catalog from before a rebuild led again, and nodes deleted the tables made since](bug-old-catalog-outlives-its-rebuild.md)
 - [An old disk was proven by witnesses that a later run never reached](bug-old-disk-names-other-witnesses.md)
 - [After an upgrade, a first-release job named a table that it never restored](bug-old-jobs-misreported.md)
 - [An older log folder from the same run was not set aside](bug-older-log-of-the-same-run.md)
 - [A wait built on an earlier kv.proto polled, and passed a cancelled restore](bug-older-programs-wait-passes-cancel.md)
 - [One client could hold a node's whole budget](bug-one-client-holds-the-budget.md)
+- [With few shards a node, one full disk paused a restore](bug-one-full-disk-pauses-restore.md)
 - [A file that only one node lacked failed its table](bug-one-nodes-view-fails-table.md)
 - [A disk with no inodes left lost its reads](bug-out-of-inodes.md)
 - [One outage of a disk made the next take longer to notice](bug-outage-hid-next-freeze.md)
 - [A table with a pair that no client could read was reported as restored](bug-oversize-pair-restored.md)
-- [One paused client with thousands of reads in flight can stop all requests to a node (open)](bug-paused-client-holds-every-call.md)
+- [One paused client with thousands of reads in flight could stop all requests to a node](bug-paused-client-holds-every-call.md)
 - [One node's view failed a sound table while its peers could not reach the store](bug-peers-that-cannot-tell.md)
 - [A plan placed shards on two nodes that had just been called safe to stop](bug-plan-ignores-new-maintenance.md)
 - [A URL that one command printed was refused by another](bug-printed-url-is-refused.md)
+- [A rebuilt catalog deleted a restored table that nobody had written to](bug-published-mark-lost.md)
+- [Raft logs filled a disk, and dropping every table did not free it](bug-raft-logs-keep-disks-full.md)
 - [A restore from `rclone serve s3` never ended](bug-range-with-status-200.md)
 - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](bug-ranges-of-another-table.md)
 - [`Ranges` gave a dropped table's id while the catalog was silent](bug-ranges-with-a-stale-id.md)
 - [A short outage of reads left sound copies marked as damaged](bug-read-outage-condemns-copies.md)
 - [An outage of reads made every node set its disk aside](bug-read-outage-empties-disks.md)
+- [An outage of reads during a merge broke all three replicas](bug-read-outage-in-a-merge.md)
 - [After a rebuild, the copies on a node that started late counted as lost](bug-rebuild-disowns-late-nodes-copies.md)
 - [A catalog rebuild stranded a table that had failed twice](bug-rebuild-strands-retried-tables.md)
 - [A rebuilt catalog deleted the tables that it had never heard of](bug-rebuilt-catalog-deletes-unknown-tables.md)
 - [After a rebuild of the catalog, a backup held a dropped table as empty](bug-rebuilt-catalog-misses-fences.md)
 - [A rebuilt catalog that had missed a split or merge lost data](bug-rebuilt-catalog-misses-reshaping.md)
 - [A peer's second reading ignored a file's size, and was not waited for](bug-recheck-of-a-file.md)
+- [Looking one key up again threw away the route to its neighbours](bug-refresh-forgets-split-route.md)
 - [A refused removal of a coordinator happened afterwards](bug-refused-removal-acts-later.md)
+- [A remnant lacked the writes that followed a merge which its node had only logged](bug-remnant-lacks-writes-after-a-merge.md)
 - [A share that was mounted again stayed dead to Longshore](bug-remounted-share-stays-dead.md)
 - [One `node remove` removed a node and then its replacement](bug-removal-takes-the-successor.md)
 - [A removed node's process witnessed in its successor's place](bug-removed-node-witnesses.md)
@@ -208,6 +229,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that had been called safe to stop was given new replicas](bug-replicas-placed-on-maintained-nodes.md)
 - [A node that restarts while the catalog is down takes no part (open)](bug-restart-without-catalog.md)
 - [After a rebuild of the catalog, a running restore hung, or reported half a table](bug-restore-after-rebuild.md)
+- [Restores were admitted far past a small data volume](bug-restores-overcommit-data-volume.md)
+- [A node that caught up filled its own disk to the last byte](bug-returning-node-fills-its-disk.md)
 - [Rot in a large value stalled its readers for minutes](bug-rot-in-a-large-value.md)
 - [`node maintain` and `node drain` let a needed witness stop](bug-safe-to-stop-ignored-witnesses.md)
 - [`node maintain` called nodes safe to stop that were not](bug-safe-to-stop-was-not.md)
@@ -218,17 +241,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replica that shares a damaged block cannot be copied back until its neighbours are replaced (open)](bug-shared-damage-blocks-a-refill.md)
 - [Clients with short deadlines never learned that a node had gone](bug-short-deadlines-never-learn.md)
 - [A put under 64 KiB was given up over a very slow uplink](bug-short-put-on-slow-uplink.md)
+- [What the fixes left short of the promises (open)](bug-shortfalls.md)
 - [One node's silent path to the store paused a backup, and `status` did not name it](bug-silent-path-to-the-store.md)
-- [A reboot within 10 s after a zone falls silent stops shards until the zone returns (open)](bug-silent-witnesses-listed-again.md)
+- [A reboot within 10 s after a zone fell silent stopped shards until the zone returned](bug-silent-witnesses-listed-again.md)
 - [Requests were given up while their bytes were still moving](bug-slow-links.md)
 - [A node that missed a split deleted the right half's last copy](bug-snapshot-deletes-right-halfs-last-copy.md)
 - [A snapshot on a forgotten connection waited for ever](bug-snapshot-on-a-dead-connection.md)
 - [A shard that split at a restored file's last key could never be copied](bug-split-at-a-files-last-key.md)
 - [After a missed split, `recover --shard` left two halves waiting for each other](bug-split-halves-wait-for-each-other.md)
 - [A last copy that had missed a split counted as no copy while its shard was splitting again](bug-splitting-shard-refuses-its-last-copy.md)
+- [A member that had missed its removal kept `recover --shard` out](bug-stale-member-blocks-recovery.md)
 - [A stamp from before a repair disproved a sound disk](bug-stamp-outlives-repair.md)
 - [With a coordinator and three witnesses down, `status` did not name them](bug-status-hides-absent-witnesses.md)
 - [`status` said that nothing was wrong with a cluster that needed an operator](bug-status-missed-outcomes.md)
+- [`status` listed shards that waited for witnesses as serving](bug-status-says-waiting-shards-serve.md)
+- [A stopping process kept a leadership that it won after it was asked to stop](bug-stopping-host-keeps-a-lead.md)
 - [Errors about a store or an input hid their cause](bug-store-errors-hide-cause.md)
 - [One silent address of a store's name stalled a restore](bug-store-first-address.md)
 - [A store that sent no Content-Length could not be read](bug-store-without-length.md)
@@ -236,8 +263,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `recover --shard`, a dropped or renamed table was served again](bug-survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](bug-survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](bug-survivor-missed-merges.md)
+- [A thawed table stayed hidden among thousands of archived ones](bug-thawed-table-waits.md)
 - [A crash or a full disk in mid-restore left a node that never started again](bug-torn-list-of-attached-files.md)
 - [A command's try could outlive the record of its answer](bug-try-outlives-its-answer.md)
+- [A process and its clone both counted if a witness was rolled back while they ran](bug-twins-beside-a-rolled-back-witness.md)
 - [A shard that was stuck amid a change of members did not count as lost](bug-two-members-that-are-no-majority.md)
 - [A shard of ten times its size was not split if half of it compressed well](bug-uneven-compression-blocks-split.md)
 - [The tables of a new restore were left out with no word](bug-unlisted-tables.md)
@@ -248,6 +277,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`verify` was silent for minutes beside a restore that had not listed its tables](bug-verify-silent-beside-an-unlisted-job.md)
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)
 - [A folder whose sync took over a minute never took a backup](bug-very-slow-store-counts-as-hung.md)
-- [With the coordinators down, a client that has outlived a table's replacement can lose access to it (open)](bug-void-signature-kept.md)
+- [With the coordinators down, a client that had outlived a table's replacement could lose access to it](bug-void-signature-kept.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](bug-waiting-delete-stops-reads.md)
 - [The Go client applied a put twice with some dialers](bug-write-sent-twice.md)
