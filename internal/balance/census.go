@@ -59,6 +59,9 @@ type census struct {
 	byName  map[string]*member
 	// settling means that a job waits for the bounds, so only moves that they need are made.
 	settling bool
+	// quiet means that a job has just ended. Only what cannot wait is done, and no leader's replica is moved by choice:
+	// its leadership would fall to a node that may be at P5's maximum.
+	quiet bool
 	// moving means that an earlier order that changes the counts is still being carried out.
 	moving bool
 	// repairing means that absent nodes' replicas are being replaced for a job, or soon will be. That changes the mean.
@@ -225,6 +228,7 @@ type Verdict struct {
 // balanced. settling lists the jobs that wait for that.
 func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 	c := newCensus(r, settling, b.Yield)
+	c.quiet = !c.settling && r.View.Now.Before(b.quietUntil)
 	verdict := Verdict{Balance: &api.Balance{
 		ReplicaSkew: c.skew(holding), LeaderSkew: c.skew(leading),
 		ByteSkew: c.skew(storedBytes),
@@ -283,7 +287,10 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 		b.quietUntil = now.Add(afterJob)
 	}
 	// Within P5 there is no hurry: a job may end on this verdict, and its tables' first users come first.
-	if c.settling && even || !c.settling && now.Before(b.quietUntil) {
+	if c.settling && even || c.quiet {
+		if c.exceeds(leads) { // as after a repair or a drain
+			c.spreadLeaders()
+		}
 		if spreading {
 			return movingZonesApart
 		}

@@ -67,7 +67,7 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 	const enough = 128
 	var bestHarm, seen int
 	for _, e := range from.shards {
-		if !e.healthy || c.Busy(e.Shard) || slices.Contains(except, e) {
+		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || slices.Contains(except, e) {
 			continue
 		}
 		r := replicaOn(e, from)
@@ -88,6 +88,9 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 	}
 	return best
 }
+
+// pinned reports whether m's replica of e must stay for now because it leads.
+func (c *census) pinned(e *entry, m *member) bool { return c.quiet && e.lead == m }
 
 // exemptFull frees the nodes that have no room for another shard from the minimum.
 func (c *census) exemptFull() {

@@ -118,7 +118,7 @@ func (c *census) doubled(e *entry) (on *member, replica *pb.Replica) {
 		return nil, nil
 	}
 	for _, r := range e.Replicas {
-		if m := c.byName[r.Node]; m != nil && c.Clashes(e.Shard, r, m.Zone) > 0 && (on == nil || m.count > on.count) {
+		if m := c.byName[r.Node]; m != nil && !c.pinned(e, m) && c.Clashes(e.Shard, r, m.Zone) > 0 && (on == nil || m.count > on.count) {
 			on, replica = m, r
 		}
 	}

@@ -149,8 +149,8 @@ func TestManyLeadsAreSpread(t *testing.T) {
 		commands = append(commands, &pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: s.Id, Replica: first.Id}}})
 	}
 	w.must(commands...)
-	w.step()
-	w.step()
+	w.hear()
+	w.hear()
 	skew := func() float64 { return balance.New().Even(balance.NewRound(w.view), nil).Balance.LeaderSkew }
 	before := skew()
 	w.history = nil
