@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -30,6 +31,8 @@ const (
 	busyFactor = 8
 	// refusalMemory is how long after its last hello a refused node is still listed.
 	refusalMemory = 30 * time.Second
+	// dismissalMemory takes its place for a run that is refused with no test, and so asks again twice a second.
+	dismissalMemory = 5 * time.Second
 )
 
 // reachPatience bounds a test of whether a node can be reached. It stays below the time for which
@@ -49,7 +52,7 @@ type refusedNode struct {
 	hello *pb.Hello
 	cause string
 	times int
-	last  time.Time
+	until time.Time // when it is taken to have stopped
 }
 
 // network is what a leader knows of connections beyond the nodes' sessions. The zero value is ready for use.
@@ -63,16 +66,23 @@ type network struct {
 func (n *network) noteHello(h *pb.Hello, cause error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	// Any earlier run of the node at that address has ended, or soon asks again.
+	// Any earlier run of the node at that address has ended, or soon asks again. Once the node is admitted that goes
+	// for every address, since advice that was meant for another run would now be taken to mean this one.
 	was := n.refused[runOf(h)]
-	maps.DeleteFunc(n.refused, func(_ run, r refusedNode) bool { return r.hello.Name == h.Name && r.hello.Address == h.Address })
+	maps.DeleteFunc(n.refused, func(_ run, r refusedNode) bool {
+		return r.hello.Name == h.Name && (r.hello.Address == h.Address || cause == nil)
+	})
 	if cause == nil {
 		return
 	}
 	if n.refused == nil {
 		n.refused = map[run]refusedNode{}
 	}
-	n.refused[runOf(h)] = refusedNode{hello: h, cause: sendable(cause.Error()), times: was.times + 1, last: time.Now()}
+	memory := refusalMemory
+	if errors.As(cause, new(*dismissal)) {
+		memory = dismissalMemory
+	}
+	n.refused[runOf(h)] = refusedNode{hello: h, cause: sendable(cause.Error()), times: was.times + 1, until: time.Now().Add(memory)}
 }
 
 func (n *network) timesRefused(h *pb.Hello) int {
@@ -85,7 +95,7 @@ func (n *network) timesRefused(h *pb.Hello) int {
 func (n *network) refusedNodes() []refusedNode {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	maps.DeleteFunc(n.refused, func(_ run, r refusedNode) bool { return time.Since(r.last) > refusalMemory })
+	maps.DeleteFunc(n.refused, func(_ run, r refusedNode) bool { return time.Now().After(r.until) })
 	return slices.SortedFunc(maps.Values(n.refused), func(a, b refusedNode) int {
 		return cmp.Or(cmp.Compare(a.hello.Name, b.hello.Name), cmp.Compare(a.hello.Address, b.hello.Address))
 	})

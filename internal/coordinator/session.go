@@ -92,13 +92,21 @@ type dismissal struct {
 // checkHello returns the record that would register a run, or nil if it is the registered one.
 func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 	defer l.rlock()()
+	old := l.view.Node(h.Name)
+	// Advice to empty a folder must not be mistaken for the folder of the node that has the name now.
+	advise := func(err error) error {
+		if old == nil || old.State == pb.NodeRecord_GONE || old.Disk == h.Disk || old.Address == h.Address {
+			return err
+		}
+		return fmt.Errorf("the process at %s calls itself %s, but its data was removed from this cluster or never part of it; "+
+			"stop that process, and leave the present %[2]s, at %s, as it is", h.Address, h.Name, old.Address)
+	}
 	if h.Cluster != 0 && h.Cluster != l.view.Cluster() {
-		return nil, fmt.Errorf("the data of %s belongs to another catalog; bring that one's coordinators back, or empty the node's data folder", h.Name)
+		return nil, advise(fmt.Errorf("the data of %s belongs to another catalog; bring that one's coordinators back, or empty the node's data folder", h.Name))
 	}
 	if l.view.RemovedDisk(h.Disk) {
-		return nil, &dismissal{catalog.RemovedError(h.Name), &pb.Dismissal{Removed: true}}
+		return nil, &dismissal{advise(catalog.RemovedError(h.Name)), &pb.Dismissal{Removed: true}}
 	}
-	old := l.view.Node(h.Name)
 	latest := replication.LatestEpoch(old.GetEpochs())
 	epochs, ok := replication.Meet(old.GetEpochs(), &replication.Lineage{Epoch: h.Epoch, Repaired: h.RepairedEpoch, Earlier: h.EarlierEpochs})
 	if !ok {
