@@ -8,8 +8,8 @@ coordinators were back. Nothing was lost.
 **Cause.** A frozen shard refused requests until an order from the catalog thawed it, and only the leading coordinator kept the time limit on a freeze.
 
 **Fix.** After 4 s the shards call the merge off themselves. The right one cannot just thaw, since the catalog may have committed the merge and told only the left one. So the left one's log
-decides: it takes a refusal of that freeze or the order to absorb, whichever comes first, and the right one thaws only on the refusal. The two are on the same nodes, so each leader reads the other
-shard's state from its own node and no call is needed. A catalog that returns with the merge committed hears of the refusal and revokes it.
+decides: it takes a refusal of that freeze or the order to absorb, whichever comes first, and the right one thaws only on the refusal. The right one's leader asks its members' nodes for
+the refusal ([at first it did not](bug-freeze-outlasts-a-missing-neighbour.md)). A catalog that returns with the merge committed hears of the refusal and revokes it.
 
 Serving only reads from the frozen shard was rejected: they would have to be confirmed by the left shard's group, and writes would still wait.
 

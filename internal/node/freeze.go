@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/node/shard"
@@ -11,7 +14,8 @@ import (
 // The catalog commits or calls off a merge within seconds of its freeze. If it is down, the two shards call it off
 // themselves. The left one's log decides, as the catalog may have committed the merge unheard: it takes either
 // the order to absorb or a refusal, whichever comes first. Only after a refusal does the right one thaw.
-// Both shards are on the same nodes, so each leader learns of the other shard from its own node's replica.
+// The right one's leader asks every member's node for the refusal, since its own node's replica of the left one may be
+// behind or broken, and so may the left leader's replica of the right one.
 
 // freezePatience is how long a frozen shard waits for the catalog. It is longer than the catalog's own limit.
 const freezePatience = 4 * time.Second
@@ -34,23 +38,67 @@ func (n *node) endFreeze(r *replica, record *pb.Shard) (retry time.Duration) {
 	if wait := freezePatience - time.Since(r.freeze.since); wait > 0 {
 		return wait
 	}
-	n.mu.RLock()
-	left, leftRecord := n.named(state.FrozenFor), n.orders.records[state.FrozenFor]
-	n.mu.RUnlock()
-	if left == nil || left.state.Load() == nil {
+	if !r.status().Leading {
 		return time.Second
 	}
-	switch leftState := left.state.Load(); {
-	case leftState.Span.Contains(state.Span.Start): // it is being absorbed
-	case leftState.Refuses(state.Gen):
-		if r.status().Leading {
-			return n.commitCommand(r, &pb.ShardCommand{Command: &pb.ShardCommand_Thaw{Thaw: state.Gen}})
-		}
-	case left.status().Leading && leftRecord.GetAbsorb().GetRight() != r.shard:
-		n.log.Warn("calling off a merge that the catalog has not finished", "shard", r.shard, "left", left.shard)
-		return n.commitCommand(left, &pb.ShardCommand{Command: &pb.ShardCommand_RefuseMerge{RefuseMerge: state.Gen}})
+	if n.refusedHere(state) || n.askForRefusal(record, state) {
+		return n.commitCommand(r, &pb.ShardCommand{Command: &pb.ShardCommand_Thaw{Thaw: state.Gen}})
 	}
 	return recheck
+}
+
+// refusedHere reports whether this node's replica of the left shard has refused a frozen one, and not absorbed it before.
+func (n *node) refusedHere(frozen *shard.State) bool {
+	left := n.holderOf(frozen.FrozenFor)
+	if left == nil {
+		return false
+	}
+	state := left.state.Load()
+	return state.Refuses(frozen.Gen) && !state.Span.Contains(frozen.Span.Start)
+}
+
+// askForRefusal reports whether the node of any of a frozen shard's members says that the merge is refused.
+func (n *node) askForRefusal(record *pb.Shard, frozen *shard.State) bool {
+	ctx, cancel := context.WithTimeout(n.ctx, orderPatience)
+	defer cancel()
+	request := &pb.RefuseRequest{Left: frozen.FrozenFor, Right: record.Id, FrozenGen: frozen.Gen}
+	var refused atomic.Bool
+	var calls sync.WaitGroup
+	for _, member := range record.Replicas {
+		calls.Go(func() {
+			if response, _ := pb.NewMergesClient(n.pool.Conn(n.address(member.Node))).Refuse(ctx, request); response.GetRefused() {
+				refused.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return refused.Load()
+}
+
+// merges serves pb.Merges.
+type merges struct {
+	pb.UnimplementedMergesServer
+	n *node
+}
+
+// Refuse implements pb.MergesServer.
+func (m *merges) Refuse(_ context.Context, request *pb.RefuseRequest) (*pb.RefuseResponse, error) {
+	n, gen := m.n, request.FrozenGen
+	n.mu.RLock()
+	left, record := n.named(request.Left), n.orders.records[request.Left]
+	n.mu.RUnlock()
+	if left == nil || left.state.Load() == nil {
+		return &pb.RefuseResponse{}, nil
+	}
+	if left.status().Leading && !left.state.Load().Refuses(gen) && record.GetAbsorb().GetRight() != request.Right {
+		n.log.Warn("calling off a merge that the catalog has not finished", "shard", request.Right, "left", left.shard)
+		n.commitCommand(left, &pb.ShardCommand{Command: &pb.ShardCommand_RefuseMerge{RefuseMerge: gen}})
+	}
+	// An order to absorb has a later gen than its freeze. After one, a refusal may have come too late, and
+	// a split may have hidden that. Only a node that still has the frozen replica can tell: see refusedHere.
+	state := left.state.Load()
+	return &pb.RefuseResponse{Refused: state.Refuses(gen) && state.Gen <= gen}, nil
 }
 
 // refused reports whether a shard with the given state will never carry out its record's order to absorb, if any.

@@ -29,6 +29,28 @@ func TestAFrozenShardServesAgainWhileTheCatalogIsDown(t *testing.T) {
 	}
 }
 
+// Node a leads both shards, and then loses its replica of one. So it knows nothing of that shard's part in the merge.
+func TestAFrozenShardServesAgainThoughALeaderLacksTheOtherShard(t *testing.T) {
+	for name, lost := range map[string]uint64{"left": 1, "right": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c")
+			c.serve(1, 1, 1)
+			c.serve(2, 2, 1)
+			c.put("t2", "k", "v")
+			c.await("a leads both", func() bool { return c.reports["a"][1].GetLeading() && c.reports["a"][2].GetLeading() })
+			c.freeze(1, 2)
+			c.change(func() {
+				missing := c.newReplica("a")
+				missing.Joiner, missing.Incarnation = true, missing.Incarnation+1
+				c.shards[lost].Replicas[0] = missing
+			})
+			c.awaitState(lost, pb.ReplicaReport_BROKEN, "a")
+			c.change(func() { c.down = true })
+			c.put("t2", "k", "after the thaw")
+		})
+	}
+}
+
 // The catalog had committed the merge, but went down before any node heard.
 func TestAMergeThatTheShardsHaveCalledOffIsNotCarriedOutLater(t *testing.T) {
 	c := freezeWithoutCatalog(t)

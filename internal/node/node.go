@@ -138,6 +138,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.tasks.Go(func() { tables.Run(n.ctx) })
 	pb.RegisterReplicasServer(n.server, &checksums{n: n})
 	pb.RegisterMarksServer(n.server, newMarks(n))
+	pb.RegisterMergesServer(n.server, &merges{n: n})
 	pb.RegisterBackupsServer(n.server, n.uploads)
 	close(n.opened)
 	n.work.start()

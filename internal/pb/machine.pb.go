@@ -21,6 +21,111 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RefuseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Left          uint64                 `protobuf:"varint,1,opt,name=left,proto3" json:"left,omitempty"`
+	Right         uint64                 `protobuf:"varint,2,opt,name=right,proto3" json:"right,omitempty"`
+	FrozenGen     uint64                 `protobuf:"varint,3,opt,name=frozen_gen,json=frozenGen,proto3" json:"frozen_gen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefuseRequest) Reset() {
+	*x = RefuseRequest{}
+	mi := &file_internal_pb_machine_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefuseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefuseRequest) ProtoMessage() {}
+
+func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_machine_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefuseRequest.ProtoReflect.Descriptor instead.
+func (*RefuseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RefuseRequest) GetLeft() uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *RefuseRequest) GetRight() uint64 {
+	if x != nil {
+		return x.Right
+	}
+	return 0
+}
+
+func (x *RefuseRequest) GetFrozenGen() uint64 {
+	if x != nil {
+		return x.FrozenGen
+	}
+	return 0
+}
+
+type RefuseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The left shard has not absorbed the right one at this freeze, and never will.
+	Refused       bool `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefuseResponse) Reset() {
+	*x = RefuseResponse{}
+	mi := &file_internal_pb_machine_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefuseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefuseResponse) ProtoMessage() {}
+
+func (x *RefuseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_machine_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefuseResponse.ProtoReflect.Descriptor instead.
+func (*RefuseResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RefuseResponse) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 type SumRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -34,7 +139,7 @@ type SumRequest struct {
 
 func (x *SumRequest) Reset() {
 	*x = SumRequest{}
-	mi := &file_internal_pb_machine_proto_msgTypes[0]
+	mi := &file_internal_pb_machine_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +151,7 @@ func (x *SumRequest) String() string {
 func (*SumRequest) ProtoMessage() {}
 
 func (x *SumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[0]
+	mi := &file_internal_pb_machine_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +164,7 @@ func (x *SumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SumRequest.ProtoReflect.Descriptor instead.
 func (*SumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{0}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SumRequest) GetShard() uint64 {
@@ -106,7 +211,7 @@ type SumResponse struct {
 
 func (x *SumResponse) Reset() {
 	*x = SumResponse{}
-	mi := &file_internal_pb_machine_proto_msgTypes[1]
+	mi := &file_internal_pb_machine_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +223,7 @@ func (x *SumResponse) String() string {
 func (*SumResponse) ProtoMessage() {}
 
 func (x *SumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[1]
+	mi := &file_internal_pb_machine_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +236,7 @@ func (x *SumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SumResponse.ProtoReflect.Descriptor instead.
 func (*SumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SumResponse) GetTables() map[uint64]*Totals {
@@ -158,7 +263,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_internal_pb_machine_proto_msgTypes[2]
+	mi := &file_internal_pb_machine_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +275,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[2]
+	mi := &file_internal_pb_machine_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +288,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardCommand) GetCommand() isShardCommand_Command {
@@ -289,7 +394,7 @@ type ShardWrite struct {
 
 func (x *ShardWrite) Reset() {
 	*x = ShardWrite{}
-	mi := &file_internal_pb_machine_proto_msgTypes[3]
+	mi := &file_internal_pb_machine_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +406,7 @@ func (x *ShardWrite) String() string {
 func (*ShardWrite) ProtoMessage() {}
 
 func (x *ShardWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[3]
+	mi := &file_internal_pb_machine_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +419,7 @@ func (x *ShardWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWrite.ProtoReflect.Descriptor instead.
 func (*ShardWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardWrite) GetKey() []byte {
@@ -359,7 +464,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_pb_machine_proto_msgTypes[4]
+	mi := &file_internal_pb_machine_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +476,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[4]
+	mi := &file_internal_pb_machine_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +489,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardOrder) GetGen() uint64 {
@@ -441,7 +546,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_internal_pb_machine_proto_msgTypes[5]
+	mi := &file_internal_pb_machine_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +558,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_machine_proto_msgTypes[5]
+	mi := &file_internal_pb_machine_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +571,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_machine_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_machine_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardState) GetStart() []byte {
@@ -515,7 +620,14 @@ var File_internal_pb_machine_proto protoreflect.FileDescriptor
 
 const file_internal_pb_machine_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/machine.proto\x12\x12longshore.internal\x1a\x17internal/pb/shard.proto\"x\n" +
+	"\x19internal/pb/machine.proto\x12\x12longshore.internal\x1a\x17internal/pb/shard.proto\"X\n" +
+	"\rRefuseRequest\x12\x12\n" +
+	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +
+	"\x05right\x18\x02 \x01(\x04R\x05right\x12\x1d\n" +
+	"\n" +
+	"frozen_gen\x18\x03 \x01(\x04R\tfrozenGen\"*\n" +
+	"\x0eRefuseResponse\x12\x18\n" +
+	"\arefused\x18\x01 \x01(\bR\arefused\"x\n" +
 	"\n" +
 	"SumRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
@@ -559,7 +671,9 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\vrefused_gen\x18\x06 \x01(\x04R\n" +
 	"refusedGen2Q\n" +
 	"\x05Marks\x12H\n" +
-	"\x03Sum\x12\x1e.longshore.internal.SumRequest\x1a\x1f.longshore.internal.SumResponse0\x01B/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\x03Sum\x12\x1e.longshore.internal.SumRequest\x1a\x1f.longshore.internal.SumResponse0\x012Y\n" +
+	"\x06Merges\x12O\n" +
+	"\x06Refuse\x12!.longshore.internal.RefuseRequest\x1a\".longshore.internal.RefuseResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_machine_proto_rawDescOnce sync.Once
@@ -573,34 +687,38 @@ func file_internal_pb_machine_proto_rawDescGZIP() []byte {
 	return file_internal_pb_machine_proto_rawDescData
 }
 
-var file_internal_pb_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_pb_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_machine_proto_goTypes = []any{
-	(*SumRequest)(nil),   // 0: longshore.internal.SumRequest
-	(*SumResponse)(nil),  // 1: longshore.internal.SumResponse
-	(*ShardCommand)(nil), // 2: longshore.internal.ShardCommand
-	(*ShardWrite)(nil),   // 3: longshore.internal.ShardWrite
-	(*ShardOrder)(nil),   // 4: longshore.internal.ShardOrder
-	(*ShardState)(nil),   // 5: longshore.internal.ShardState
-	nil,                  // 6: longshore.internal.SumResponse.TablesEntry
-	(*Fence)(nil),        // 7: longshore.internal.Fence
-	(*Split)(nil),        // 8: longshore.internal.Split
-	(*Freeze)(nil),       // 9: longshore.internal.Freeze
-	(*Absorb)(nil),       // 10: longshore.internal.Absorb
-	(*Totals)(nil),       // 11: longshore.internal.Totals
+	(*RefuseRequest)(nil),  // 0: longshore.internal.RefuseRequest
+	(*RefuseResponse)(nil), // 1: longshore.internal.RefuseResponse
+	(*SumRequest)(nil),     // 2: longshore.internal.SumRequest
+	(*SumResponse)(nil),    // 3: longshore.internal.SumResponse
+	(*ShardCommand)(nil),   // 4: longshore.internal.ShardCommand
+	(*ShardWrite)(nil),     // 5: longshore.internal.ShardWrite
+	(*ShardOrder)(nil),     // 6: longshore.internal.ShardOrder
+	(*ShardState)(nil),     // 7: longshore.internal.ShardState
+	nil,                    // 8: longshore.internal.SumResponse.TablesEntry
+	(*Fence)(nil),          // 9: longshore.internal.Fence
+	(*Split)(nil),          // 10: longshore.internal.Split
+	(*Freeze)(nil),         // 11: longshore.internal.Freeze
+	(*Absorb)(nil),         // 12: longshore.internal.Absorb
+	(*Totals)(nil),         // 13: longshore.internal.Totals
 }
 var file_internal_pb_machine_proto_depIdxs = []int32{
-	6,  // 0: longshore.internal.SumResponse.tables:type_name -> longshore.internal.SumResponse.TablesEntry
-	3,  // 1: longshore.internal.ShardCommand.write:type_name -> longshore.internal.ShardWrite
-	4,  // 2: longshore.internal.ShardCommand.order:type_name -> longshore.internal.ShardOrder
-	7,  // 3: longshore.internal.ShardOrder.fences:type_name -> longshore.internal.Fence
-	8,  // 4: longshore.internal.ShardOrder.split:type_name -> longshore.internal.Split
-	9,  // 5: longshore.internal.ShardOrder.freeze:type_name -> longshore.internal.Freeze
-	10, // 6: longshore.internal.ShardOrder.absorb:type_name -> longshore.internal.Absorb
-	11, // 7: longshore.internal.SumResponse.TablesEntry.value:type_name -> longshore.internal.Totals
-	0,  // 8: longshore.internal.Marks.Sum:input_type -> longshore.internal.SumRequest
-	1,  // 9: longshore.internal.Marks.Sum:output_type -> longshore.internal.SumResponse
-	9,  // [9:10] is the sub-list for method output_type
-	8,  // [8:9] is the sub-list for method input_type
+	8,  // 0: longshore.internal.SumResponse.tables:type_name -> longshore.internal.SumResponse.TablesEntry
+	5,  // 1: longshore.internal.ShardCommand.write:type_name -> longshore.internal.ShardWrite
+	6,  // 2: longshore.internal.ShardCommand.order:type_name -> longshore.internal.ShardOrder
+	9,  // 3: longshore.internal.ShardOrder.fences:type_name -> longshore.internal.Fence
+	10, // 4: longshore.internal.ShardOrder.split:type_name -> longshore.internal.Split
+	11, // 5: longshore.internal.ShardOrder.freeze:type_name -> longshore.internal.Freeze
+	12, // 6: longshore.internal.ShardOrder.absorb:type_name -> longshore.internal.Absorb
+	13, // 7: longshore.internal.SumResponse.TablesEntry.value:type_name -> longshore.internal.Totals
+	2,  // 8: longshore.internal.Marks.Sum:input_type -> longshore.internal.SumRequest
+	0,  // 9: longshore.internal.Merges.Refuse:input_type -> longshore.internal.RefuseRequest
+	3,  // 10: longshore.internal.Marks.Sum:output_type -> longshore.internal.SumResponse
+	1,  // 11: longshore.internal.Merges.Refuse:output_type -> longshore.internal.RefuseResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -612,7 +730,7 @@ func file_internal_pb_machine_proto_init() {
 		return
 	}
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_machine_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_pb_machine_proto_msgTypes[4].OneofWrappers = []any{
 		(*ShardCommand_Write)(nil),
 		(*ShardCommand_Order)(nil),
 		(*ShardCommand_Mark)(nil),
@@ -625,9 +743,9 @@ func file_internal_pb_machine_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_machine_proto_rawDesc), len(file_internal_pb_machine_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_internal_pb_machine_proto_goTypes,
 		DependencyIndexes: file_internal_pb_machine_proto_depIdxs,

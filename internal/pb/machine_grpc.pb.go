@@ -132,3 +132,111 @@ var Marks_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "internal/pb/machine.proto",
 }
+
+const (
+	Merges_Refuse_FullMethodName = "/longshore.internal.Merges/Refuse"
+)
+
+// MergesClient is the client API for Merges service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Merges is served by every node, for the leader of a shard that has been frozen too long.
+type MergesClient interface {
+	// Refuse has the left shard of a merge commit a refuse_merge, if this node leads it and knows of no order to absorb.
+	Refuse(ctx context.Context, in *RefuseRequest, opts ...grpc.CallOption) (*RefuseResponse, error)
+}
+
+type mergesClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewMergesClient(cc grpc.ClientConnInterface) MergesClient {
+	return &mergesClient{cc}
+}
+
+func (c *mergesClient) Refuse(ctx context.Context, in *RefuseRequest, opts ...grpc.CallOption) (*RefuseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RefuseResponse)
+	err := c.cc.Invoke(ctx, Merges_Refuse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MergesServer is the server API for Merges service.
+// All implementations must embed UnimplementedMergesServer
+// for forward compatibility.
+//
+// Merges is served by every node, for the leader of a shard that has been frozen too long.
+type MergesServer interface {
+	// Refuse has the left shard of a merge commit a refuse_merge, if this node leads it and knows of no order to absorb.
+	Refuse(context.Context, *RefuseRequest) (*RefuseResponse, error)
+	mustEmbedUnimplementedMergesServer()
+}
+
+// UnimplementedMergesServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedMergesServer struct{}
+
+func (UnimplementedMergesServer) Refuse(context.Context, *RefuseRequest) (*RefuseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Refuse not implemented")
+}
+func (UnimplementedMergesServer) mustEmbedUnimplementedMergesServer() {}
+func (UnimplementedMergesServer) testEmbeddedByValue()                {}
+
+// UnsafeMergesServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to MergesServer will
+// result in compilation errors.
+type UnsafeMergesServer interface {
+	mustEmbedUnimplementedMergesServer()
+}
+
+func RegisterMergesServer(s grpc.ServiceRegistrar, srv MergesServer) {
+	// If the following call panics, it indicates UnimplementedMergesServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Merges_ServiceDesc, srv)
+}
+
+func _Merges_Refuse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RefuseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MergesServer).Refuse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Merges_Refuse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MergesServer).Refuse(ctx, req.(*RefuseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Merges_ServiceDesc is the grpc.ServiceDesc for Merges service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Merges_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "longshore.internal.Merges",
+	HandlerType: (*MergesServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Refuse",
+			Handler:    _Merges_Refuse_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "internal/pb/machine.proto",
+}
