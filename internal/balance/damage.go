@@ -44,10 +44,10 @@ func leaderProvenWhole(v *health.View, s *pb.Shard, unreadable *pb.Replica) bool
 }
 
 // othersSuffice reports whether s can go on committing without one replica. A member that runs may still
-// need a snapshot, have a full disk, or be about to stop for maintenance.
+// need a snapshot, have a full disk, or have been called safe to stop.
 func othersSuffice(v *health.View, s *pb.Shard, replica *pb.Replica) bool {
 	return !slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool {
-		return r != replica && (!v.CaughtUp(s, r) || !v.Dependable(r.Node) || !v.TakesWrites(r.Node))
+		return r != replica && (!v.CaughtUp(s, r) || !v.MayRepairBeside(r.Node) || !v.TakesWrites(r.Node))
 	})
 }
 

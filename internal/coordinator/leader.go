@@ -27,6 +27,8 @@ type leader struct {
 	tasks  sync.WaitGroup
 	wake   parallel.Signal // of the loop
 
+	// stepping is held by the loop from a decision until its commands are applied. It is taken before the leader's lock.
+	stepping sync.Mutex
 	// planning is held while a job is placed and its plan written, so that the next sees it whole.
 	planning sync.Mutex
 	listing  chan struct{} // holds a token for each stream that is reading file entries

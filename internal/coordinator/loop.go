@@ -32,6 +32,7 @@ func (l *leader) loop() {
 		case <-l.ctx.Done():
 			return
 		}
+		l.stepping.Lock()
 		commands, wait := l.decide(d)
 		timer.Reset(wait)
 		for _, entry := range entries(commands) {
@@ -45,6 +46,7 @@ func (l *leader) loop() {
 				}
 			}
 		}
+		l.stepping.Unlock()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -24,18 +25,29 @@ func (l *leader) maintain(ctx context.Context, r *api.ChangeNodeRequest) (*api.C
 	if err := l.commitBetweenPlans(ctx, r, &pb.Command{Kind: &pb.Command_Maintain{Maintain: maintain}}, func() error { return nil }); err != nil {
 		return nil, err
 	}
-	response := &api.ChangeNodeResponse{}
 	if r.MaintenanceMs == 0 {
-		return response, nil
+		return &api.ChangeNodeResponse{}, nil
 	}
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
-	defer l.rlock()()
-	if l.view.Maintenance(r.Name) == 0 {
+	return l.judgeStop(r.Name, l.coordinatorsReliance())
+}
+
+// judgeStop says whether a node under maintenance can be stopped. Repair counts on the node only while it cannot.
+func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance) (*api.ChangeNodeResponse, error) {
+	l.stepping.Lock() // so that no repair that counts on it is still on its way to the catalog
+	defer l.stepping.Unlock()
+	defer l.lock()()
+	if l.ctx.Err() != nil {
+		return nil, l.notLeader()
+	}
+	if l.view.Maintenance(node) == 0 {
 		return nil, refusal(errors.New("the maintenance is over, and the node was not seen to be safe to stop; announce it again"))
 	}
-	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(r.Name, l.coordinatorsReliance())
+	response := &api.ChangeNodeResponse{}
+	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(node, coordinators)
+	l.view.Status(node).ToldToStay = response.ShardsAtRisk > 0
 	return response, nil
 }
 

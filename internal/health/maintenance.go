@@ -34,6 +34,13 @@ func (v *View) Staying(node string) bool {
 // Dependable reports whether a node is staying, and its disk answers.
 func (v *View) Dependable(node string) bool { return v.Staying(node) && !v.nodes[node].unresponsive }
 
+// MayRepairBeside reports whether repair may count on a node's vote for now. That includes one whose maintenance
+// has yet to be called safe, since it may be waiting for that very repair.
+func (v *View) MayRepairBeside(node string) bool {
+	n := v.nodes[node]
+	return v.Dependable(node) || v.Maintenance(node) > 0 && n.ToldToStay && n.present() && !n.unresponsive
+}
+
 // AtRiskWithout counts the shards that could stop serving if a node stopped, with the catalog or those to come as one more, and names the
 // other nodes that they cannot count on. A shard needs two other members, and each of those a quorum of its witnesses.
 func (v *View) AtRiskWithout(node string, coordinators map[string]Reliance) (shards int64, others []string) {

@@ -61,6 +61,8 @@ type Status struct {
 	Still time.Duration
 	// Missed is the length of its earlier absences, since it last stayed for schedule.Memory. It is reset when it next leaves.
 	Missed time.Duration
+	// ToldToStay says that the last operator who asked this leader was told not to stop the node yet.
+	ToldToStay bool
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -131,4 +132,23 @@ func TestADamagedReplicaStaysWhileAnotherMemberMayBeStopped(t *testing.T) {
 		t.Fatal("a replica was deleted while another member had been called safe to stop")
 	}
 	w.until("the replicas are replaced", func() bool { return w.remaining(name, damaged) == 0 })
+}
+
+func TestMaintenanceDoesNotBlockTheRepairThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	w := threeNodes(t, 64<<20)
+	sound := w.names[0]
+	w.damage(w.names[1], sound)
+	w.damage(w.names[2], sound)
+	w.maintain(sound, 24*time.Hour)
+	w.hear()
+	w.until("the node is safe to stop", func() bool {
+		shards, _ := w.view.AtRiskWithout(sound, nil)
+		w.view.Status(sound).ToldToStay = shards > 0
+		return shards == 0
+	})
+	moves := len(w.history)
+	if w.pass(time.Minute, space.Writes); slices.ContainsFunc(w.history[moves:], func(c *pb.Command) bool { return c.GetMove() != nil }) {
+		t.Error("a replica was deleted after the node had been called safe to stop")
+	}
 }
