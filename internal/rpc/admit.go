@@ -171,14 +171,14 @@ type heldReply struct {
 	release func()
 }
 
-// Get implements mem.BufferPool.
-func (*heldReply) Get(length int) *[]byte { return mem.DefaultBufferPool().Get(length) }
+// Get implements mem.BufferPool. It does not use gRPC's pool, whose buffers can be 32 times the size that the budget counts.
+func (*heldReply) Get(length int) *[]byte {
+	data := make([]byte, length)
+	return &data
+}
 
 // Put implements mem.BufferPool. gRPC calls it when it has written the reply out or dropped it.
-func (r *heldReply) Put(data *[]byte) {
-	mem.DefaultBufferPool().Put(data)
-	r.release()
-}
+func (r *heldReply) Put(*[]byte) { r.release() }
 
 // replyCodec is gRPC's codec for protocol buffers, extended to heldReply.
 type replyCodec struct{ encoding.CodecV2 }
