@@ -158,6 +158,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One failed read during a drop erased other tables' writes](bug-failed-read-in-a-cut.md)
 - [One failed read while a snapshot was installed broke the replica](bug-failed-read-in-an-install.md)
 - [The simplest documented file was merged and split for ever](bug-files-without-size-properties.md)
+- [A frozen shard stayed frozen through a catalog outage if a leader's node lacked the other shard](bug-freeze-outlasts-a-missing-neighbour.md)
 - [A shard that was frozen for a merge served nothing while the catalog was down](bug-freeze-outlasts-the-catalog.md)
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](bug-frozen-leader-disk.md)
 - [One full disk and one crashed node could stop a shard's reads](bug-full-disk-and-crash-stop-reads.md)
@@ -170,10 +171,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard's size could miss its last write for good](bug-last-write-not-measured.md)
 - [A rebuilt catalog deleted tables on nodes that started late](bug-late-nodes-tables-lost.md)
 - [A start before a separate data volume was mounted set a sound disk aside](bug-late-volume.md)
+- [Just after a restore succeeded, a node led more shards than the bound allows](bug-leaders-uneven-just-after-success.md)
 - [A truncated listing was taken for a whole one](bug-listing-without-token.md)
 - [A restore counted damaged and discarded shards as done](bug-lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
 - [A restore that maintenance kept uneven blamed the disks](bug-maintenance-blamed-on-disks.md)
+- [`node maintain` waited for a repair that the maintenance blocked](bug-maintenance-blocks-its-repair.md)
 - [A mistyped URL was taken for a folder, or for another prefix](bug-mistyped-url.md)
 - [An old `data/` folder, or another node's, was believed](bug-mixed-folders.md)
 - [A node whose data was on a separate volume could not set its disk aside](bug-mounted-folder-cannot-be-set-aside.md)
@@ -201,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A plan placed shards on two nodes that had just been called safe to stop](bug-plan-ignores-new-maintenance.md)
 - [A URL that one command printed was refused by another](bug-printed-url-is-refused.md)
 - [A rebuilt catalog deleted a restored table that nobody had written to](bug-published-mark-lost.md)
+- [Each queued reply of just over 32 KiB took 1 MiB](bug-queued-replies-take-a-mebibyte.md)
 - [Raft logs filled a disk, and dropping every table did not free it](bug-raft-logs-keep-disks-full.md)
 - [A restore from `rclone serve s3` never ended](bug-range-with-status-200.md)
 - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](bug-ranges-of-another-table.md)
@@ -250,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard that split at a restored file's last key could never be copied](bug-split-at-a-files-last-key.md)
 - [After a missed split, `recover --shard` left two halves waiting for each other](bug-split-halves-wait-for-each-other.md)
 - [A last copy that had missed a split counted as no copy while its shard was splitting again](bug-splitting-shard-refuses-its-last-copy.md)
+- [`status` advised emptying the data folder of a node that had been replaced](bug-stale-advice-names-a-successor.md)
 - [A member that had missed its removal kept `recover --shard` out](bug-stale-member-blocks-recovery.md)
 - [A stamp from before a repair disproved a sound disk](bug-stamp-outlives-repair.md)
 - [With a coordinator and three witnesses down, `status` did not name them](bug-status-hides-absent-witnesses.md)

@@ -23,8 +23,8 @@ var ErrLogCorrupt = errors.New("the log database is corrupt or unreadable")
 // The next run starts like any restarted process: it waits to be admitted, and then recovers.
 var ErrDismissed = errors.New("this run is no longer part of the cluster")
 
-// Run calls serve until ctx ends, and closes cfg.Listener. It calls it again after ErrDismissed, and after a full
-// disk or a corrupt or unreadable log database, found at the start or later, so that none of them needs an operator.
+// Run calls serve until ctx ends, and closes cfg.Listener. It calls it again after ErrDismissed, and after a full disk, a lack
+// of descriptors or a corrupt or unreadable log database, found at the start or later, so that none of them needs an operator.
 func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) error) error {
 	door := openDoor(cfg.Listener)
 	defer door.close()
@@ -37,7 +37,7 @@ func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) er
 			cfg.Log.Error("starting again", "error", err)
 		case errors.Is(err, engine.ErrUnreadable):
 			cfg.giveUpIfSpared(ctx, err)
-		case corrupt || errors.Is(err, engine.ErrDiskFull) || errors.Is(err, syscall.ENOSPC):
+		case corrupt || errors.Is(err, engine.ErrDiskFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE):
 			cfg.Log.Error("the storage failed; opening it again", "error", err)
 		default:
 			return err

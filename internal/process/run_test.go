@@ -44,7 +44,7 @@ func TestRunOutlastsStorageFailuresOnly(t *testing.T) {
 		t.Fatal(err)
 	}
 	other := errors.New("the folder belongs to another process")
-	failures := []error{ErrLogCorrupt, pebble.ErrCorruption, syscall.ENOSPC, other}
+	failures := []error{ErrLogCorrupt, pebble.ErrCorruption, syscall.ENOSPC, syscall.EMFILE, syscall.ENFILE, other}
 	err = Run(t.Context(), Config{Listener: listener, Log: slog.New(slog.DiscardHandler)}, func(context.Context, Config) error {
 		next := failures[0]
 		failures = failures[1:]
