@@ -8,7 +8,11 @@ import (
 )
 
 func TestATableOnNodesThatTheSurvivorNeverKnewOutlastsMerges(t *testing.T) {
-	o := newTidyOperator(t)
+	t.Run("one rebuild", func(t *testing.T) { mergeAcrossLateNodes(newTidyOperator(t), false) })
+	t.Run("two rebuilds", func(t *testing.T) { mergeAcrossLateNodes(newTidyOperator(t), true) })
+}
+
+func mergeAcrossLateNodes(o *operator, rebuildAgain bool) {
 	late := contents{"late": {"k": string(incompressible(mib)), "l": string(incompressible(mib))}}
 	first, second := o.importData("a", contents{"known": {"k": string(incompressible(2 * mib))}}), o.importData("b", late)
 	o.up(3)
@@ -18,16 +22,23 @@ func TestATableOnNodesThatTheSurvivorNeverKnewOutlastsMerges(t *testing.T) {
 	o.up(6)
 	o.restore(second.url)
 	if shards := o.shards(); len(shards) != 2 || slices.Min(shards[1].Replicas) != "node-4" {
-		t.Fatalf("the second table is not on the new nodes alone: %+v", shards)
+		o.Fatalf("the second table is not on the new nodes alone: %+v", shards)
 	}
 	o.kill()
 	rollBack()
-	o.rebuildFrom("coordinator-3")
-	for _, name := range append(nodeNames(3), "coordinator-1", "coordinator-2", "coordinator-3") {
-		o.must(o.processes().Start(name))
+	rebuild := func() {
+		o.rebuildFrom("coordinator-3")
+		for _, name := range append(nodeNames(3), "coordinator-1", "coordinator-2", "coordinator-3") {
+			o.must(o.processes().Start(name))
+		}
 	}
+	rebuild()
 	o.eventually(func() error { return unless(o.start("table", "create", "new").status() == 0, "no table can be made") })
 	o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards have not merged") })
+	if rebuildAgain {
+		rebuild()
+		o.eventually(func() error { return unless(o.start("get", "known", "k").status() == 0, "the shard does not serve") })
+	}
 	o.up(6)
 	o.soon(func() error { return unless(len(o.tables()) == 3, "the tables are %+v", o.tables()) })
 	want := o.awaitRecovered(late)
@@ -117,10 +128,19 @@ func TestTheLastCopyOfAnUnknownTableIsRecoveredUnlessItSeemsDropped(t *testing.T
 
 // The other two coordinators were only thought lost. They return while the rebuilt one is down, and their witnesses prove their disks.
 func TestTheCatalogFromBeforeARebuildGivesNoOrders(t *testing.T) {
-	o := newOperator(t)
+	t.Run("never rebuilt", func(t *testing.T) { startOldCatalog(newOperator(t), false) })
+	t.Run("rebuilt once", func(t *testing.T) { startOldCatalog(newOperator(t), true) })
+}
+
+func startOldCatalog(o *operator, rebuiltBefore bool) {
 	want := contents{"t": {"k": "v"}}
 	s := o.importData("b", want)
 	o.up(6)
+	if rebuiltBefore {
+		o.rebuildFrom(o.leadingCoordinator())
+		o.up(6)
+		o.awaitWhole()
+	}
 	for _, p := range o.processes().Processes() {
 		o.eventually(func() error { return o.witnessed(o.processes(), p) })
 	}

@@ -18,6 +18,6 @@ A restored shard's group begins with the fences of its tables, which the seal pu
 **Cost.** A create takes one more commit in its shard and two in the catalog, like a rename. If that shard is down, the create says after 15 s that it has begun and is held up; it used to succeed, with a table that could not be used.
 The stored form of fences already had room for version zero.
 
-**Still so.** An empty table that an earlier release made has no such fence until a rename, a rebuild or `recover --shard` gives it one.
+For the tables of earlier releases, see bug-tables-without-a-trace.md.
 
 **Tests.** `TestAnEmptyTableThatTheSurvivorMissedComesBack`, and `TestASurvivorThatMissedEveryKindOfChange`, which no longer excuses empty tables.

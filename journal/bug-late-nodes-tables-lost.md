@@ -23,8 +23,6 @@ Or it deleted a record that no known node had a copy of, as it does when that ha
 
 **Cost.** Two splits when such a node starts, and one more field in the catalog.
 
-**Still open.** If the catalog is rebuilt a second time after such a merge and before those nodes start, the merge's tombstones count as drops, and the table is lost
-(`TestACopyThatComesAfterAMergeAndASecondRebuildIsKept`, expected to fail). Two fixes were thought through and not built. Carrying the unknown ids over fails if the second survivor missed the first rebuild.
-Letting no confirmed shard make an id known would bring back half-dropped tables, and old copies of deleted shards, after any rebuild. A merge would have to store which of its tombstones are no drops.
+A second rebuild undid this: see bug-second-rebuild-deletes-late-tables.md.
 
 **Tests.** `TestATableOnNodesThatTheSurvivorNeverKnewOutlastsMerges` on real processes, and `internal/coordinator/late_copies_test.go`.

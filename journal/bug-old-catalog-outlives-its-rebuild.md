@@ -8,7 +8,7 @@ and deleted all three replicas of a table that had been restored and written to 
 **Cause.** Only the survivor's disk recorded the rebuild. A node refused falling revisions only within one run, and a restored shard has no gen to show that it is newer than the orders.
 
 **Fix.** A node stores the leap of the last catalog that it followed, and refuses orders with a lower one. It also tells the coordinator. A catalog that was never rebuilt then answers every request with what to do,
-since it would deny tables that exist. One that was rebuilt earlier leaps past the node and surveys the shards, as it already did for a gen.
+since it would deny tables that exist. One that was rebuilt earlier was at first left to leap past the node: see bug-old-catalog-outlives-second-rebuild.md.
 
 **Cost.** One synced write on each node for each rebuild, and two optional numbers in a record of the log database.
 

@@ -12,6 +12,6 @@ A client's write takes it away too, in case it comes before the news.
 
 **Cost.** One synced write to the log database for each restored replica, shared between replicas, and one more report.
 
-**Still so.** A table is reported a moment before its nodes hear. If every process dies in that moment and the survivor has missed the whole restore, the table is discarded, or is unavailable if only some of its shards have heard.
+What is left is in bug-tables-without-a-trace.md.
 
 **Tests.** `TestARestoreThatTheSurvivorMissedOutlastsACrashAtItsEnd`. Data from an earlier release was tried with a script that is not kept.

@@ -122,9 +122,11 @@ func fitSurvivor(v *health.View, s *pb.Shard, end []byte) *pb.Command {
 	for next := range v.ShardsIn(beyond) {
 		last := v.LastCopy(next)
 		copyless := (v.Lost(next) || next.Survivor != nil) && (last == nil || v.Report(next, last).GetParent() == s.Id)
-		taking = taking && copyless && next.Freeze == nil && next.Absorb == nil && string(next.End) <= string(end)
+		// One that has since merged reaches past the survivor, whose node must have the rest of its tables too.
+		grown := string(next.End) > string(end)
+		taking = taking && copyless && next.Freeze == nil && next.Absorb == nil && (!grown || last != nil)
 		if taking {
-			fit.Neighbours = append(fit.Neighbours, catalog.At(next))
+			fit.Neighbours, fit.Gather = append(fit.Neighbours, catalog.At(next)), grown
 		} else if !v.Serves(next) {
 			v.Touch(s.Id) // to look again
 			return nil

@@ -21,8 +21,21 @@ const (
 // Rebuilt reports whether the catalog was ever rebuilt from one survivor.
 func (c *Catalog) Rebuilt() bool { return c.header.Leap > 0 }
 
-// Predates reports whether a node that has seen a revision shows that this catalog was rebuilt without hearing of it.
-func (c *Catalog) Predates(seen uint64) bool { return !c.Rebuilt() && seen >= leapSize }
+// Predates reports whether a node shows that this catalog was rebuilt without hearing of it.
+func (c *Catalog) Predates(node *pb.Hello) bool {
+	if !c.Rebuilt() {
+		return node.SeenGen >= leapSize
+	}
+	return slices.Contains(node.EarlierRebuilds, c.header.LastRebuild)
+}
+
+// Rebuilds identifies the rebuilds that the catalog has leapt for, oldest first.
+func (c *Catalog) Rebuilds() []uint64 {
+	if !c.Rebuilt() {
+		return nil
+	}
+	return append(slices.Clip(c.header.EarlierRebuilds), c.header.LastRebuild)
+}
 
 // Leap returns a number above every id and gen from before the last rebuild, and below every later one.
 func (c *Catalog) Leap() uint64 { return c.header.Leap }
@@ -78,6 +91,9 @@ func (c *Catalog) leapPast(rebuild, seen uint64) {
 		c.markUnknown(keys.TablesSpan(h.CreateNext, h.CreateEnd-h.CreateNext))
 	}
 	c.markUnknown(keys.TablesSpan(h.LastTable+1, leap-h.LastTable))
+	if rebuild != h.LastRebuild {
+		h.EarlierRebuilds = c.Rebuilds()
+	}
 	h.LastRebuild, h.Leap, h.Revision = rebuild, leap, h.Revision-h.Leap+leap
 	h.LastTable, h.LastShard, h.LastReplica, h.LastJob = leap, leap, leap, leap
 	h.CreateEnd = 0

@@ -70,7 +70,9 @@ func (c *Catalog) fitSurvivor(cmd *pb.FitSurvivor) error {
 	c.header.LastShard++
 	s.Survivor.Surplus, s.Split = c.header.LastShard, nil
 	c.fenceAgain(s)
-	c.order(s)
+	if c.order(s); cmd.Gather {
+		s.Survivor.Gen = s.Gen // a survivor gathers only before it applies the order of this gen
+	}
 	c.putShard(s)
 	return nil
 }

@@ -144,8 +144,8 @@ func (c *Catalog) adopt(from *pb.Copy) error {
 	c.putShard(proto.CloneOf(s))
 	c.learnTables(s, from.Tables)
 	if a.confirm {
-		c.markKnown(s.Span())
 		c.learnFences(from.Fences)
+		c.learnUnknown(s.Span(), from.Unknown)
 		s.Unconfirmed, s.Lost, s.Fences = nil, false, c.impliedFences(s.Span())
 	}
 	c.order(s)

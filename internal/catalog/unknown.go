@@ -14,16 +14,20 @@ import (
 
 // A lost catalog may have created or reported tables that the rebuilt one never heard of. Their names are lost, but
 // their ids lie in the unknown keys. Each that a published copy holds comes back under a name made from its id.
-// An id is known for good once it has a table or its shard is confirmed, so no old copy revives a table.
+// An id is known once it has a table or its shard is confirmed, so no old copy revives a table.
 //
 // Nothing else makes an id known, because a node that the catalog has never heard of may bring a copy at any time.
-// If shards have merged across its keys by then, they give them up again: see Covering.
+// If shards have merged across its keys by then, they give them up again: see Covering. Such a shard stores which keys
+// were unknown, and they stay so when it is confirmed after another rebuild.
 
 // RecoveredPrefix begins the name of a table that a rebuilt catalog has learnt from its shards.
 const RecoveredPrefix = "recovered-"
 
 // Unknown returns the unknown keys, in order. The list never changes.
 func (c *Catalog) Unknown() []*pb.KeySpan { return c.header.Unknown }
+
+// UnknownGrowths counts the times that known keys became unknown between leaps. Copies must then be searched again.
+func (c *Catalog) UnknownGrowths() uint64 { return c.header.UnknownGrowths }
 
 // UnknownIn reports whether span has any unknown key.
 func (c *Catalog) UnknownIn(span keys.Span) bool {
@@ -124,11 +128,13 @@ func (c *Catalog) markUnknown(span keys.Span) {
 
 // markKnown takes out every table that span touches.
 func (c *Catalog) markKnown(span keys.Span) {
-	if span = wholeTables(span); !c.UnknownIn(span) {
-		return
+	if span = wholeTables(span); c.UnknownIn(span) {
+		c.header.Unknown = without(c.header.Unknown, span)
 	}
-	var rest []*pb.KeySpan
-	for _, old := range c.header.Unknown {
+}
+
+func without(spans []*pb.KeySpan, span keys.Span) (rest []*pb.KeySpan) {
+	for _, old := range spans {
 		if !old.Span().Overlaps(span) {
 			rest = append(rest, old)
 			continue
@@ -140,7 +146,33 @@ func (c *Catalog) markKnown(span keys.Span) {
 			rest = append(rest, &pb.KeySpan{Start: span.End, End: old.End})
 		}
 	}
-	c.header.Unknown = rest
+	return rest
+}
+
+// learnUnknown makes the keys of a confirmed shard known, but for those that it merged across while they were not.
+// A survivor that missed the rebuild before that merge may have counted those as known.
+func (c *Catalog) learnUnknown(shard keys.Span, mergedAcross []*pb.KeySpan) {
+	before := c.header.Unknown
+	if c.markKnown(shard); len(mergedAcross) == 0 {
+		return
+	}
+	for _, unknown := range mergedAcross {
+		if !unknown.Span().Overlaps(shard) {
+			continue
+		}
+		span := unknown.Span().Intersect(shard)
+		c.markUnknown(span)
+		for t := range c.TablesIn(span) {
+			c.markKnown(keys.TableSpan(t.Id))
+		}
+	}
+	added := c.header.Unknown
+	for _, old := range before {
+		added = without(added, old.Span())
+	}
+	if len(added) > 0 {
+		c.header.UnknownGrowths++
+	}
 }
 
 // learnTables adds those of the tables of a copy of s that are unknown.

@@ -139,3 +139,29 @@ func TestACopyWithAGapInATableIsNotWhole(t *testing.T) {
 		}
 	}
 }
+
+// The right half has since absorbed a shard with another table, which the survivor's node may lack.
+func TestAHalfThatHasGrownIsTakenBackOnlyWithAllItsTables(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		l := newTestLeader(t)
+		left, right := l.halves()
+		l.create("third")
+		absorbed := keys.TableSpan(l.view.Named("third").Id)
+		for _, r := range left.Replicas[1:] {
+			l.join(r.Node, 2)
+		}
+		half := insideOf(left)
+		if !whole {
+			half.Gaps = []*pb.KeySpan{{Start: absorbed.Start, End: right.End}}
+		}
+		l.hear(left, 0, wholeCopy())
+		l.hear(right, 0, half)
+		if rebuilt := l.salvageAll(); slices.Contains(rebuilt, right.Id) != whole {
+			t.Errorf("whole: %t; rebuilt %v", whole, rebuilt)
+		}
+		l.hear(left, 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, OnlyVoter: true, End: absorbed.Start})
+		if fit := balance.New().Step(l.view, l.view.Shard(left.Id)).GetFitSurvivor(); fit.GetGather() != whole {
+			t.Errorf("whole: %t; the survivor gets %v", whole, fit)
+		}
+	}
+}

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -65,18 +68,91 @@ func TestShardsGiveUpTheKeysOfACopyThatComesAfterTheyMergedAcrossIt(t *testing.T
 	}
 }
 
-func TestACopyThatComesAfterAMergeAndASecondRebuildIsKept(t *testing.T) {
-	knownbug.Open(t, "`recover --catalog` can lose a table that the surviving coordinator never knew")
-	l := newTestLeader(t)
+// mergedLeader returns the leader's copy of the shard that has merged across unknown keys.
+func mergedLeader(t *testing.T, l testLeader) *pb.Copy {
 	l.mergeAcrossUnknownKeys()
+	left, right := l.shards()[0], l.shards()[1]
+	state := shard.First(left.Span(), nil)
+	order := state.Due(left)
+	order.Unknown = l.view.Unknown()
+	change, err := state.Apply(left.Id, order, &shard.State{Span: right.Span(), Gen: right.Gen, FrozenFor: left.Id})
+	if err == nil {
+		state, err = shard.Unmarshal(change.State.Marshal())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	l.settleReshaping()
 	merged := leaderOf(l.shards()[0])
-	l.beginSurvey(someRebuild+1000, 0)
-	l.survey(merged)
-	found := l.stranger(50, keys.TableSpan(strangeTable))
+	merged.Fences, merged.Unknown = state.Fences(), state.Unknown
+	return merged
+}
+
+// awaitAdoption fails unless a copy is kept until its table is recovered.
+func (l testLeader) awaitAdoption(found *pb.Copy) {
+	l.t.Helper()
+	for range 6 {
+		if l.survey(found); l.recovered(found.Tables[0]) != nil {
+			return
+		} else if len(l.view.Unneeded("late-0")) > 0 {
+			l.t.Fatal("the copy is given up")
+		}
+		for _, s := range l.shards() {
+			if !s.Settled && s.Unconfirmed == nil {
+				l.apply(&pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{At: catalog.At(s)}}})
+			}
+		}
+	}
+	l.t.Fatalf("the table has not come back; the shards are %v", l.shards())
+}
+
+func TestACopyThatComesAfterAMergeAndASecondRebuildIsKept(t *testing.T) {
+	for _, missedFirst := range []bool{false, true} {
+		l := newTestLeader(t)
+		merged := mergedLeader(t, l)
+		if missedFirst {
+			l = newTestLeader(t)
+		}
+		l.beginSurvey(someRebuild+1<<30, 0)
+		l.survey(merged)
+		found := l.stranger(50, keys.TableSpan(strangeTable))
+		l.moveToLateNodes(found)
+		l.awaitAdoption(found)
+	}
+}
+
+// knowingSurvivor has a table that the first survivor never knew. It returns a copy of that table's shard.
+func knowingSurvivor(t *testing.T) (testLeader, *pb.Copy) {
+	l := newTestLeader(t)
+	l.apply(&pb.Command{Kind: &pb.Command_Leap{Leap: 1}}) // which gives the table a shard of its own
+	l.settle()
+	l.open(l.create("second"))
+	found := leaderOf(l.shards()[1])
+	found.Tables = []uint64{l.view.Named("second").Id}
 	l.moveToLateNodes(found)
-	if l.survey(found); len(l.view.Unneeded("late-0")) > 0 {
-		t.Error("the copy is given up")
+	l.beginSurvey(someRebuild+1<<30, 0)
+	return l, found
+}
+
+// The second survivor knew the table, but not the first rebuild. Its nodes have not looked for it, as it was not unknown.
+func TestATableThatAnotherRebuildMergedAcrossIsNotTakenForDropped(t *testing.T) {
+	merged := mergedLeader(t, newTestLeader(t))
+	l, found := knowingSurvivor(t)
+	unsearched := proto.CloneOf(found)
+	unsearched.Tables = nil
+	if l.survey(merged, unsearched); l.view.Surveyed() || len(l.view.Unneeded("late-0")) > 0 {
+		t.Fatal("the nodes need not search their copies again")
+	}
+	l.awaitAdoption(found)
+}
+
+func TestAMergedShardThatComesAfterTheTableItMergedAcrossIsConfirmed(t *testing.T) {
+	knownbug.Open(t, "Shards can stay unavailable after `recover --catalog` from a coordinator that missed an earlier rebuild")
+	merged := mergedLeader(t, newTestLeader(t))
+	l, found := knowingSurvivor(t)
+	l.survey(found)
+	if l.survey(merged); l.catalog.Surveying() {
+		t.Errorf("the shards are %v", l.shards())
 	}
 }
 

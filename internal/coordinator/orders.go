@@ -70,6 +70,7 @@ func (s *session) peerChanged(name string) {
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
 	orders.Leap, orders.Unneeded, orders.Unknown = v.Leap(), v.Unneeded(s.node), v.Unknown()
+	orders.UnknownGrowths, orders.Rebuilds = v.UnknownGrowths(), v.Rebuilds()
 	orders.DiskDoubted = len(v.Node(s.node).GetEpochs()) > 1
 	tell := func(name string) {
 		if !s.peers[name] {

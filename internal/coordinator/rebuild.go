@@ -32,11 +32,11 @@ func (l *leader) surveyIfRebuilt() error {
 
 // leapPastNode fails if a node has followed another rebuild that leapt further than this one, and so
 // would ignore its orders. The catalog then leaps again, and the next spell starts from that.
-// A catalog that was never rebuilt has been replaced, and answers nobody until the rebuilt one takes over.
+// If that rebuild came after this catalog, it has been replaced, and answers nobody until the rebuilt one takes over.
 func (l *leader) leapPastNode(h *pb.Hello) error {
 	unlock := l.rlock()
 	behind, rebuild := l.view.Rebuilt() && h.SeenGen > l.view.Revision(), l.view.LastRebuild()
-	replaced := l.view.Predates(h.SeenGen)
+	replaced := l.view.Predates(h)
 	unlock()
 	if replaced {
 		if !l.replaced.Swap(true) {

@@ -24,7 +24,7 @@ func (l testLeader) beginSurvey(rebuild, seen uint64) {
 // survey has one node list copies and the others none, and applies all that follows.
 func (l testLeader) survey(copies ...*pb.Copy) {
 	for _, n := range l.view.Nodes() {
-		l.view.Take(n.Name, &pb.Report{Inventory: &pb.Inventory{Leap: l.view.Leap(), Copies: copies}})
+		l.view.Take(n.Name, &pb.Report{Inventory: &pb.Inventory{Leap: l.view.Leap(), UnknownGrowths: l.view.UnknownGrowths(), Copies: copies}})
 		copies = nil
 	}
 	for commands := balance.Survey(l.view); len(commands) > 0; commands = balance.Survey(l.view) {
@@ -71,6 +71,20 @@ func TestACatalogLeapsAgainOnlyForANodeThatIsAheadOfIt(t *testing.T) {
 	}
 	if l.beginSurvey(someRebuild, leap+1<<40); l.catalog.Leap() <= leap+1<<40 {
 		t.Fatal("it stays behind the node")
+	}
+}
+
+func TestARebuiltCatalogTellsItsSuccessorFromARebuildThatItMissed(t *testing.T) {
+	l := newTestLeader(t)
+	l.beginSurvey(someRebuild, 0)
+	l.beginSurvey(someRebuild+1, 0)
+	if l.beginSurvey(someRebuild+1, l.catalog.Revision()+1); !slices.Equal(l.view.Rebuilds(), []uint64{someRebuild, someRebuild + 1}) {
+		t.Fatalf("its rebuilds are %v", l.view.Rebuilds())
+	}
+	for earlier, replaced := range map[uint64]bool{someRebuild: false, someRebuild + 1: true} {
+		if l.view.Predates(&pb.Hello{SeenGen: 1 << 52, EarlierRebuilds: []uint64{earlier}}) != replaced {
+			t.Errorf("with a node that has moved on from rebuild %d, it should count as replaced: %t", earlier, replaced)
+		}
 	}
 }
 

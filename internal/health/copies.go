@@ -98,7 +98,7 @@ func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
 			return []uint64{unheard}
 		case v.covers(report) && report.State != pb.ReplicaReport_JOINING:
 			return []uint64{own, report.LogTerm, report.LogIndex}
-		case report.Parent != 0 || report.Remnant:
+		case report.Parent != 0 && !v.lacksTables(report) || report.Remnant:
 			return []uint64{inherited}
 		}
 		return []uint64{none}

@@ -141,12 +141,16 @@ func (v *View) Released(s *pb.Shard, r *pb.Replica) bool {
 
 // covers reports whether a report shows a copy of all of its shard's keys.
 func (v *View) covers(report *pb.ReplicaReport) bool {
+	return report.CoversSpan && !v.lacksTables(report)
+}
+
+func (v *View) lacksTables(report *pb.ReplicaReport) bool {
 	for _, gap := range report.Gaps {
 		for range v.TablesIn(gap.Span()) {
-			return false
+			return true
 		}
 	}
-	return report.CoversSpan
+	return false
 }
 
 // Serves reports whether a sealed shard can answer clients, as far as is known.

@@ -13,10 +13,10 @@ import (
 
 // This file has what the nodes say that they hold from before the catalog's last rebuild.
 
-// Surveyed reports whether every node that is live has sent its inventory, and the others have had time to.
+// Surveyed reports whether every node that is live has sent its inventory of all the unknown keys, and the others have had time to.
 func (v *View) Surveyed() bool {
 	for _, n := range v.nodes {
-		if n.Live && n.inventory == nil {
+		if n.Live && (n.inventory == nil || n.inventory.UnknownGrowths != v.UnknownGrowths()) {
 			return false
 		}
 	}

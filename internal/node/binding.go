@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,9 +20,40 @@ type binding struct {
 	cluster uint64
 	// firstLeap and lastLeap are that catalog's leaps in the first and the latest orders that the disk has followed.
 	firstLeap, lastLeap uint64
+	// rebuild identifies that catalog's last rebuild, and earlier has all that are known to have come before it.
+	rebuild uint64
+	earlier []uint64
 }
 
-func (b *binding) fields() []*uint64 { return []*uint64{&b.cluster, &b.firstLeap, &b.lastLeap} }
+// fields returns what is stored before earlier.
+func (b *binding) fields() []*uint64 {
+	return []*uint64{&b.cluster, &b.firstLeap, &b.lastLeap, &b.rebuild}
+}
+
+func (b *binding) marshal() (value []byte) {
+	for _, field := range b.fields() {
+		value = binary.BigEndian.AppendUint64(value, *field)
+	}
+	for _, id := range b.earlier {
+		value = binary.BigEndian.AppendUint64(value, id)
+	}
+	return value
+}
+
+// follow takes on a catalog's rebuilds. The one that the disk has followed so far is an earlier one, even if that catalog missed it.
+func (b *binding) follow(rebuilds []uint64) {
+	known := slices.Concat(b.earlier, rebuilds, []uint64{b.rebuild})
+	b.rebuild = lastOf(rebuilds)
+	slices.Sort(known)
+	b.earlier = slices.DeleteFunc(slices.Compact(known), func(id uint64) bool { return id == 0 || id == b.rebuild })
+}
+
+func lastOf(rebuilds []uint64) uint64 {
+	if len(rebuilds) == 0 {
+		return 0
+	}
+	return rebuilds[len(rebuilds)-1]
+}
 
 // bind ties the disk to the catalog that has sent a batch, before any order is carried out. It refuses another
 // cluster's, and one from before a rebuild that it has followed: that would disown every shard made since.
@@ -33,15 +66,14 @@ func (n *node) bind(batch *pb.Orders) error {
 		next.cluster, next.firstLeap = batch.Cluster, batch.Leap
 	case next.cluster != batch.Cluster:
 		return fmt.Errorf("the data in %s belongs to another cluster; start the node with an empty data directory to join this one", n.cfg.Data)
-	case batch.Leap < next.lastLeap:
+	case batch.Leap < next.lastLeap || slices.Contains(next.earlier, lastOf(batch.Rebuilds)):
 		return errors.New("the orders are from before the catalog was rebuilt; start the coordinator that it was rebuilt from")
 	}
-	if next.lastLeap = batch.Leap; next == n.binding {
+	next.lastLeap = batch.Leap
+	next.follow(batch.Rebuilds)
+	value := next.marshal()
+	if bytes.Equal(value, n.binding.marshal()) {
 		return nil
-	}
-	var value []byte
-	for _, field := range next.fields() {
-		value = binary.BigEndian.AppendUint64(value, *field)
 	}
 	if err := n.engine.LogDB().Set(bindingKey, value, pebble.Sync); err != nil {
 		return fmt.Errorf("store the cluster's id: %w", err)
@@ -66,6 +98,10 @@ func (n *node) readBinding() error {
 			size, err = binary.Decode(value, binary.BigEndian, field)
 			value = value[size:]
 		}
+	}
+	if err == nil {
+		n.binding.earlier = make([]uint64, len(value)/8)
+		_, err = binary.Decode(value, binary.BigEndian, n.binding.earlier)
 	}
 	if err != nil {
 		return fmt.Errorf("read the cluster's id: %w", err)

@@ -24,6 +24,7 @@ type fakeCatalog struct {
 	cluster  uint64
 	revision uint64
 	leap     uint64
+	rebuilds []uint64
 	shards   map[uint64]*pb.Shard
 	tables   map[string]*api.LocateResponse // nil while being restored
 	hellos   map[string]*pb.Hello
@@ -91,7 +92,7 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Orders {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Leap: c.leap, Probes: c.probes}
+	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Leap: c.leap, Rebuilds: c.rebuilds, Probes: c.probes}
 	c.probes = nil
 	for _, h := range c.hellos {
 		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name]})

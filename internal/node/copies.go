@@ -43,18 +43,30 @@ func (r *replica) describeCopy(record *pb.Shard, status replication.Status, repo
 		report.LogTerm, report.LogIndex = r.group.Load().LogEnd()
 	}
 	// It may have carried out the record's split already. Splits and merges that it has missed can be made good.
-	report.CoversSpan = true
-	end := state.Span.End
+	report.CoversSpan, report.Gaps = true, r.gaps(record, state.Span.End)
+}
+
+// gaps returns the keys of record that the node lacks beyond end, where r ends.
+func (r *replica) gaps(record *pb.Shard, end []byte) (gaps []*pb.KeySpan) {
 	for _, frozen := range r.missedMerges(record) {
 		if !bytes.Equal(end, frozen.Span.Start) {
-			report.Gaps = append(report.Gaps, &pb.KeySpan{Start: end, End: frozen.Span.Start})
+			gaps = append(gaps, &pb.KeySpan{Start: end, End: frozen.Span.Start})
 		}
 		end = frozen.Span.End
 	}
 	if !bytes.Equal(end, record.Split.GetKey()) {
 		for _, gap := range r.n.remnants.gaps(keys.Span{Start: end, End: record.End}) {
-			report.Gaps = append(report.Gaps, &pb.KeySpan{Start: gap.Start, End: gap.End})
+			gaps = append(gaps, &pb.KeySpan{Start: gap.Start, End: gap.End})
 		}
+	}
+	return gaps
+}
+
+// describeHalf reports on a shard whose first keys are still in r, which has yet to carry out the split that made it.
+func (r *replica) describeHalf(record *pb.Shard, report *pb.ReplicaReport) {
+	report.State, report.Note, report.Parent = pb.ReplicaReport_RECOVERING, awaitsSplit, r.shard
+	if state := r.state.Load(); state != nil && bytes.Compare(state.Span.End, record.End) < 0 {
+		report.Gaps = r.gaps(record, state.Span.End)
 	}
 }
 

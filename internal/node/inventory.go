@@ -36,7 +36,7 @@ func (i *inventory) forget() {
 func (n *node) followRebuild(batch *pb.Orders) (touched []uint64) {
 	o := &n.orders
 	n.names.Follow(names.Key{Cluster: n.binding.cluster, Leap: batch.Leap})
-	o.leap, o.unneeded, o.unknown = batch.Leap, batch.Unneeded, batch.Unknown
+	o.leap, o.unneeded, o.unknown, o.unknownGrowths = batch.Leap, batch.Unneeded, batch.Unknown, batch.UnknownGrowths
 	for id := range o.unneeded {
 		touched = append(touched, id)
 	}
@@ -90,7 +90,7 @@ func (n *node) changedInventory() *pb.Inventory {
 // takeInventory returns nil if the catalog was never rebuilt, or a copy is still being searched for tables.
 func (n *node) takeInventory() *pb.Inventory {
 	n.mu.RLock()
-	leap, unknown := n.orders.leap, n.orders.unknown
+	leap, growths, unknown := n.orders.leap, n.orders.unknownGrowths, n.orders.unknown
 	if leap == 0 {
 		n.mu.RUnlock()
 		return nil
@@ -103,7 +103,7 @@ func (n *node) takeInventory() *pb.Inventory {
 	}
 	n.mu.RUnlock()
 
-	list, complete := &pb.Inventory{Leap: leap}, true
+	list, complete := &pb.Inventory{Leap: leap, UnknownGrowths: growths}, true
 	for _, r := range old {
 		status := r.status()
 		state := r.state.Load() // after the status, so that a leader's has all that its log holds
@@ -115,13 +115,13 @@ func (n *node) takeInventory() *pb.Inventory {
 			Shard: r.shard, Start: state.Span.Start, End: state.Span.End, Gen: state.Gen, FrozenFor: state.FrozenFor,
 			MembersGen: status.Gen, Applied: status.Applied, Leading: status.Leading,
 		}
-		tables, searched := r.unknownTables(leap, unknown)
+		tables, searched := r.unknownTables(leap, growths, unknown)
 		found.Tables, found.Published, complete = tables, r.wasPublished(), complete && searched
 		for _, m := range slices.Concat(status.Voters, status.Learners) {
 			found.Members = append(found.Members, &pb.Replica{Id: m.ID, Node: m.Node})
 		}
 		if found.Leading {
-			found.Fences = state.Fences()
+			found.Fences, found.Unknown = state.Fences(), state.Unknown
 		}
 		list.Copies = append(list.Copies, found)
 	}
@@ -150,10 +150,13 @@ func (n *node) reportAbsent(record *pb.Shard, me *pb.Replica) (retry time.Durati
 	if n.binding.firstLeap >= n.orders.leap {
 		report.Note = "its node has a new disk" // so the lost catalog has not had it deleted
 	}
-	if parent := n.holders.of(record.Start); parent != nil && parent.fault.Load() == nil && n.recordOf(parent) != nil {
-		report.State, report.Note, report.Parent, retry = pb.ReplicaReport_RECOVERING, awaitsSplit, parent.shard, recheck
-	}
+	parent := n.holders.of(record.Start)
+	inParent := parent != nil && parent.fault.Load() == nil && n.recordOf(parent) != nil
 	n.mu.RUnlock()
+	if inParent {
+		parent.describeHalf(record, report)
+		retry = recheck
+	}
 	if n.remnants.cover(record.Span()) {
 		report.State, report.Note, report.Remnant = pb.ReplicaReport_RECOVERING, "", true
 	}

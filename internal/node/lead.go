@@ -72,6 +72,9 @@ func (n *node) commit(r *replica, order *pb.ShardOrder) (retry time.Duration) {
 	if !n.engine.HasRoomToDrop() {
 		return time.Second
 	}
+	n.mu.RLock()
+	order.Unknown = n.orders.unknown
+	n.mu.RUnlock()
 	return n.commitCommand(r, &pb.ShardCommand{Command: &pb.ShardCommand_Order{Order: order}})
 }
 

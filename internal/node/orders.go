@@ -25,9 +25,10 @@ type orders struct {
 	gone     []string // replaced, never changed
 	jobs     map[uint64]bool
 	// leap, unneeded and unknown are as in the last batch.
-	leap     uint64
-	unneeded map[uint64]uint64
-	unknown  []*pb.KeySpan
+	leap           uint64
+	unneeded       map[uint64]uint64
+	unknown        []*pb.KeySpan
+	unknownGrowths uint64
 }
 
 func newOrders() orders {
@@ -77,8 +78,8 @@ func (n *node) Hello() *pb.Hello {
 	return &pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone,
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
-		SeenGen: seen,
-		Epoch:   run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
+		SeenGen: seen, EarlierRebuilds: n.binding.earlier,
+		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
 	}
 }
 

@@ -52,11 +52,13 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 	}
 	if i < 0 {
 		parent := n.create(record, me)
-		if parent == 0 {
+		if parent == nil {
 			n.work.kick(id)
 			return 0
 		}
-		n.report(record, &pb.ReplicaReport{Shard: id, Replica: me.Id, State: pb.ReplicaReport_RECOVERING, Note: awaitsSplit, Parent: parent})
+		report := &pb.ReplicaReport{Shard: id, Replica: me.Id}
+		parent.describeHalf(record, report)
+		n.report(record, report)
 		return recheck
 	}
 	return sooner(retry, sooner(n.tend(local[i], record), n.endFreeze(local[i], record)))
@@ -86,12 +88,12 @@ func (n *node) absorber(record *pb.Shard) *replica {
 
 // create adds the replica that a sealed record names and the disk lacks: founded
 // on the loader's data, joining, or broken. While a local split may yet make it,
-// it returns the shard that is to split instead.
+// it returns the replica that is to split instead.
 //
 // A voter that only lagged, and so missed its group's beginning, joins under its own id:
 // broken, it would count as a lost disk. If it has voted and forgotten, the rule for old
 // disks holds it back, as it does any joiner that turns out to be a voter.
-func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits uint64) {
+func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits *replica) {
 	r, kept := n.newReplica(record.Id, me.Id), n.remnants.cover(record.Span())
 	n.mu.Lock()
 	// A split adds its right half before it narrows the left, so one of them is seen.
@@ -107,9 +109,9 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits uint64) {
 	}
 	n.mu.Unlock()
 	if spawned {
-		return 0
+		return nil
 	} else if awaited {
-		return parent.shard
+		return parent
 	}
 
 	err := errMissing
@@ -130,7 +132,7 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits uint64) {
 	if err != nil {
 		r.fail(err)
 	}
-	return 0
+	return nil
 }
 
 // tend gives a replica its record, reports on it, and leads if it should.

@@ -135,3 +135,15 @@ func TestANodeFollowsNoCatalogFromBeforeARebuild(t *testing.T) {
 	c.change(func() { c.leap, c.shards[1] = 1, record })
 	c.expect("t1", want)
 }
+
+// Rebuild 30 comes after rebuild 10, and has missed rebuild 20.
+func TestANodeRemembersWhichRebuildsWereFollowedByAnother(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.change(func() { c.leap, c.rebuilds = 1, []uint64{20} })
+	c.serve(1, 1, 1)
+	c.change(func() { c.rebuilds = []uint64{10, 30} })
+	c.serve(2, 2, 1)
+	c.cut("a")
+	c.start("a")
+	c.await("a names both", func() bool { return slices.Equal(c.hellos["a"].EarlierRebuilds, []uint64{10, 20}) })
+}

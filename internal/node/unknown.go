@@ -61,15 +61,15 @@ func (r *replica) wasPublished() bool {
 	return err != nil || closer.Close() != nil
 }
 
-// A tableSearch is for one rebuild of the catalog, and one value of replica.changes.
+// A tableSearch is for one rebuild of the catalog, one growth of its unknown keys, and one value of replica.changes.
 type tableSearch struct {
-	leap, changes uint64
-	tables        atomic.Pointer[[]uint64] // nil while it runs
+	leap, growths, changes uint64
+	tables                 atomic.Pointer[[]uint64] // nil while it runs
 }
 
 // unknownTables returns the replica's tables that lie in the unknown keys, unless it has yet to find them.
-// That can take many reads, so it happens in the background. For one leap, the unknown keys only shrink.
-func (r *replica) unknownTables(leap uint64, unknown []*pb.KeySpan) (tables []uint64, searched bool) {
+// That can take many reads, so it happens in the background. Between leaps and growths, the unknown keys only shrink.
+func (r *replica) unknownTables(leap, growths uint64, unknown []*pb.KeySpan) (tables []uint64, searched bool) {
 	changes, span := r.changes.Load(), r.state.Load().Span
 	unknown = slices.DeleteFunc(slices.Clone(unknown), func(k *pb.KeySpan) bool { return !k.Span().Overlaps(span) })
 	if len(unknown) == 0 {
@@ -79,11 +79,11 @@ func (r *replica) unknownTables(leap uint64, unknown []*pb.KeySpan) (tables []ui
 		found := last.tables.Load()
 		if found == nil {
 			return nil, false
-		} else if last.leap == leap && last.changes == changes {
+		} else if last.leap == leap && last.growths == growths && last.changes == changes {
 			return *found, true
 		}
 	}
-	search := &tableSearch{leap: leap, changes: changes}
+	search := &tableSearch{leap: leap, growths: growths, changes: changes}
 	r.search.Store(search)
 	r.n.tasks.Go(func() {
 		var found []uint64

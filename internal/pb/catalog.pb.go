@@ -382,9 +382,13 @@ type Header struct {
 	// The keys of the tables that a lost catalog may have created or reported, until their shards have been heard from. In order.
 	Unknown []*KeySpan `protobuf:"bytes,80,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// The shards with unknown keys that were deleted before they were confirmed.
-	Dismissed     []*Dismissed `protobuf:"bytes,81,rep,name=dismissed,proto3" json:"dismissed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dismissed []*Dismissed `protobuf:"bytes,81,rep,name=dismissed,proto3" json:"dismissed,omitempty"`
+	// How often a shard has shown that keys which counted as known are not.
+	UnknownGrowths uint64 `protobuf:"varint,82,opt,name=unknown_growths,json=unknownGrowths,proto3" json:"unknown_growths,omitempty"`
+	// The rebuilds that the catalog followed before `last_rebuild`.
+	EarlierRebuilds []uint64 `protobuf:"varint,83,rep,packed,name=earlier_rebuilds,json=earlierRebuilds,proto3" json:"earlier_rebuilds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -546,6 +550,20 @@ func (x *Header) GetUnknown() []*KeySpan {
 func (x *Header) GetDismissed() []*Dismissed {
 	if x != nil {
 		return x.Dismissed
+	}
+	return nil
+}
+
+func (x *Header) GetUnknownGrowths() uint64 {
+	if x != nil {
+		return x.UnknownGrowths
+	}
+	return 0
+}
+
+func (x *Header) GetEarlierRebuilds() []uint64 {
+	if x != nil {
+		return x.EarlierRebuilds
 	}
 	return nil
 }
@@ -2439,7 +2457,9 @@ type FitSurvivor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    *ShardAt               `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// In key order.
-	Neighbours    []*ShardAt `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	Neighbours []*ShardAt `protobuf:"bytes,2,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	// The last of them has absorbed keys that the survivor must gather from its node's remnants.
+	Gather        bool `protobuf:"varint,3,opt,name=gather,proto3" json:"gather,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2486,6 +2506,13 @@ func (x *FitSurvivor) GetNeighbours() []*ShardAt {
 		return x.Neighbours
 	}
 	return nil
+}
+
+func (x *FitSurvivor) GetGather() bool {
+	if x != nil {
+		return x.Gather
+	}
+	return false
 }
 
 // SetEnd makes a shard's record end where its replicas do, after a rebuild that missed a split or merge.
@@ -4010,7 +4037,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03end\x12J\n" +
 	"\x0fabandoned_table\x18\n" +
 	" \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x0eabandonedTableB\x06\n" +
-	"\x04kind\"\xb8\x05\n" +
+	"\x04kind\"\x8c\x06\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -4035,7 +4062,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
 	"\rstaged_claims\x18G \x03(\x06R\fstagedClaims\x125\n" +
 	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +
-	"\tdismissed\x18Q \x03(\v2\x1d.longshore.internal.DismissedR\tdismissed\"H\n" +
+	"\tdismissed\x18Q \x03(\v2\x1d.longshore.internal.DismissedR\tdismissed\x12'\n" +
+	"\x0funknown_growths\x18R \x01(\x04R\x0eunknownGrowths\x12)\n" +
+	"\x10earlier_rebuilds\x18S \x03(\x04R\x0fearlierRebuilds\"H\n" +
 	"\tDismissed\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12%\n" +
 	"\x0enewest_replica\x18\x02 \x01(\x04R\rnewestReplica\"\x87\x01\n" +
@@ -4231,12 +4260,13 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\"B\n" +
 	"\vBeginSurvey\x12\x18\n" +
 	"\arebuild\x18\x01 \x01(\x04R\arebuild\x12\x19\n" +
-	"\bseen_gen\x18\x02 \x01(\x04R\aseenGen\"w\n" +
+	"\bseen_gen\x18\x02 \x01(\x04R\aseenGen\"\x8f\x01\n" +
 	"\vFitSurvivor\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12;\n" +
 	"\n" +
 	"neighbours\x18\x02 \x03(\v2\x1b.longshore.internal.ShardAtR\n" +
-	"neighbours\"G\n" +
+	"neighbours\x12\x16\n" +
+	"\x06gather\x18\x03 \x01(\bR\x06gather\"G\n" +
 	"\x06SetEnd\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"^\n" +

@@ -219,6 +219,8 @@ type Hello struct {
 	EarlierEpochs []uint64 `protobuf:"fixed64,72,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	// The highest catalog revision that the node knows of, from its orders or its replicas.
 	SeenGen uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
+	// The rebuilds of the catalog that the node knows to have been followed by another.
+	EarlierRebuilds []uint64 `protobuf:"varint,101,rep,packed,name=earlier_rebuilds,json=earlierRebuilds,proto3" json:"earlier_rebuilds,omitempty"`
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -323,6 +325,13 @@ func (x *Hello) GetSeenGen() uint64 {
 		return x.SeenGen
 	}
 	return 0
+}
+
+func (x *Hello) GetEarlierRebuilds() []uint64 {
+	if x != nil {
+		return x.EarlierRebuilds
+	}
+	return nil
 }
 
 func (x *Hello) GetSuspectedStores() []*SuspectedStore {
@@ -543,10 +552,12 @@ func (x *Report) GetInventory() *Inventory {
 type Inventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the orders which it answers.
-	Leap          uint64  `protobuf:"varint,1,opt,name=leap,proto3" json:"leap,omitempty"`
-	Copies        []*Copy `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leap   uint64  `protobuf:"varint,1,opt,name=leap,proto3" json:"leap,omitempty"`
+	Copies []*Copy `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	// Likewise.
+	UnknownGrowths uint64 `protobuf:"varint,3,opt,name=unknown_growths,json=unknownGrowths,proto3" json:"unknown_growths,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
@@ -591,6 +602,13 @@ func (x *Inventory) GetCopies() []*Copy {
 		return x.Copies
 	}
 	return nil
+}
+
+func (x *Inventory) GetUnknownGrowths() uint64 {
+	if x != nil {
+		return x.UnknownGrowths
+	}
+	return 0
 }
 
 // DiskReport describes the file system that holds a node's data folder.
@@ -872,7 +890,7 @@ type ReplicaReport struct {
 	Parent uint64 `protobuf:"varint,101,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The replica is empty, but its node has the keys in a remnant of an earlier shard, from which it can be recovered.
 	Remnant bool `protobuf:"varint,102,opt,name=remnant,proto3" json:"remnant,omitempty"`
-	// The record's keys that the node lacks although covers_span is set. They must be of no table.
+	// The record's keys that the node lacks although covers_span or parent is set. They must be of no table.
 	Gaps []*KeySpan `protobuf:"bytes,103,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// While the record has leaving members: the ids of the voters as this replica knows them, and of those
 	// before the change if it is half done. The group needs a majority of each.
@@ -1443,6 +1461,10 @@ type Orders struct {
 	Unneeded map[uint64]uint64 `protobuf:"bytes,101,rep,name=unneeded,proto3" json:"unneeded,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The keys in which the node is to look for tables that the catalog does not know.
 	Unknown []*KeySpan `protobuf:"bytes,102,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// While this and `leap` stay the same, `unknown` only shrinks.
+	UnknownGrowths uint64 `protobuf:"varint,103,opt,name=unknown_growths,json=unknownGrowths,proto3" json:"unknown_growths,omitempty"`
+	// The rebuilds that the catalog has followed, oldest first.
+	Rebuilds []uint64 `protobuf:"varint,104,rep,packed,name=rebuilds,proto3" json:"rebuilds,omitempty"`
 	// All that the node is suspected of being unable to reach.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1587,6 +1609,20 @@ func (x *Orders) GetUnneeded() map[uint64]uint64 {
 func (x *Orders) GetUnknown() []*KeySpan {
 	if x != nil {
 		return x.Unknown
+	}
+	return nil
+}
+
+func (x *Orders) GetUnknownGrowths() uint64 {
+	if x != nil {
+		return x.UnknownGrowths
+	}
+	return 0
+}
+
+func (x *Orders) GetRebuilds() []uint64 {
+	if x != nil {
+		return x.Rebuilds
 	}
 	return nil
 }
@@ -2615,7 +2651,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xe7\x02\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\x92\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2626,7 +2662,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18F \x01(\x06R\x05epoch\x12%\n" +
 	"\x0erepaired_epoch\x18G \x01(\x06R\rrepairedEpoch\x12%\n" +
 	"\x0eearlier_epochs\x18H \x03(\x06R\rearlierEpochs\x12\x19\n" +
-	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12M\n" +
+	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12)\n" +
+	"\x10earlier_rebuilds\x18e \x03(\x04R\x0fearlierRebuilds\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\"v\n" +
 	"\x0eSuspectedStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
@@ -2645,10 +2682,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\x12!\n" +
 	"\fwrites_stuck\x18n \x01(\bR\vwritesStuck\x12\x1c\n" +
 	"\twitnesses\x18? \x03(\tR\twitnesses\x12;\n" +
-	"\tinventory\x18d \x01(\v2\x1d.longshore.internal.InventoryR\tinventory\"Q\n" +
+	"\tinventory\x18d \x01(\v2\x1d.longshore.internal.InventoryR\tinventory\"z\n" +
 	"\tInventory\x12\x12\n" +
 	"\x04leap\x18\x01 \x01(\x04R\x04leap\x120\n" +
-	"\x06copies\x18\x02 \x03(\v2\x18.longshore.internal.CopyR\x06copies\"\xcc\x01\n" +
+	"\x06copies\x18\x02 \x03(\v2\x18.longshore.internal.CopyR\x06copies\x12'\n" +
+	"\x0funknown_growths\x18\x03 \x01(\x04R\x0eunknownGrowths\"\xcc\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +
@@ -2756,7 +2794,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xb0\x06\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xf5\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -2774,7 +2812,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\tdismissal\x18G \x01(\v2\x1d.longshore.internal.DismissalR\tdismissal\x12\x12\n" +
 	"\x04leap\x18d \x01(\x04R\x04leap\x12D\n" +
 	"\bunneeded\x18e \x03(\v2(.longshore.internal.Orders.UnneededEntryR\bunneeded\x125\n" +
-	"\aunknown\x18f \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12M\n" +
+	"\aunknown\x18f \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12'\n" +
+	"\x0funknown_growths\x18g \x01(\x04R\x0eunknownGrowths\x12\x1a\n" +
+	"\brebuilds\x18h \x03(\x04R\brebuilds\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x1a;\n" +
 	"\rUnneededEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

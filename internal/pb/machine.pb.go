@@ -452,12 +452,14 @@ func (x *ShardWrite) GetVersion() uint64 {
 
 // ShardOrder is the part of a Shard record that changes the replicas' state.
 type ShardOrder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gen           uint64                 `protobuf:"varint,1,opt,name=gen,proto3" json:"gen,omitempty"`
-	Fences        []*Fence               `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
-	Split         *Split                 `protobuf:"bytes,3,opt,name=split,proto3" json:"split,omitempty"`
-	Freeze        *Freeze                `protobuf:"bytes,4,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Absorb        *Absorb                `protobuf:"bytes,5,opt,name=absorb,proto3" json:"absorb,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Gen    uint64                 `protobuf:"varint,1,opt,name=gen,proto3" json:"gen,omitempty"`
+	Fences []*Fence               `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
+	Split  *Split                 `protobuf:"bytes,3,opt,name=split,proto3" json:"split,omitempty"`
+	Freeze *Freeze                `protobuf:"bytes,4,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Absorb *Absorb                `protobuf:"bytes,5,opt,name=absorb,proto3" json:"absorb,omitempty"`
+	// The keys in which a rebuilt catalog may yet learn of tables.
+	Unknown       []*KeySpan `protobuf:"bytes,6,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *ShardOrder) GetAbsorb() *Absorb {
 	return nil
 }
 
+func (x *ShardOrder) GetUnknown() []*KeySpan {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
 // ShardState is what a replica stores beside its pairs.
 type ShardState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -539,7 +548,9 @@ type ShardState struct {
 	// The shard that is to absorb this one, if it is frozen.
 	FrozenFor uint64 `protobuf:"varint,5,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
 	// The highest gen in any refuse_merge.
-	RefusedGen    uint64 `protobuf:"varint,6,opt,name=refused_gen,json=refusedGen,proto3" json:"refused_gen,omitempty"`
+	RefusedGen uint64 `protobuf:"varint,6,opt,name=refused_gen,json=refusedGen,proto3" json:"refused_gen,omitempty"`
+	// The keys whose tombstones are no drops: a rebuilt catalog has merged across them without knowing their tables.
+	Unknown       []*KeySpan `protobuf:"bytes,7,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +627,13 @@ func (x *ShardState) GetRefusedGen() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetUnknown() []*KeySpan {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
 var File_internal_pb_machine_proto protoreflect.FileDescriptor
 
 const file_internal_pb_machine_proto_rawDesc = "" +
@@ -652,14 +670,15 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xea\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xa1\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x10\n" +
 	"\x03gen\x18\x01 \x01(\x04R\x03gen\x121\n" +
 	"\x06fences\x18\x02 \x03(\v2\x19.longshore.internal.FenceR\x06fences\x12/\n" +
 	"\x05split\x18\x03 \x01(\v2\x19.longshore.internal.SplitR\x05split\x122\n" +
 	"\x06freeze\x18\x04 \x01(\v2\x1a.longshore.internal.FreezeR\x06freeze\x122\n" +
-	"\x06absorb\x18\x05 \x01(\v2\x1a.longshore.internal.AbsorbR\x06absorb\"\x9e\x01\n" +
+	"\x06absorb\x18\x05 \x01(\v2\x1a.longshore.internal.AbsorbR\x06absorb\x125\n" +
+	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xd5\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -669,7 +688,8 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\n" +
 	"frozen_for\x18\x05 \x01(\x04R\tfrozenFor\x12\x1f\n" +
 	"\vrefused_gen\x18\x06 \x01(\x04R\n" +
-	"refusedGen2Q\n" +
+	"refusedGen\x125\n" +
+	"\aunknown\x18\a \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown2Q\n" +
 	"\x05Marks\x12H\n" +
 	"\x03Sum\x12\x1e.longshore.internal.SumRequest\x1a\x1f.longshore.internal.SumResponse0\x012Y\n" +
 	"\x06Merges\x12O\n" +
@@ -702,7 +722,8 @@ var file_internal_pb_machine_proto_goTypes = []any{
 	(*Split)(nil),          // 10: longshore.internal.Split
 	(*Freeze)(nil),         // 11: longshore.internal.Freeze
 	(*Absorb)(nil),         // 12: longshore.internal.Absorb
-	(*Totals)(nil),         // 13: longshore.internal.Totals
+	(*KeySpan)(nil),        // 13: longshore.internal.KeySpan
+	(*Totals)(nil),         // 14: longshore.internal.Totals
 }
 var file_internal_pb_machine_proto_depIdxs = []int32{
 	8,  // 0: longshore.internal.SumResponse.tables:type_name -> longshore.internal.SumResponse.TablesEntry
@@ -712,16 +733,18 @@ var file_internal_pb_machine_proto_depIdxs = []int32{
 	10, // 4: longshore.internal.ShardOrder.split:type_name -> longshore.internal.Split
 	11, // 5: longshore.internal.ShardOrder.freeze:type_name -> longshore.internal.Freeze
 	12, // 6: longshore.internal.ShardOrder.absorb:type_name -> longshore.internal.Absorb
-	13, // 7: longshore.internal.SumResponse.TablesEntry.value:type_name -> longshore.internal.Totals
-	2,  // 8: longshore.internal.Marks.Sum:input_type -> longshore.internal.SumRequest
-	0,  // 9: longshore.internal.Merges.Refuse:input_type -> longshore.internal.RefuseRequest
-	3,  // 10: longshore.internal.Marks.Sum:output_type -> longshore.internal.SumResponse
-	1,  // 11: longshore.internal.Merges.Refuse:output_type -> longshore.internal.RefuseResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 7: longshore.internal.ShardOrder.unknown:type_name -> longshore.internal.KeySpan
+	13, // 8: longshore.internal.ShardState.unknown:type_name -> longshore.internal.KeySpan
+	14, // 9: longshore.internal.SumResponse.TablesEntry.value:type_name -> longshore.internal.Totals
+	2,  // 10: longshore.internal.Marks.Sum:input_type -> longshore.internal.SumRequest
+	0,  // 11: longshore.internal.Merges.Refuse:input_type -> longshore.internal.RefuseRequest
+	3,  // 12: longshore.internal.Marks.Sum:output_type -> longshore.internal.SumResponse
+	1,  // 13: longshore.internal.Merges.Refuse:output_type -> longshore.internal.RefuseResponse
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_machine_proto_init() }

@@ -395,7 +395,9 @@ type Copy struct {
 	// The node knows that the shard was published, and so is no part of an unfinished restore.
 	Published bool `protobuf:"varint,11,opt,name=published,proto3" json:"published,omitempty"`
 	// The ids of its tables that lie in the catalog's unknown keys.
-	Tables        []uint64 `protobuf:"varint,12,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	Tables []uint64 `protobuf:"varint,12,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	// From the leader only: the keys whose tombstones are no drops, as their tables may be in another shard.
+	Unknown       []*KeySpan `protobuf:"bytes,13,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +512,13 @@ func (x *Copy) GetPublished() bool {
 func (x *Copy) GetTables() []uint64 {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *Copy) GetUnknown() []*KeySpan {
+	if x != nil {
+		return x.Unknown
 	}
 	return nil
 }
@@ -1240,7 +1249,7 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x06SEALED\x10\x01\x12\v\n" +
 	"\aDAMAGED\x10\x02\"\x1f\n" +
 	"\vUnconfirmed\x12\x10\n" +
-	"\x03gen\x18\x01 \x01(\x04R\x03gen\"\xea\x02\n" +
+	"\x03gen\x18\x01 \x01(\x04R\x03gen\"\xa1\x03\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1256,7 +1265,8 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x19.longshore.internal.FenceR\x06fences\x12\x1c\n" +
 	"\tpublished\x18\v \x01(\bR\tpublished\x12\x16\n" +
-	"\x06tables\x18\f \x03(\x04R\x06tables\"1\n" +
+	"\x06tables\x18\f \x03(\x04R\x06tables\x125\n" +
+	"\aunknown\x18\r \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"r\n" +
@@ -1351,14 +1361,15 @@ var file_internal_pb_shard_proto_depIdxs = []int32{
 	2,  // 9: longshore.internal.Shard.unconfirmed:type_name -> longshore.internal.Unconfirmed
 	6,  // 10: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
 	10, // 11: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
-	9,  // 12: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
-	8,  // 13: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
-	10, // 14: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 12: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
+	9,  // 13: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
+	8,  // 14: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
+	10, // 15: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_shard_proto_init() }

@@ -54,8 +54,11 @@ func Rebuild(fs vfs.FS, data string, log *slog.Logger) (err error) {
 		return fmt.Errorf("%w; choose another coordinator", err)
 	}
 	// The time makes a later attempt win over one that was cut short or made on another survivor.
-	gen := max(old.Gen+rebuildLeap, uint64(time.Now().UnixMilli()))
-	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Rebuilt: gen, Founders: old.Founders, Removed: old.Removed}
+	now := uint64(time.Now().UnixMilli())
+	gen := max(old.Gen+rebuildLeap, now)
+	// Two rebuilds from one saved copy may get the same gen, but nodes must tell them apart.
+	id := max(old.Rebuilt+1, now)
+	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Rebuilt: id, Founders: old.Founders, Removed: old.Removed}
 	member, err := replication.ForceSoleMember(disk.LogDB(), old.Group, roster.Gen)
 	if err != nil {
 		return fmt.Errorf("rebuild from %s: %w", data, err)

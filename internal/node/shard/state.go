@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,7 +34,10 @@ type State struct {
 	FrozenFor uint64
 	// RefusedGen rules out absorbing a neighbour that was frozen at that gen or before.
 	RefusedGen uint64
-	fences     fences
+	// Unknown has the keys whose tombstones are no drops: a rebuilt catalog has merged across them without
+	// knowing their tables. It may reach past Span.
+	Unknown []*pb.KeySpan
+	fences  fences
 }
 
 // First returns the state with which a shard's group begins.
@@ -95,6 +99,19 @@ func (s *State) Dropped() (spans []keys.Span) {
 	return spans
 }
 
+// droppedOf returns the parts of spans that have tombstones.
+func (s *State) droppedOf(spans []*pb.KeySpan) (parts []*pb.KeySpan) {
+	for _, span := range spans {
+		if !span.Span().Overlaps(s.Span) {
+			continue
+		}
+		for _, dropped := range s.Part(span.Span().Intersect(s.Span)).Dropped() {
+			parts = append(parts, &pb.KeySpan{Start: dropped.Start, End: dropped.End})
+		}
+	}
+	return parts
+}
+
 // Outlived reports whether s proves that the shard with the state o is no more.
 // A shard never gives up its first key, so a later owner of that key has
 // absorbed it, or the gap that it left.
@@ -102,18 +119,21 @@ func (s *State) Outlived(o *State) bool { return s.Gen > o.Gen && s.Span.Contain
 
 // Part returns the state of the keys of span, which are among those of s, once they have no log. It is not frozen.
 func (s *State) Part(span keys.Span) *State {
-	return &State{Span: span, Gen: s.Gen, fences: s.fences.within(span)}
+	return &State{Span: span, Gen: s.Gen, Unknown: s.Unknown, fences: s.fences.within(span)}
 }
 
 // Joined returns the Part that is made of s and the one that begins where s ends.
 func (s *State) Joined(right *State) *State {
-	return &State{Span: keys.Span{Start: s.Span.Start, End: right.Span.End}, Gen: max(s.Gen, right.Gen), fences: higher(s.fences, right.fences)}
+	return &State{
+		Span: keys.Span{Start: s.Span.Start, End: right.Span.End}, Gen: max(s.Gen, right.Gen),
+		Unknown: slices.Concat(s.Unknown, right.Unknown), fences: higher(s.fences, right.fences),
+	}
 }
 
 // Marshal returns the stored form of s.
 func (s *State) Marshal() []byte {
 	data, err := proto.Marshal(&pb.ShardState{
-		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, RefusedGen: s.RefusedGen, Fences: s.fences.pack(),
+		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, RefusedGen: s.RefusedGen, Fences: s.fences.pack(), Unknown: s.Unknown,
 	})
 	if err != nil {
 		panic(err) // the message has no field that can fail
@@ -130,5 +150,8 @@ func Unmarshal(data []byte) (*State, error) {
 	if len(m.Start) < keys.PrefixLen || len(m.End) < keys.PrefixLen || bytes.Compare(m.Start, m.End) >= 0 || len(m.Fences)%3 != 0 {
 		return nil, errors.New("read a shard's state: its span or fences are malformed")
 	}
-	return &State{Span: keys.Span{Start: m.Start, End: m.End}, Gen: m.Gen, FrozenFor: m.FrozenFor, RefusedGen: m.RefusedGen, fences: unpack(m.Fences)}, nil
+	return &State{
+		Span: keys.Span{Start: m.Start, End: m.End}, Gen: m.Gen, FrozenFor: m.FrozenFor, RefusedGen: m.RefusedGen,
+		Unknown: m.Unknown, fences: unpack(m.Fences),
+	}, nil
 }
