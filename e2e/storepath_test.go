@@ -59,6 +59,19 @@ func TestABrokenPathToTheStoreStaysNamedThroughRestarts(t *testing.T) {
 	o.awaitStatus([]string{"problems"}, "to the store")
 }
 
+func TestABrokenPathToTheStoreStaysNamedWhenItsNodeAndTheLeaderRestartTogether(t *testing.T) {
+	o := newOperator(t)
+	o.generate("b", medium)
+	w := o.upWired(6)
+	url := o.wireStore(w)
+	w.lose(links.AllPackets, "node-2", "store")
+	o.run("restore", url("b"))
+	o.awaitStatus([]string{"node-2 to the store"})
+	o.kill("node-2", o.leadingCoordinator())
+	o.must(w.cluster.Start("node-2"))
+	o.awaitStatus([]string{"coordinator_away", "node-2 to the store"})
+}
+
 // The backup has one piece, so at least five nodes copy nothing.
 func TestABackupNamesBrokenPathsThatItsCopiesDoNotShow(t *testing.T) {
 	o := newOperator(t)

@@ -7,7 +7,7 @@
 - **Fix.** Each batch of orders lists the node's suspected stores, and the node hands the last list to its next leader in its hello. A path that was found broken is forgotten only when it passes a test, or after the hour.
   While the node is away or the store is down, it is kept and not named. If every node is suspected, one that has not failed yet serves as the reference.
 - **Rejected.** Having the node judge by its own failed requests: a change of leader cancels every node's copies, so all would be suspects. Keeping the suspects in the catalog: it stores nothing that the leader only observes.
-- **Left.** If the leader and the node both restart before they have met again, the path counts as one that no job has used. So does one whose leader stops within half a second of suspecting it.
+- **Left.** A path whose leader stops within half a second of suspecting it counts as one that no job has used. [So did one](bug-store-path-forgotten-by-both.md) whose leader and node both restarted.
 - **Cost.** One new field each way between processes, empty in a healthy cluster.
 - **Why the leader changed.** Every connection of that test went through proxies in the test's own process. A watchdog there saw stalls of up to 2.5 s in an ordinary run on a busy machine, some of them the garbage collector's.
   Linux also shares the CPU among sessions, and each of a cluster's processes has its own while all of `go test` has one. With busy loops beside it, the proxies' goroutines waited up to 5 s and the leader changed again.

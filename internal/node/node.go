@@ -144,6 +144,9 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.work.start()
 	client := &session.Client{Control: control, Node: n, Outbox: n.outbox, Log: cfg.Log, Dismissed: n.dismissed}
 	client.Connectivity = func() *pb.Connectivity { return process.Connectivity(n.pool) }
+	stores := &suspectedStores{n: n, changed: parallel.NewSignal()}
+	client.SuspectedStores, client.OnSuspectedStores = stores.read(), stores.note
+	n.tasks.Go(stores.keep)
 	n.tasks.Go(func() { client.Run(n.ctx) })
 	scrubber := newScrubber(n)
 	n.tasks.Go(func() { n.scrub(scrubber) })

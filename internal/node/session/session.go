@@ -52,9 +52,10 @@ type Client struct {
 	Connectivity func() *pb.Connectivity
 	// Dismissed is called when the coordinator says that it will never admit this run.
 	Dismissed func(*pb.Dismissal)
-
-	// suspectedStores carries what one session's leader knew of this node's paths over to the next session.
-	suspectedStores []*pb.SuspectedStore
+	// OnSuspectedStores, if set, is called with each batch's list.
+	OnSuspectedStores func([]*pb.SuspectedStore)
+	// SuspectedStores carries what one session's leader knew of this node's paths over to the next session. Run changes it.
+	SuspectedStores []*pb.SuspectedStore
 }
 
 // Run returns when ctx ends.
@@ -102,7 +103,7 @@ func (s *session) run(ctx context.Context) (err error) {
 	if s.stream, err = s.Control.Session(ctx); err != nil {
 		return err
 	}
-	suspected := s.suspectedStores
+	suspected := s.SuspectedStores
 	s.tasks.Go(func() { s.send(ctx, suspected) })
 
 	batch := &pb.Orders{}
@@ -130,7 +131,9 @@ func (s *session) run(ctx context.Context) (err error) {
 		if part.Revision == 0 {
 			continue
 		}
-		s.suspectedStores = batch.SuspectedStores
+		if s.SuspectedStores = batch.SuspectedStores; s.OnSuspectedStores != nil {
+			s.OnSuspectedStores(batch.SuspectedStores)
+		}
 		first := !s.following.Load()
 		if err := s.Node.Follow(batch, first); err != nil {
 			s.Log.Error("cannot follow the coordinator's orders", "error", err)
