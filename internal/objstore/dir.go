@@ -49,7 +49,10 @@ func FolderGone(err error) bool { return errors.As(err, new(folderGone)) }
 
 // checkMounted fails if a directory that is known to have existed is now missing.
 func (d dirStore) checkMounted() error {
-	if _, err := os.Stat(d.existing); d.made.Load() && errors.Is(err, fs.ErrNotExist) {
+	if !d.made.Load() { // before the look, since another put may make the directory just after it
+		return nil
+	}
+	if _, err := os.Stat(d.existing); errors.Is(err, fs.ErrNotExist) {
 		return folderGone(d.existing)
 	}
 	return nil

@@ -1,0 +1,35 @@
+package objstore
+
+import (
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Every put begins with that check. There are more checkers than cores, so some are held up in the middle of it.
+func TestAFolderThatTheFirstPutIsMakingHasNotGone(t *testing.T) {
+	parent := t.TempDir()
+	for round := range 30 {
+		d := newDirStore(filepath.Join(parent, fmt.Sprint(round)), Options{})
+		var checkers errgroup.Group
+		var done atomic.Bool
+		for range 2 * runtime.GOMAXPROCS(0) {
+			checkers.Go(func() (err error) {
+				for err == nil && !done.Load() {
+					err = d.checkMounted()
+				}
+				return err
+			})
+		}
+		err := d.Put(t.Context(), "object", strings.NewReader("content"))
+		done.Store(true)
+		if gone := checkers.Wait(); err != nil || gone != nil {
+			t.Fatalf("the put gave %v, and a check beside it %v", err, gone)
+		}
+	}
+}
