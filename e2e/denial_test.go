@@ -37,6 +37,9 @@ func TestManyArchivedFilesHoldUpNoOtherTable(t *testing.T) {
 	waits := func(j job) bool {
 		return j.TablesDone == len(sound) && pausedFor("archived")(j) && pausedFor(archived)(j)
 	}
+	if j := o.awaitJob("j", func(j job) bool { return j.TablesDone == len(sound) || j.Seconds > 20 }); j.TablesDone != len(sound) {
+		t.Fatalf("%d tables have no archived file, but the job is %+v", len(sound), j)
+	}
 	o.awaitJob("j", waits)
 	if failed := o.tablesIn("failed"); len(failed) > 0 {
 		t.Fatalf("%v have failed", failed)

@@ -324,16 +324,32 @@ func TestWritesWaitOutAFullDisk(t *testing.T) {
 	}
 }
 
-func TestCorruptLogIsSetAsideAtTheNextOpen(t *testing.T) {
-	t.Parallel()
+// flushedLog returns a closed disk whose log database has a table file, and that disk's id.
+func flushedLog(t *testing.T) (*vfs.MemFS, uint64) {
 	disk := vfs.NewMem()
 	d := must(OpenDisk(testConfig(disk)))
 	for key, value := range randomTables(1, 'r'<<56, 1, 1000, 100) {
 		check(t, d.LogDB().Set([]byte(key), []byte(value), pebble.NoSync))
 	}
 	check(t, errors.Join(d.LogDB().Flush(), d.Close()))
+	return disk, d.DiskID()
+}
 
-	d = must(OpenDisk(testConfig(disk)))
+func TestALogThatRottedWhileClosedIsSetAside(t *testing.T) {
+	t.Parallel()
+	disk, id := flushedLog(t)
+	editFile(disk, filesIn(disk, logDir, ".sst")[0], flipAt(0.5))
+	d := must(OpenDisk(testConfig(disk)))
+	if d.DiskID() == id {
+		t.Error("the rotten disk kept its identity")
+	}
+	check(t, d.Close())
+}
+
+func TestCorruptLogIsSetAsideAtTheNextOpen(t *testing.T) {
+	t.Parallel()
+	disk, _ := flushedLog(t)
+	d := must(OpenDisk(testConfig(disk)))
 	flipInPlace(disk, filesIn(disk, logDir, ".sst")[0])
 	iter := must(d.LogDB().NewIter(nil))
 	for valid := iter.First(); valid; {

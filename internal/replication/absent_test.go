@@ -99,6 +99,30 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) {
 	})
 }
 
+// The spell that loses a zone restarts a node once the hosts' own state says that it may. This holds that to the clock:
+// the promised second, the 2 s for which a simulated call that met the crash hangs, and a second for the proof after a reboot.
+func TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway(t *testing.T) {
+	for what, c := range map[string]struct {
+		restart func(*world, *simNode)
+		gap     time.Duration
+	}{
+		"processes": {(*world).restartProcess, 3 * time.Second},
+		"machines":  {(*world).restart, 4 * time.Second},
+	} {
+		t.Run(what, func(t *testing.T) {
+			playScript(t, 6, func(w *world, r *simRecord) {
+				w.setApart(w.zone("0")...)
+				w.runFor(5 * time.Second)
+				for _, n := range slices.Concat(w.zone("1"), w.zone("2")) {
+					c.restart(w, n)
+					w.runFor(c.gap)
+				}
+				w.mustServe(r.keys.lo)
+			})
+		})
+	}
+}
+
 func TestASecondZoneMayFailAsSoonAsTheFirstIsBack(t *testing.T) {
 	playScript(t, 9, func(w *world, r *simRecord) {
 		w.setApart(w.zone("0")...)

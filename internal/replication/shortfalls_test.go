@@ -21,6 +21,18 @@ func TestAMachineMayRebootAsAZoneIsLost(t *testing.T) {
 	})
 }
 
+func TestMachinesMayRebootInTurnAsAZoneIsLost(t *testing.T) {
+	knownbug.Open(t, rebootBesideALostZone)
+	playScript(t, 6, func(w *world, r *simRecord) {
+		w.keepZoneAway("0")
+		w.restartInTurn(w.restart)
+		w.mustServe(r.keys.lo)
+		for _, n := range w.nodes {
+			n.absent = false
+		}
+	})
+}
+
 func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
 	knownbug.Open(t, rebootBesideALostZone)
 	playScript(t, 6, func(w *world, r *simRecord) {

@@ -90,27 +90,30 @@ func (w *world) keepAway(n *simNode) {
 	n.absent = true
 }
 
-// loseZone keeps a zone away while other processes restart, each once the last has been heard from.
+// loseZone keeps a zone away while other processes restart, and then while other machines reboot.
 func (w *world) loseZone(zone string) {
-	for _, n := range w.nodes {
-		if n.zone == zone {
-			w.keepAway(n)
-		}
+	w.keepZoneAway(zone)
+	w.restartInTurn(w.restartProcess)
+	// A machine that reboots cannot be told from a clone, so the zone's absence must have been noticed by then.
+	// The promises allow no such pause: see TestMachinesMayRebootInTurnAsAZoneIsLost.
+	w.runFor((overdueBeats + 2*refreshBeats) * defaultBeat)
+	w.restartInTurn(w.restart)
+}
+
+func (w *world) keepZoneAway(zone string) {
+	for _, n := range w.zone(zone) {
+		w.keepAway(n)
 	}
+}
+
+// restartInTurn restarts three nodes, each once the last has been heard from.
+func (w *world) restartInTurn(restart func(*simNode)) {
 	for range 3 {
 		w.pause()
-		w.restartProcess(pick(w, w.nodes...))
-		if !w.runUntil(servesWithin, w.witnessed) {
-			w.failf("a process was not proven without zone %s", zone)
+		n := pick(w, w.nodes...)
+		if restart(n); !w.runUntil(servesWithin, w.witnessed) {
+			w.failf("some disk was not proven after %s restarted", n.name)
 		}
-	}
-	// A machine that reboots cannot be told from a clone, so the zone's absence must have been noticed by then.
-	w.runFor((overdueBeats + 2*refreshBeats) * defaultBeat)
-	rebooted := pick(w, w.nodes...)
-	w.crash(rebooted)
-	w.boot(rebooted)
-	if !w.runUntil(servesWithin, w.witnessed) {
-		w.failf("a machine was not proven without zone %s", zone)
 	}
 }
 

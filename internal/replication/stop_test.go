@@ -20,6 +20,26 @@ func TestAStoppingHostHandsOverAndTakesNothingBack(t *testing.T) {
 	c.expect(2, "after")
 }
 
+// The process exits once StepAside has returned, so a handover that had only begun would end in an election.
+func TestAStoppingHostWaitsForItsHandover(t *testing.T) {
+	c := three(t, 3, longBeat)
+	releaseB, releaseC := c.hold(c.replica("b", 1).handle), c.hold(c.replica("c", 1).handle)
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		c.process("a").host.StepAside(t.Context())
+	}()
+	select {
+	case <-returned:
+		t.Fatal("it returned before any follower could take over")
+	case <-time.After(time.Second):
+	}
+	releaseB()
+	releaseC()
+	c.eventually("it returns", func() bool { return closed(returned) })
+	c.awaitLeader(1, "bc")
+}
+
 func TestAStoppingHostGivesBackALeadershipThatWasOnItsWay(t *testing.T) {
 	c := three(t, 3)
 	c.process("a").host.StepAside(t.Context())

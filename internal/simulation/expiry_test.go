@@ -15,12 +15,21 @@ import (
 // restoreBesideExpired restores a backup, lets the certificates of the first nodes expire, and submits another.
 func restoreBesideExpired(t *testing.T, nodes, zones, expired int) (*world, *pb.JobRecord) {
 	w := newWorld(t, 1, nodes, zones)
-	tables := slices.Repeat([]int64{8 << 20}, 24)
+	tables := slices.Repeat([]int64{64 << 20}, 24)
 	w.finish(w.submit("a", tables))
 	for _, name := range w.names[:expired] {
 		w.nodes[name].expired = true
 	}
 	return w, w.submit("b", tables)
+}
+
+// succeedSoon checks that a job succeeds within ten minutes.
+func (w *world) succeedSoon(job *pb.JobRecord) {
+	w.t.Helper()
+	began := w.now
+	if w.finish(job); job.State != pb.JobRecord_SUCCEEDED || w.now.Sub(began) > 10*time.Minute {
+		w.t.Fatalf("the job is %v after %v", job.State, w.now.Sub(began))
+	}
 }
 
 // checkValidNodesLead checks that no shard is planned to be led by an expired node, unless all of its nodes are.
@@ -39,7 +48,7 @@ func TestARestoreSucceedsBesideNodesWhoseCertificatesHaveExpired(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			w, job := restoreBesideExpired(t, c.nodes, c.zones, c.expired)
-			w.finish(job)
+			w.succeedSoon(job)
 			w.checkValidNodesLead()
 		})
 	}
@@ -63,7 +72,7 @@ func TestARestoreWaitsForCertificatesIfTheOtherNodesMustLeadTooMany(t *testing.T
 				w.nodes[name].expired = false
 				w.start(w.nodes[name])
 			}
-			w.finish(job)
+			w.succeedSoon(job)
 		})
 	}
 }
