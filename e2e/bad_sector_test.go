@@ -100,11 +100,16 @@ func TestEmptyingADiskWithABadSectorEndsTheWaitForIt(t *testing.T) {
 }
 
 func TestABadSectorIsRepairedAfterEverythingHasCrashed(t *testing.T) {
-	knownbug.Open(t, "Without witnesses, a bad sector that is met when everything restarts waits for an operator")
-	o := newOperator(t)
-	o.upWithValue("value")
-	o.kill()
-	o.failReads("node-1")
-	o.startBeside("node-1", 1)
-	o.awaitValue("value")
+	for _, victim := range []string{"node-1", "coordinator-1"} {
+		t.Run(victim, func(t *testing.T) {
+			knownbug.Open(t, "Without witnesses, a bad sector that is met when everything restarts waits for an operator")
+			o := newTidyOperator(t)
+			o.upWithValue("value")
+			o.kill()
+			o.failReads(victim)
+			o.startBeside(victim, 1)
+			o.awaitValue("value")
+			o.awaitRepair()
+		})
+	}
 }

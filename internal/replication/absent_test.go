@@ -111,6 +111,7 @@ func TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway(t *testing.T) {
 	} {
 		t.Run(what, func(t *testing.T) {
 			playScript(t, 6, func(w *world, r *simRecord) {
+				w.clients.stopped = true // their requests would have the witnesses called sooner
 				w.setApart(w.zone("0")...)
 				w.runFor(5 * time.Second)
 				for _, n := range slices.Concat(w.zone("1"), w.zone("2")) {
