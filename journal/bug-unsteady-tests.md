@@ -39,3 +39,40 @@ The test now removes a file that the stored pages name.
 | `small disks` passed with a node that could not start on its full disk | The lab's file system ignored preallocation, so the reserve held no blocks. It now holds them, and the node must join again |
 | `TestANewSet` allowed a rewritten file's bytes in any two packs | It allows them only in a pack that is shared with an attached file, which is how it was seen, in 1 of 120 runs. No pack had leaked |
 | `TestACoordinatorOutlivesACrashInItsInstall` left out a lost disk after the checkpoint was saved | It has that case, which passes |
+
+## The changes to tests that came with the fixes
+
+These verdicts are by an independent reading of the tests, of every change to an existing one and to the promises from e3ed29e to 3c2bac3. Those that are not listed were judged as strict, or soundly replaced, by reading only.
+
+### Easier, and strict again
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The simulation's expired certificates | Any end of the job passed, even a failure. The 10 minutes were gone, and the tables were an eighth of the size | All three are back, and it passes. The pause is right where over a fifth have expired, since P5 cannot be met. Leaving those nodes out of the mean fails it |
+| The spell that loses a zone | Three reboots had become three restarts of a process, and one late reboot | It has three of each, and 6,000 seeds pass. Its reboots still begin only after 4 s: without that pause 20 of 748 seeds fail. That is [an open bug](bug-shortfalls.md), and `TestMachinesMayRebootInTurnAsAZoneIsLost` keeps the old form |
+| `TestManyArchivedFilesHoldUpNoOtherTable` | Its 20 s had become 3 minutes | 20 s, of which it needs under 2. Deferring after 30 s fails it |
+| `TestCorruptLogIsSetAsideAtTheNextOpen` | Rot from before the open | `TestALogThatRottedWhileClosedIsSetAside` has that case |
+| `TestABadSectorIsRepairedAfterEverythingHasCrashed` | The coordinator's case and the wait for repair, when it was marked as failing | Both are back |
+
+### As strict, or changed for a sound reason
+
+| Change | Why |
+|---|---|
+| The real beat in `TestAGroupGoesOnWithoutOneFullMember` | Its watch lasts 25 beats either way. It fails if a full member is sent the put, leads, or is never resumed |
+| The same in `TestAStoppingHostHandsOverAndTakesNothingBack` | It fails if the lead goes back. It misses a stop that does not wait for its handover, as it did in 9 runs of 10 at the old beat, so `TestAStoppingHostWaitsForItsHandover` is new |
+| Proxies in a process of their own, in `e2e` | The faults and demands are the same. A stall of the test's process had cut every path at once, which P12 does not cover |
+| `TestAReadOutlivesTheLastFollower` | Its round has no timer, so only the change of members can end it. It fails if that change is ignored |
+| A simulated disk is repaired once it has stored that | A node stores it within about 0.2 s after its replicas have recovered, and until then a crash leaves the disk old. Without the condition 8,000 seeds also pass, so it excuses little |
+| 15 s in `frozen disk` and `zone outage` | They never had less. With 10 s, 1 of 10 and 1 of 9 runs failed on a busy machine: a node that kept falling silent was noticed after 10.4 s, of the promised 12, and a put spent two tries of 4 s at a frozen leader and a third while its shard was moved and merged |
+| The cloned witness's test demands a refusal, and rolls no disk back | `TestAReplacedWitnessProvesNoOldDisk` rolls it back. Both fail if any three witnesses may hold a stamp |
+| The test of a clean stop gives the restarted witness witnesses too | It still fails if the stop makes none sure. Its form with reboots is marked as failing |
+| A file that is denied without the right to list pauses its job | The store answers alike for a missing file and for a denial that passes, so the two tests contradicted each other |
+| Tests of damage in `load` start a peer; `checkZones` ignores room that a later move makes; the read-ahead's test ignores small scans; two tests inject ENOMEM for EMFILE; an empty `log/` is accepted; unsent replies have twice the room; `TestManyLeadsAreSpread` measures before the balancer acts | Each follows a new rule, or mends the check. Judged by reading only |
+| The promises | They are stronger by one assumption, and by one wait that is now a known issue. That a witness and its clone count as one old disk follows from the assumption on clones; that a removed node and its successor do is new |
+
+### What the reading also showed
+
+- The spell restarts a node once the hosts' own state says that it may, so it would follow a slower product. `TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway` now holds that to the clock, and fails if witnesses are called a fifth as often.
+  It allows 3 s and 4 s where the promises say about a second, because a simulated call that meets a crash hangs for 2 s. With gaps of 2 s, about a sixth of the seeds wait, and a tenth did at e3ed29e. This was not tried on real processes.
+- New spells give `TestSeedsThatOnceFailed` other histories, so its older seeds no longer replay what they name.
+- One run of the trials found [a bug in writing to a folder](bug-first-put-finds-its-folder-gone.md).
