@@ -39,6 +39,8 @@ type leader struct {
 	// replaced says that a node has followed a rebuild which this catalog has missed.
 	replaced atomic.Bool
 
+	traces chan traceRequest
+
 	network    network
 	storePaths storePaths
 
@@ -73,7 +75,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l := &leader{
 		coordinator: c, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*restoreRun{}, probes: map[uint64]*survey{},
-		backups: map[uint64]*backupRun{},
+		backups: map[uint64]*backupRun{}, traces: make(chan traceRequest),
 	}
 	l.balancer.Yield = l.yield
 	l.ctx, l.resign = context.WithCancel(ctx)
@@ -101,6 +103,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l.tasks.Go(l.watchNetwork)
 	l.tasks.Go(l.watchStorePaths)
 	l.tasks.Go(l.watchJobs)
+	l.tasks.Go(l.orderTraces)
 	l.loop()
 
 	c.leader.Store(nil)

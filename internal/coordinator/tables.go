@@ -71,23 +71,6 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 	return context.Canceled
 }
 
-// traceTable ends a create by waiting until the table would outlast the loss of the catalog.
-func (l *leader) traceTable(ctx context.Context, r *api.ChangeTableRequest) error {
-	id := l.answer(r.Token).GetTable()
-	if err := l.propose(&pb.Command{Kind: &pb.Command_TraceTable{TraceTable: id}}); err != nil {
-		return err
-	}
-	wait, cancel := context.WithTimeout(ctx, changePatience)
-	defer cancel()
-	if l.await(wait, func() bool { return !l.view.Tracing(id) }) == nil {
-		return nil
-	}
-	if ctx.Err() != nil || l.ctx.Err() != nil {
-		return context.Canceled
-	}
-	return l.giveUpChange(r, fmt.Errorf("the shard of table %q cannot commit; `longshore shards` says why", r.Name))
-}
-
 // giveUpChange refuses a change that has not begun. One that has cannot be taken back, and says so.
 func (l *leader) giveUpChange(r *api.ChangeTableRequest, obstacle error) error {
 	if l.answer(r.Token).GetTable() != 0 {
