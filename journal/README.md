@@ -135,6 +135,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On full disks, deleting large values freed no space](bug-deletes-free-no-space.md)
 - [Without the right to list, a denied file failed its table](bug-denial-without-the-right-to-list.md)
 - [A disk from before a merge counted as no copy](bug-disk-from-before-a-merge.md)
+- [`recover --shard` never ended for a disk from before a split and a merge](bug-disk-from-before-a-split-and-a-merge.md)
 - [`..` named another backup](bug-dotdot-names-another-folder.md)
 - [A restore just after a node was added could succeed with a shard doubled up](bug-doubled-up-after-a-node-was-added.md)
 - [`node drain` misjudged nodes that had no session](bug-drain-misjudges-absent-nodes.md)
@@ -158,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One failed read during a drop erased other tables' writes](bug-failed-read-in-a-cut.md)
 - [One failed read while a snapshot was installed broke the replica](bug-failed-read-in-an-install.md)
 - [The simplest documented file was merged and split for ever](bug-files-without-size-properties.md)
+- [A write to a new folder could say that the folder had gone](bug-first-put-finds-its-folder-gone.md)
 - [A frozen shard stayed frozen through a catalog outage if a leader's node lacked the other shard](bug-freeze-outlasts-a-missing-neighbour.md)
 - [A shard that was frozen for a merge served nothing while the catalog was down](bug-freeze-outlasts-the-catalog.md)
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](bug-frozen-leader-disk.md)
@@ -177,6 +179,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
 - [A restore that maintenance kept uneven blamed the disks](bug-maintenance-blamed-on-disks.md)
 - [`node maintain` waited for a repair that the maintenance blocked](bug-maintenance-blocks-its-repair.md)
+- [A shard stays unconfirmed beside a table that it merged across (open)](bug-merged-shard-after-a-missed-rebuild.md)
 - [A mistyped URL was taken for a folder, or for another prefix](bug-mistyped-url.md)
 - [An old `data/` folder, or another node's, was believed](bug-mixed-folders.md)
 - [A node whose data was on a separate volume could not set its disk aside](bug-mounted-folder-cannot-be-set-aside.md)
@@ -189,6 +192,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A moment without file descriptors crashed a node, with no legible reason](bug-no-file-descriptor-crashes-a-node.md)
 - [Two disks with no free byte served no reads once their leader had crashed](bug-no-reads-without-an-election.md)
 - [The catalog from before a rebuild led again, and nodes deleted the tables made since](bug-old-catalog-outlives-its-rebuild.md)
+- [The catalog from before a rebuild led again, if it had been rebuilt once itself](bug-old-catalog-outlives-second-rebuild.md)
 - [An old disk was proven by witnesses that a later run never reached](bug-old-disk-names-other-witnesses.md)
 - [After an upgrade, a first-release job named a table that it never restored](bug-old-jobs-misreported.md)
 - [An older log folder from the same run was not set aside](bug-older-log-of-the-same-run.md)
@@ -229,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Repair deleted a voter while another member had been called safe to stop](bug-repair-beside-maintenance.md)
 - [Beside a full disk, repair deleted a voter that the shard needed](bug-repair-deleted-a-needed-voter.md)
 - [Repair deleted a copy that it could not replace](bug-repair-deleted-good-copies.md)
+- [A table that had lost two disks was taken for dropped (open)](bug-replaced-disks-seem-dropped.md)
 - [A scan of a table that was dropped and restored again said "being restored"](bug-replaced-scan.md)
 - [A node that had been called safe to stop was given new replicas](bug-replicas-placed-on-maintained-nodes.md)
 - [A node that restarts while the catalog is down takes no part (open)](bug-restart-without-catalog.md)
@@ -241,6 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A scan with a restoring table's own id said "no such table"](bug-scan-by-id-denies-hidden-table.md)
 - [The page's search missed a name in the other case](bug-search-misses-other-case.md)
 - [On four nodes, a second failure during a repair left a shard short of a copy](bug-second-failure-stalls-repair.md)
+- [A second rebuild deleted the tables of nodes that started late](bug-second-rebuild-deletes-late-tables.md)
 - [A second rebuild from the same saved coordinator reused ids and revisions](bug-second-rebuild-reuses-ids.md)
 - [A replica that shares a damaged block cannot be copied back until its neighbours are replaced (open)](bug-shared-damage-blocks-a-refill.md)
 - [Clients with short deadlines never learned that a node had gone](bug-short-deadlines-never-learn.md)
@@ -260,14 +266,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With a coordinator and three witnesses down, `status` did not name them](bug-status-hides-absent-witnesses.md)
 - [`status` said that nothing was wrong with a cluster that needed an operator](bug-status-missed-outcomes.md)
 - [`status` listed shards that waited for witnesses as serving](bug-status-says-waiting-shards-serve.md)
+- [A steady flow of creates never returned](bug-steady-creates-never-return.md)
 - [A stopping process kept a leadership that it won after it was asked to stop](bug-stopping-host-keeps-a-lead.md)
 - [Errors about a store or an input hid their cause](bug-store-errors-hide-cause.md)
 - [One silent address of a store's name stalled a restore](bug-store-first-address.md)
+- [Status forgot a broken path to the store if its node and the leader restarted together](bug-store-path-forgotten-by-both.md)
 - [A store that sent no Content-Length could not be read](bug-store-without-length.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](bug-success-past-the-bounds.md)
 - [After `recover --shard`, a dropped or renamed table was served again](bug-survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](bug-survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](bug-survivor-missed-merges.md)
+- [Two kinds of table leave no trace for a rebuilt catalog (open)](bug-tables-without-a-trace.md)
 - [A thawed table stayed hidden among thousands of archived ones](bug-thawed-table-waits.md)
 - [A crash or a full disk in mid-restore left a node that never started again](bug-torn-list-of-attached-files.md)
 - [A command's try could outlive the record of its answer](bug-try-outlives-its-answer.md)
