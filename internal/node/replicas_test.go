@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/keys"
@@ -50,7 +51,13 @@ func TestReplicasMove(t *testing.T) {
 	c.move(1, "b", "a") // its old replica must make room
 	c.expect("t1", want)
 	c.agree(1, 20)
-	c.refused(second(c.get("b", "t1", "k00")), api.Reason_REASON_WRONG_NODE, "unavailable")
+	// Nothing above waits for b's orders. Until they arrive it has a replica that does not lead.
+	err := second(c.get("b", "t1", "k00"))
+	for deadline := time.Now().Add(patience); api.ReasonOf(err) == api.Reason_REASON_NOT_LEADER && time.Now().Before(deadline); {
+		time.Sleep(5 * time.Millisecond)
+		err = second(c.get("b", "t1", "k00"))
+	}
+	c.refused(err, api.Reason_REASON_WRONG_NODE, "unavailable")
 }
 
 // The joiner may be a voter or not when it is lost. Either way the leaving replica's node comes free.
