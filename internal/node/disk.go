@@ -85,12 +85,15 @@ func isPut(command []byte) bool {
 	return proto.Unmarshal(command, &c) == nil && c.GetWrite() != nil && !c.GetWrite().Delete
 }
 
-// KeyOf implements replication.KeyedMachine. A mark changes no key, and an order any.
+// KeyOf implements replication.KeyedMachine. A mark changes no key. Nor does the order of a move, which holds only a gen:
+// a replica that lacks it refuses at least the reads that it would refuse with it. Any other order may change any key.
 func (*replica) KeyOf(command []byte) (key []byte, single bool) {
 	var c pb.ShardCommand
 	switch err := proto.Unmarshal(command, &c); c.Command.(type) {
 	case *pb.ShardCommand_Write, *pb.ShardCommand_Mark:
 		return c.GetWrite().GetKey(), err == nil
+	case *pb.ShardCommand_Order:
+		return nil, err == nil && proto.Equal(c.GetOrder(), &pb.ShardOrder{Gen: c.GetOrder().GetGen()})
 	}
 	return nil, false
 }

@@ -36,6 +36,7 @@ func (r *replica) applyMove(entry *raftpb.Entry) {
 	if entry.GetIndex() <= r.log.record.RosterIndex {
 		return
 	}
+	r.showTailBeforeSync()
 	change, roster := decodeMove(entry)
 	r.node.ApplyConfChange(raftChange(change, r.roster(), roster))
 	if l := r.leadership; l != nil && change.GetType() == raftpb.ConfChangeRemoveNode {
@@ -81,6 +82,7 @@ func (r *replica) applyEffect(at position, effect *Effect) {
 	if effect.Spawn != nil && r.log.record.RosterIndex > at.index {
 		must(errors.New("it got its data after a split, and no longer knows the members of that time"))
 	}
+	r.showTailBeforeSync()
 	r.syncData()
 
 	var doomed []*Group
@@ -183,7 +185,8 @@ func (g *Group) stopUnlessFilled() (stopped bool) {
 }
 
 func (r *replica) syncData() {
-	if err := r.host.config.SyncData(); err != nil {
+	var err error
+	if r.host.watch(&r.host.applies, func() { err = r.host.config.SyncData() }); err != nil {
 		must(fmt.Errorf("sync the machine's data: %w", err))
 	}
 }

@@ -78,9 +78,9 @@ type confirmation struct {
 	pause               float64  // before it asks again, in beats
 	stopTimer           func() bool
 
-	// tail is set for leaderless reads. The term is then that of its end, and refused is whether any member has said no.
+	// tail is set for leaderless reads. The term is then that of its end, and refused are the replicas that have said no.
 	tail    *logTail
-	refused bool
+	refused []uint64
 }
 
 // advanceReads ends the rounds that are decided, and starts one for the reads that are waiting.
@@ -225,7 +225,7 @@ func (g *Group) countConfirmed(l letter) {
 		switch {
 		case c.number != l.Match || l.Run != g.replica.run:
 		case l.Term != c.term && c.tail != nil:
-			c.refused = true
+			c.refused = withID(c.refused, l.From)
 		case l.Term != c.term && c.pause == gatePatience: // the others may do
 		case l.Term != c.term:
 			// A heartbeat tells a member that it has been promoted, or this replica that it has been deposed.

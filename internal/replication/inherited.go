@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"slices"
+
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // A new leader holds every committed entry, but does not know which of its last entries those are until it has
@@ -80,14 +82,16 @@ func (r *replica) reviewInheritance() {
 	q.inherited, q.early = &inheritance{r.term, keys}, nil
 }
 
-// unappliedKeys returns the keys that the unapplied entries from before a term change, if they change nothing else.
+// unappliedKeys returns the keys that the unapplied entries from before a term change, if they change nothing else
+// that a read depends on. Learners and orders are no such thing, since a read counts only voters.
 func (r *replica) unappliedKeys(machine KeyedMachine, before uint64) (keys keySet, single bool) {
 	for i := r.log.applied + 1; i <= r.log.last().index && r.log.at(i).term < before; i++ {
 		entry := r.log.entry(i)
 		if isConfig(entry) {
-			return nil, false // it may be committed, and then others would have to confirm the read
-		}
-		if len(entry.Data) > 0 {
+			if _, next := decodeMove(entry); !sameQuorums(r.roster(), next) {
+				return nil, false // it may be committed, and then others would have to confirm the read
+			}
+		} else if len(entry.Data) > 0 {
 			key, single := machine.KeyOf(entry.Data)
 			if !single {
 				return nil, false
@@ -96,4 +100,10 @@ func (r *replica) unappliedKeys(machine KeyedMachine, before uint64) (keys keySe
 		}
 	}
 	return keys, true
+}
+
+// sameQuorums reports whether the same sets of members make a quorum in two rosters.
+func sameQuorums(a, b *wire.Roster) bool {
+	x, y := confState(a), confState(b)
+	return slices.Equal(x.Voters, y.Voters) && slices.Equal(x.VotersOutgoing, y.VotersOutgoing)
 }

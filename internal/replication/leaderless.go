@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
@@ -31,6 +33,15 @@ func (r *replica) reviewTail() {
 	}
 }
 
+// showTailBeforeSync shows a follower's tail before it applies an entry that needs a sync. Those are rare, and
+// may be the first to find the disk full: a move off it is ordered before the host has heard why.
+func (r *replica) showTailBeforeSync() {
+	if r.leadership == nil {
+		r.showTail()
+		r.log.reading.release()
+	}
+}
+
 // showTail tells the replica's readers of its tail.
 func (r *replica) showTail() {
 	machine, keyed := r.machine.(KeyedMachine)
@@ -42,6 +53,9 @@ func (r *replica) showTail() {
 	}
 	keys, single := r.unappliedKeys(machine, r.log.last().term+1)
 	r.tail = &logTail{applied: r.log.applied, end: r.log.last(), keys: keys, opaque: !single}
+	// Its rounds must count the voters that the applied entries have left.
+	r.publish()
+	r.g.noteProgress(r.log.hard.commit, r.log.applied)
 	r.g.mu.Lock()
 	defer r.g.mu.Unlock()
 	q := &r.g.confirming
@@ -54,21 +68,23 @@ func (r *replica) showTail() {
 // showsItsLog reports whether the end in the replica's summary covers every entry that a leader may count on it to have.
 func (r *replica) showsItsLog() bool { return r.standing == trusted && isVoter(r.seat(r.id)) }
 
-// cannotElect reports whether the group has no leader in touch, and only stalled disks keep it from electing one.
+// cannotElect reports whether stalled disks alone may keep the group from electing a leader. It does not ask whether there
+// is one, since a replica that is stuck in a write goes on naming the last, even after that one's host has restarted.
 func (g *Group) cannotElect() bool {
 	g.mu.Lock()
-	leader, roster := g.status.Leader, g.summary.roster
+	roster := g.summary.roster
 	g.mu.Unlock()
-	connected := func(node string) bool {
-		p := g.host.findPeer(node)
+	connected := func(s *wire.Seat) bool {
+		p := g.host.findPeer(s.Node)
 		return p != nil && p.connected.Load()
 	}
 	live := func(s *wire.Seat) bool {
 		p := g.host.findPeer(s.Node)
 		return p != nil && p.live.Load()
 	}
-	return !connected(leader.Node) && !hasQuorum(roster, raft.None, live) &&
-		hasQuorum(roster, raft.None, func(s *wire.Seat) bool { return connected(s.Node) })
+	// A replica that waits for its machine casts no vote either, though the host's log may still have room.
+	stuck := g.host.applies.longest(g.host.beats.Load()) > stalledAfter
+	return (stuck || !hasQuorum(roster, raft.None, live)) && hasQuorum(roster, raft.None, connected)
 }
 
 // joinLeaderlessRead is joinReadOf for a replica that does not lead. It is safe at any time.
@@ -76,8 +92,8 @@ func (g *Group) joinLeaderlessRead(start, end []byte) (*read, error) {
 	g.mu.Lock()
 	q := &g.confirming
 	if q.tail == nil || q.tail.opaque || q.tail.keys.anyIn(start, end) {
-		g.mu.Unlock()
-		return nil, &NotLeaderError{}
+		defer g.mu.Unlock()
+		return nil, &NotLeaderError{Leader: g.status.Leader}
 	}
 	batch := joinBatch(&q.leaderless)
 	g.mu.Unlock()
@@ -99,5 +115,8 @@ func (g *Group) lapsedLocked(c *confirmation) bool {
 	if c.tail == nil {
 		return g.status.Leader.ID != g.Replica() || g.status.Term != c.term
 	}
-	return c.refused || c.pause == confirmRepeat || c.tail != g.confirming.tail || !g.summary.showsItsLog
+	// As in an election, a minority may have later logs. This replica's own no means that its tail is out of date.
+	mayAgree := func(s *wire.Seat) bool { return !slices.Contains(c.refused, s.Id) }
+	refused := slices.Contains(c.refused, g.Replica()) || !hasQuorum(g.summary.roster, raft.None, mayAgree)
+	return refused || c.pause == confirmRepeat || c.tail != g.confirming.tail || !g.summary.showsItsLog
 }

@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // strand stalls the disks of b and c, and then stops their leader.
@@ -41,17 +44,9 @@ func TestFollowersServeReadsWhileNoLeaderCanBeElected(t *testing.T) {
 // Only a and b hold an acknowledged write, and b never learns that it was committed.
 func TestNoFollowerServesWhatALostLeaderMayHaveChanged(t *testing.T) {
 	c := three(t, 3, realBeat)
-	a, b := c.replica("a", 1).handle, c.replica("b", 1).handle
-	c.cut("a", "c")
-	releaseB := c.hold(b)
-	proposeAside(a, putCommand(1, "second"))
-	c.awaitLetter(b, "b is sent the write", func(m *raftpb.Message) bool {
-		return slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return bytes.Equal(e.Data, putCommand(1, "second")) })
-	})
-	c.cut("a", "b")
-	releaseB()
+	write := putCommand(1, "second")
+	c.sendOnlyToB(func() { proposeAside(c.replica("a", 1).handle, write) }, func(e *raftpb.Entry) bool { return bytes.Equal(e.Data, write) })
 	c.awaitValue("a", 1, 1, "second")
-	b.Wait()
 	thaw := c.strand()
 	defer thaw()
 
@@ -64,6 +59,157 @@ func TestNoFollowerServesWhatALostLeaderMayHaveChanged(t *testing.T) {
 	}
 	thaw()
 	c.expect(1, "second")
+}
+
+// sendOnlyToB has the leader make an entry, which b stores and c does not. b never learns whether it was committed.
+func (c *cluster) sendOnlyToB(propose func(), match func(*raftpb.Entry) bool) {
+	b := c.replica("b", 1).handle
+	c.cut("a", "c")
+	release := c.hold(b)
+	propose()
+	c.awaitLetter(b, "b is sent the entry", func(m *raftpb.Message) bool { return slices.ContainsFunc(m.Entries, match) })
+	c.cut("a", "b")
+	release()
+	b.Wait() // this may run in the round that takes the entry, before it is stored
+	b.Wait()
+}
+
+// Full disks make the owner order a move, so its first entries are often the last that they store.
+func TestFollowersServeReadsBesideAMoveThatHasChangedNoVoter(t *testing.T) {
+	c := three(t, 4, realBeat)
+	c.sendOnlyToB(func() { c.replace(1, c.replica("c", 1).handle.Replica(), "d") }, isConfig)
+	defer c.strand()()
+	c.retry("a read at b", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
+}
+
+// The followers' logs take writes, but their machines do not. b gets stuck in the round in which its log grows,
+// before its disk counts as full.
+func TestAFollowerThatIsStuckApplyingServesReads(t *testing.T) {
+	c := three(t, 3)
+	a, b := c.replica("a", 1).handle, c.replica("b", 1).handle
+	for _, node := range []string{"b", "c"} {
+		p := c.process(node)
+		p.dataStall.Lock()
+		defer p.dataStall.Unlock()
+	}
+	release := c.hold(b)
+	c.retry("a command that needs a sync", func(ctx context.Context) bool {
+		_, err := a.Propose(ctx, restateCommand())
+		return err == nil
+	})
+	write := putCommand(2, "under way")
+	proposeAside(a, write)
+	c.awaitLetter(b, "b is sent the write", func(m *raftpb.Message) bool {
+		return slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return bytes.Equal(e.Data, write) })
+	})
+	release()
+	c.awaitValue("a", 1, 2, "under way")
+	c.powerOff("a")
+
+	c.retry("a read at b", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
+	if c.readRangeAt(t.Context(), "b", 2) == nil {
+		t.Error("b served a key whose write it has not applied")
+	}
+}
+
+func TestOnlyMovesOfVotersChangeQuorums(t *testing.T) {
+	before := &wire.Roster{Seats: append(seatsFor([]Member{{1, "a"}, {2, "b"}, {3, "c"}}, asFounder), &wire.Seat{Id: 4, Node: "d"})}
+	promotion := func(roster *wire.Roster) *wire.Roster {
+		return newMove(roster, raftpb.ConfChangeAddNode, &wire.Seat{Id: 4, Node: "d", Promoted: 7}).next
+	}
+	joint := promotion(before)
+	joint.Seats[2].ReplacedBy = 4
+	for name, test := range map[string]struct {
+		from, to *wire.Roster
+		same     bool
+	}{
+		"a learner joins":  {before, newMove(before, raftpb.ConfChangeAddLearnerNode, &wire.Seat{Id: 5, Node: "e"}).next, true},
+		"a learner leaves": {before, newMove(before, raftpb.ConfChangeRemoveNode, before.Seats[3]).next, true},
+		"a voter joins":    {before, promotion(before), false},
+		"a voter leaves":   {before, newMove(before, raftpb.ConfChangeRemoveNode, before.Seats[2]).next, false},
+		"a swap begins":    {before, joint, false},
+		"a swap ends":      {joint, newMove(joint, raftpb.ConfChangeRemoveNode, joint.Seats[2]).next, false},
+	} {
+		if same := sameQuorums(test.from, test.to); same != test.same {
+			t.Errorf("%s: the same quorums: %v", name, same)
+		}
+	}
+}
+
+// The followers are stuck, so they still name a as their leader. It comes back with an entry that they lack.
+func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
+	c := three(t, 3)
+	a := c.replica("a", 1).handle
+	for _, node := range []string{"b", "c"} {
+		g := c.replica(node, 1).handle
+		g.call(g.replica.showTail) // as on a full disk
+		defer c.hold(g)()
+	}
+	_, last := c.logOf("a", 1)
+	proposeAside(a, putCommand(2, "unacknowledged"))
+	c.eventually("a stores the write", func() bool { _, now := c.logOf("a", 1); return now > last })
+	for _, node := range []string{"b", "c"} {
+		p := c.process(node)
+		p.stall.Lock()
+		defer p.stall.Unlock()
+		p.host.TestDisk()
+	}
+	c.restart("a")
+	c.eventually("a answers", func() bool { return c.replica("a", 1) != nil && c.process("b").host.findPeer("a").live.Load() })
+	for _, node := range []string{"b", "c"} {
+		c.retry("a read at "+node, func(ctx context.Context) bool { return c.readRangeAt(ctx, node, 1) == nil })
+	}
+}
+
+func TestFollowersServeReadsWhenAWriteIsTheFirstToFindTheirDisksFull(t *testing.T) {
+	knownbug.Open(t, "Followers can serve no reads if their disks stall without warning and the leader then fails")
+	c := newCluster(t, 3)
+	c.found(1, allKeys, "abc")
+	c.put(1, "first")
+	c.awaitLeader(1, "a")
+	for _, node := range []string{"b", "c"} {
+		c.awaitValue(node, 1, 1, "first")
+		c.process(node).stall.Lock()
+		defer c.process(node).stall.Unlock()
+	}
+	b := c.replica("b", 1).handle
+	proposeAside(c.replica("a", 1).handle, putCommand(2, "under way"))
+	c.eventually("b knows that no leader can be elected", b.cannotElect)
+	c.powerOff("a")
+	if err := c.readRangeAt(t.Context(), "b", 1); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A tail says nothing of the moves before it, so a round that counted the earlier voters could miss a write.
+func TestATailIsShownWithTheVotersThatPrecedeIt(t *testing.T) {
+	c := three(t, 3)
+	b := c.replica("b", 1).handle
+	b.call(func() {
+		r := b.replica
+		old := r.roster()
+		r.log.record.Roster, r.tail = newMove(old, raftpb.ConfChangeRemoveNode, old.Seats[2]).next, nil // as applying a move does
+		r.showTail()
+		if voters, _ := b.Quorums(); len(voters) != 2 {
+			t.Errorf("its rounds would count %v", voters)
+		}
+		r.log.record.Roster = old
+	})
+}
+
+// Whichever answer comes first, a leaderless round goes on while a quorum may yet agree.
+func TestOneLaterLogEndsNoLeaderlessRound(t *testing.T) {
+	g := &Group{name: name{1, 2}}
+	g.summary = logSummary{showsItsLog: true, roster: &wire.Roster{Seats: seatsFor([]Member{{1, "a"}, {2, "b"}, {3, "c"}}, asFounder)}}
+	g.confirming.tail = &logTail{}
+	for _, test := range []struct {
+		refused []uint64
+		lapsed  bool
+	}{{[]uint64{1}, false}, {[]uint64{1, 3}, true}, {[]uint64{2}, true}} {
+		if lapsed := g.lapsedLocked(&confirmation{tail: g.confirming.tail, refused: test.refused}); lapsed != test.lapsed {
+			t.Errorf("after a no from %v, lapsed: %v", test.refused, lapsed)
+		}
+	}
 }
 
 // Clients here read at any follower at any time, which tries the rule far more than stalls would.

@@ -32,6 +32,7 @@ func rangeOf(state []byte) keyRange {
 func putCommand(key byte, value string) []byte { return append([]byte{'p', key}, value...) }
 func splitCommand(at, child byte) []byte       { return []byte{'s', at, child} }
 func absorbCommand(end, right byte) []byte     { return []byte{'a', end, right} }
+func restateCommand() []byte                   { return []byte{'r', 0} }
 func failCommand(replica uint64) []byte        { return []byte{'f', byte(replica)} }
 
 type testMachine struct {
@@ -79,7 +80,7 @@ func (m *testMachine) copyFrom(other *testMachine, s keyRange) (err error) {
 // KeyOf implements KeyedMachine.
 func (*testMachine) KeyOf(command []byte) ([]byte, bool) {
 	if command[0] != 'p' {
-		return nil, false
+		return nil, command[0] == 'r'
 	}
 	return command[1:2], true
 }
@@ -90,6 +91,8 @@ func (m *testMachine) Apply(_ uint64, command []byte) (any, *Effect, error) {
 	switch {
 	case command[0] == 'p' && s.has(key):
 		return true, nil, m.set(key, string(command[2:]))
+	case command[0] == 'r':
+		return true, &Effect{State: s.state()}, nil
 	case command[0] == 's' && s.has(key) && key > s.lo:
 		left := keyRange{s.lo, key}
 		child := &testMachine{name: name{uint64(command[2]), m.replica}, p: m.p, keys: keyRange{key, s.hi}}

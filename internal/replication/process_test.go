@@ -31,7 +31,9 @@ type process struct {
 	addr      string
 	fs        *vfs.MemFS
 	// stall, while write-locked, blocks syncs.
-	stall      sync.RWMutex
+	stall sync.RWMutex
+	// dataStall does so for the machines' data alone.
+	dataStall  sync.RWMutex
 	syncs      atomic.Int64
 	logs, data *pebble.DB
 	server     *rpc.Server
@@ -89,7 +91,11 @@ func (c *cluster) start(node string, fs *vfs.MemFS, lockID string) *process {
 			return c.resolve(other)
 		},
 		Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
-		SyncData: func() error { return p.data.LogData(nil, pebble.Sync) },
+		SyncData: func() error {
+			p.dataStall.RLock()
+			defer p.dataStall.RUnlock()
+			return p.data.LogData(nil, pebble.Sync)
+		},
 	})
 	c.check(err)
 	p.host.Admit()

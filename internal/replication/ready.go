@@ -77,6 +77,9 @@ func (r *replica) flush() bool {
 	r.g.noteProgress(r.log.hard.commit, r.log.applied)
 	unreachable = append(unreachable, r.sendAll(ready.Messages)...)
 	clear(ready.Messages) // frees their entries
+	if r.leadership == nil && len(ready.CommittedEntries) > 0 {
+		r.reviewTail() // the log may have grown, and applying may never return
+	}
 	r.log.reading.release()
 	for _, entry := range ready.CommittedEntries {
 		r.apply(entry)
