@@ -4,7 +4,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // This file keeps the logs from filling a disk. They take room in two ways that nothing else bounds:
@@ -26,6 +29,12 @@ const (
 // LimitLogs keeps the logs to a small share of their disk, whose size in bytes it asks of diskSize, which returns 0 if it
 // does not know. It returns when ctx ends or the host closes.
 func (h *Host) LimitLogs(ctx context.Context, diskSize func() int64) {
+	h.limitLogs(ctx, diskSize, h.compactLogs)
+}
+
+// limitLogs trims and compacts in separate loops. The database runs its own compactions before one that is asked for,
+// so compact may wait for as long as fast writes last, which is when trimming matters most.
+func (h *Host) limitLogs(ctx context.Context, diskSize func() int64, compact func(ctx context.Context, disk int64) error) {
 	if !h.enter() {
 		return
 	}
@@ -33,10 +42,24 @@ func (h *Host) LimitLogs(ctx context.Context, diskSize func() int64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
-	for ctx.Err() == nil {
-		if err := h.limitLogs(ctx, diskSize()); err != nil && ctx.Err() == nil {
-			h.config.Log.Warn("cannot free the space of old log entries yet", "error", err)
+	trimmed := parallel.NewSignal()
+	var compactor sync.WaitGroup
+	defer compactor.Wait()
+	compactor.Go(func() {
+		for {
+			select {
+			case <-trimmed:
+			case <-ctx.Done():
+				return
+			}
+			if err := compact(ctx, diskSize()); err != nil && ctx.Err() == nil {
+				h.config.Log.Warn("cannot free the space of old log entries yet", "error", err)
+			}
 		}
+	})
+	for ctx.Err() == nil {
+		h.trimLogs(diskSize())
+		trimmed.Send()
 		select {
 		case <-h.checkpoints.ended: // fast writes fill a small disk within seconds
 		case <-time.After(h.span(checkpointBeats)):
@@ -45,32 +68,47 @@ func (h *Host) LimitLogs(ctx context.Context, diskSize func() int64) {
 	}
 }
 
-func (h *Host) limitLogs(ctx context.Context, disk int64) error {
+// trimLogs has the longest logs cut, if all together pass their share of the disk.
+func (h *Host) trimLogs(disk int64) {
 	share := disk / diskPerKeptByte
 	h.checkpoints.share.Store(share)
-	start, end := []byte{keyPrefix}, []byte{keyPrefix + 1}
-	stored, err := h.config.DB.EstimateDiskUsage(start, end)
-	if err != nil || disk == 0 || int64(stored) <= disk/diskPerDeadByte {
-		return err
+	if disk == 0 {
+		return
 	}
 	groups := h.replicas()
-	sizes, live := make([]int64, len(groups)), int64(0)
-	for i, g := range groups {
-		g.mu.Lock()
-		sizes[i] = g.summary.entryBytes
-		live += g.summary.entryBytes + g.summary.recordBytes
-		g.mu.Unlock()
-	}
+	sizes, _ := logSizes(groups)
 	longest := fairLimit(sizes, share)
 	for i, g := range groups {
 		if sizes[i] > longest {
 			g.post(func() { g.replica.trim(0, longest, share) })
 		}
 	}
+}
+
+// compactLogs compacts the logs if enough of them is dead.
+func (h *Host) compactLogs(ctx context.Context, disk int64) error {
+	start, end := []byte{keyPrefix}, []byte{keyPrefix + 1}
+	stored, err := h.config.DB.EstimateDiskUsage(start, end)
+	if err != nil || disk == 0 || int64(stored) <= disk/diskPerDeadByte {
+		return err
+	}
+	_, live := logSizes(h.replicas())
 	if dead := int64(stored) - live; dead <= max(disk/diskPerDeadByte, live/2) {
 		return nil
 	}
 	return h.config.DB.Compact(ctx, start, end, false)
+}
+
+// logSizes returns the bytes of each group's entries, and of all that the groups store.
+func logSizes(groups []*Group) (entries []int64, total int64) {
+	entries = make([]int64, len(groups))
+	for i, g := range groups {
+		g.mu.Lock()
+		entries[i] = g.summary.entryBytes
+		total += g.summary.entryBytes + g.summary.recordBytes
+		g.mu.Unlock()
+	}
+	return entries, total
 }
 
 // fairLimit returns the largest size to which the longest of sizes can be cut for all of them to fit in total.

@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/parallel"
@@ -13,7 +15,8 @@ func TestLogsKeepToTheirShareOfADiskAndGiveItBack(t *testing.T) {
 	c := three(t, 3, realDisk)
 	h := c.process("a").host
 	stored := func() int64 {
-		c.check(h.limitLogs(t.Context(), disk))
+		h.trimLogs(disk)
+		c.check(h.compactLogs(t.Context(), disk))
 		size, err := h.config.DB.EstimateDiskUsage([]byte{keyPrefix}, []byte{keyPrefix + 1})
 		c.check(err)
 		return int64(size)
@@ -31,6 +34,30 @@ func TestLogsKeepToTheirShareOfADiskAndGiveItBack(t *testing.T) {
 	})
 	c.check(c.replica("a", 1).handle.Destroy())
 	c.eventually("a destroyed replica's space is freed", func() bool { return stored() <= disk/diskPerDeadByte })
+}
+
+func TestLogsAreCutWhileACompactionWaits(t *testing.T) {
+	const disk, value = 32 << 20, 64 << 10
+	c := three(t, 3)
+	p, waiting := c.process("a"), parallel.NewSignal()
+	p.loops.Go(func() {
+		p.host.limitLogs(t.Context(), func() int64 { return disk }, func(ctx context.Context, _ int64) error {
+			waiting.Send()
+			<-ctx.Done()
+			return ctx.Err()
+		})
+	})
+	<-waiting
+	c.powerOff("c")
+	for range 4 * disk / diskPerKeptByte / value { // well within keptLog
+		c.putLong(2, strings.Repeat("x", value))
+	}
+	c.put(3, "last")
+	c.awaitValue("a", 1, 3, "last")
+	c.eventually("the log for the absent member is cut", func() bool {
+		_, total := logSizes(p.host.replicas())
+		return total < 2*disk/diskPerKeptByte
+	})
 }
 
 func TestOnlyTheLongestLogsAreCut(t *testing.T) {
@@ -53,9 +80,7 @@ func TestOnlyTheLongestLogsAreCut(t *testing.T) {
 func TestASmallDiskHurriesCheckpoints(t *testing.T) {
 	const disk = 32 << 20
 	h := three(t, 3, realDisk).process("a").host
-	if err := h.limitLogs(t.Context(), disk); err != nil {
-		t.Fatal(err)
-	}
+	h.trimLogs(disk)
 	c, r := checkpoints{hurry: parallel.NewSignal()}, &replica{unrecorded: true}
 	c.share.Store(h.checkpoints.share.Load())
 	for want := range 2 {
