@@ -63,7 +63,7 @@ type Capacity struct {
 
 // ShardsToAdd returns by how much to change the count of shards so that the nodes can hold and lead all within P5's maximum.
 // That maximum is rounded down, so one count may miss it where the next does not. It prefers the fewest splits, of which
-// there can be up to divisible. Otherwise it returns a negative number of merges, of at most a quarter of the shards.
+// there can be up to divisible. Otherwise it returns a negative number of merges, of at most half of the shards.
 func ShardsToAdd(nodes []Capacity, replicas, shards, divisible int) (more int, ok bool) {
 	if len(nodes) == 0 {
 		return 0, false
@@ -91,7 +91,7 @@ func ShardsToAdd(nodes []Capacity, replicas, shards, divisible int) (more int, o
 			return more, true
 		}
 	}
-	for fewer := range min(shards/4, period) + 1 {
+	for fewer := range min(shards/2, period) + 1 {
 		if fits(-fewer) {
 			return -fewer, true
 		}

@@ -31,9 +31,14 @@ func TestRoundingIsMadeUpForBySplitsOrMerges(t *testing.T) {
 	for _, c := range []struct {
 		nodes, shards, divisible, want int
 		ok                             bool
-	}{{5, 20, 20, 0, true}, {5, 18, 2, 2, true}, {5, 18, 1, -2, true}, {5, 7, 0, 0, false}, {4, 19, 19, 0, false}} {
+	}{{5, 20, 20, 0, true}, {5, 18, 2, 2, true}, {5, 18, 1, -2, true}, {5, 7, 0, -3, true}, {4, 19, 19, 0, false}} {
 		if got, ok := ShardsToAdd(nodes[:c.nodes], Copies*c.shards, c.shards, c.divisible); got != c.want || ok != c.ok {
 			t.Errorf("%+v: %d, %v", c, got, ok)
+		}
+	}
+	for shards := 1; shards < 100; shards++ {
+		if _, ok := ShardsToAdd(nodes, Copies*shards, shards, 0); !ok {
+			t.Errorf("no merges make %d shards fit on four nodes of five", shards)
 		}
 	}
 	free := Node{Free: Unlimited}

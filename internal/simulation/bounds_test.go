@@ -158,3 +158,24 @@ func TestAJobSplitsOrMergesShardsIfOnlyRoundingBreaksTheBounds(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobOfFewShardsMergesAsManyAsRoundingNeeds(t *testing.T) {
+	const size = 3 << 19 // too small to split
+	for count, want := range map[int]int{6: 4, 7: 4, 11: 8} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 5, 1)
+			w.fileSize = size
+			// Two jobs, since one plan would round these counts to a multiple of the nodes.
+			first := w.submit("a", slices.Repeat([]int64{size}, count-count%5))
+			second := w.submit("b", slices.Repeat([]int64{size}, count%5))
+			planned := w.catalog.ShardCount()
+			w.nodes[w.names[0]].disk = disk{size: 1 << 30, foreign: 1 << 30}
+			w.finish(first)
+			w.finish(second)
+			if w.rest(); planned != count || w.catalog.ShardCount() != want {
+				t.Errorf("%d shards became %d, want %d", planned, w.catalog.ShardCount(), want)
+			}
+		})
+	}
+}
