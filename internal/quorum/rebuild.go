@@ -13,7 +13,8 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 )
 
-// rebuildLeap puts a rebuilt roster beyond any that the lost coordinators can have made.
+// rebuildLeap puts a rebuilt roster beyond any that the lost coordinators can have made, if the clock is behind
+// the last rebuild. Otherwise the time does, since rosters change far less often than once a millisecond.
 const rebuildLeap = 1 << 20
 
 // CheckFolder fails unless data is a coordinator's data folder. It changes nothing, and the coordinator may be running.
@@ -55,7 +56,10 @@ func Rebuild(fs vfs.FS, data string, log *slog.Logger) (err error) {
 	}
 	// The time makes a later attempt win over one that was cut short or made on another survivor.
 	now := uint64(time.Now().UnixMilli())
-	gen := max(old.Gen+rebuildLeap, now)
+	gen := now
+	if gen <= old.Gen {
+		gen = old.Gen + rebuildLeap
+	}
 	// Two rebuilds from one saved copy may get the same gen, but nodes must tell them apart.
 	id := max(old.Rebuilt+1, now)
 	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Rebuilt: id, Founders: old.Founders, Removed: old.Removed}
