@@ -109,6 +109,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad sector, met when everything restarts, stops a small cluster until an operator acts (open)](bug-bad-sector-stops-small-cluster.md)
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](bug-both-recoveries-refuse-copy-before-split.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](bug-broken-replica-blocks-election.md)
+- [A burst of puts filled a log volume for good](bug-burst-fills-log-volume.md)
+- [A burst of large puts can fill a small disk for a moment (open)](bug-burst-outruns-compactions.md)
 - [A burst of large values took a node's memory far past its budget (open for writes)](bug-bursts-of-large-values.md)
 - [With the coordinators down, cached routes did not always work](bug-cached-routes-need-the-catalog.md)
 - [A backup that was cancelled while its share was away left its objects](bug-cancel-without-the-mount.md)
@@ -141,6 +143,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node drain` misjudged nodes that had no session](bug-drain-misjudges-absent-nodes.md)
 - [A drop did not free space on a full disk that had missed a put](bug-drop-misses-a-full-disk.md)
 - [Dropping tables during a backup filled every disk](bug-drops-fill-disks.md)
+- [An earlier `recover --catalog` won over a later one](bug-earlier-rebuild-beats-a-later-one.md)
 - [A backup whose folder was emptied gave advice that could not work](bug-emptied-backup-folder.md)
 - [An empty internal request crashed a node](bug-empty-cut-request.md)
 - [A rebuilt catalog lost the empty tables that it had never heard of](bug-empty-table-left-no-trace.md)
@@ -149,6 +152,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a node whose certificate had expired, a restore neither ended nor paused](bug-expired-node-stalls-restore.md)
 - [A process whose certificate had expired went on leading](bug-expired-process-keeps-leading.md)
 - [Export read far past its budget when values were control characters](bug-export-of-control-characters.md)
+- [Export reads far past its budget when values of up to 1 MiB are control characters (open)](bug-export-of-smaller-control-values.md)
 - [An export read too far ahead when large values followed tiny tables](bug-export-reads-far-ahead-after-tiny-tables.md)
 - [`export` read four times its promised 128 MiB ahead](bug-export-reads-far-ahead.md)
 - [`export` failed over a slow link if tiny tables came first](bug-export-slow-link-after-tiny-tables.md)
@@ -158,6 +162,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An outage of reads broke each leader in turn, and left only the laggard](bug-failed-log-read-breaks-replicas.md)
 - [One failed read during a drop erased other tables' writes](bug-failed-read-in-a-cut.md)
 - [One failed read while a snapshot was installed broke the replica](bug-failed-read-in-an-install.md)
+- [With 6, 7 or 11 shards, one full disk of five still paused a restore](bug-few-shards-pause-restore.md)
 - [The simplest documented file was merged and split for ever](bug-files-without-size-properties.md)
 - [A write to a new folder could say that the folder had gone](bug-first-put-finds-its-folder-gone.md)
 - [A frozen shard stayed frozen through a catalog outage if a leader's node lacked the other shard](bug-freeze-outlasts-a-missing-neighbour.md)
@@ -183,6 +188,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A mistyped URL was taken for a folder, or for another prefix](bug-mistyped-url.md)
 - [An old `data/` folder, or another node's, was believed](bug-mixed-folders.md)
 - [A node whose data was on a separate volume could not set its disk aside](bug-mounted-folder-cannot-be-set-aside.md)
+- [A move off two full disks kept their followers from serving reads](bug-move-stops-follower-reads.md)
+- [`TestReplicasMove` failed now and then](bug-moved-replica-test-raced.md)
 - [`[[:digit:]]` in a glob silently meant something else](bug-named-class-in-a-glob.md)
 - [A change of leader let a refused namesake displace a healthy node](bug-namesake-wins-at-failover.md)
 - [Removing a dead coordinator removed a sound node of the same name](bug-namesakes.md)
@@ -237,6 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A scan of a table that was dropped and restored again said "being restored"](bug-replaced-scan.md)
 - [A node that had been called safe to stop was given new replicas](bug-replicas-placed-on-maintained-nodes.md)
 - [A node that restarts while the catalog is down takes no part (open)](bug-restart-without-catalog.md)
+- [Starting a crashed leader again stopped the reads that its followers were serving](bug-restarted-leader-stops-follower-reads.md)
 - [After a rebuild of the catalog, a running restore hung, or reported half a table](bug-restore-after-rebuild.md)
 - [Restores were admitted far past a small data volume](bug-restores-overcommit-data-volume.md)
 - [A node that caught up filled its own disk to the last byte](bug-returning-node-fills-its-disk.md)
@@ -248,6 +256,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On four nodes, a second failure during a repair left a shard short of a copy](bug-second-failure-stalls-repair.md)
 - [A second rebuild deleted the tables of nodes that started late](bug-second-rebuild-deletes-late-tables.md)
 - [A second rebuild from the same saved coordinator reused ids and revisions](bug-second-rebuild-reuses-ids.md)
+- [A served table waits behind archived shards (open)](bug-served-table-waits-behind-archived-shards.md)
 - [A replica that shares a damaged block cannot be copied back until its neighbours are replaced (open)](bug-shared-damage-blocks-a-refill.md)
 - [Clients with short deadlines never learned that a node had gone](bug-short-deadlines-never-learn.md)
 - [A put under 64 KiB was given up over a very slow uplink](bug-short-put-on-slow-uplink.md)
@@ -273,6 +282,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Status forgot a broken path to the store if its node and the leader restarted together](bug-store-path-forgotten-by-both.md)
 - [A store that sent no Content-Length could not be read](bug-store-without-length.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](bug-success-past-the-bounds.md)
+- [Followers can serve no reads if their disks stall without warning and the leader then fails (open)](bug-sudden-stall-stops-follower-reads.md)
 - [After `recover --shard`, a dropped or renamed table was served again](bug-survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](bug-survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](bug-survivor-missed-merges.md)
@@ -288,6 +298,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` refused to start because a removed node's port was taken](bug-up-and-a-removed-nodes-port.md)
 - [`up` on a copy of a cluster's folder said "ready"](bug-up-on-a-copy.md)
 - [`up` started nothing on a full disk](bug-up-on-a-full-disk.md)
+- [A node that can read the store but not upload is not named, and can pause a backup (open)](bug-upload-path-not-named.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](bug-verify-silent-beside-an-unlisted-job.md)
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)
 - [A folder whose sync took over a minute never took a backup](bug-very-slow-store-counts-as-hung.md)
