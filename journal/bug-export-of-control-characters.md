@@ -6,5 +6,5 @@
 - **Fix.** A pair of over 1 MiB waits as it is, and becomes a line only when it is printed.
 - **What failed.** That alone left 633 MiB, since the one line grew by copying. Its escapes are now counted first, which leaves 433 MiB.
 - **Rejected.** Printing such values in base64 would change the output that programs read.
-- **Cost.** Large values are encoded one at a time. Pages of smaller values can still take six times their reservation, until the first has arrived.
+- **Cost.** Large values are encoded one at a time. Pages of smaller values needed [a later fix](bug-export-of-smaller-control-values.md).
 - **Test.** `TestALargeValueOfControlCharactersWaitsAtItsOwnSize` in `export`.

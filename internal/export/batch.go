@@ -11,29 +11,39 @@ import (
 const (
 	// lineFrame is about what a line holds besides its name, key and value.
 	lineFrame = 56
+	// pairFrame is what a client.Pair takes besides its key and value.
+	pairFrame = 48
 	// largeValue is the size past which a value fills a page alone.
 	largeValue = 1 << 20
 )
 
-// A batch is one page that awaits printing. Its reader turns it into lines, unless it is one large
-// pair: escapes can make a line six times as long, so only the pair that is being printed has one.
+// A batch is one page that awaits printing. Its reader turns it into lines, unless it is one large pair
+// or escapes would more than double it. They can make it six times as long, so such a page waits as pairs.
 type batch struct {
-	lines []byte
-	large []client.Pair
-	size  int64 // in memory
+	lines   []byte
+	pairs   []client.Pair
+	size    int64 // in memory
+	printed int   // about the length of its lines, so that they need not grow by copying
 }
 
 func newBatch(table string, page []client.Pair) (batch, error) {
-	if len(page) == 1 && len(page[0].Value) > largeValue {
-		return batch{large: page, size: int64(len(page[0].Key) + len(page[0].Value))}, nil
+	var size, plain, escapes int
+	for _, pair := range page {
+		size += len(pair.Key) + len(pair.Value) + pairFrame
+		plain += len(table) + len(pair.Key) + len(pair.Value)*4/3 + lineFrame
+		escapes += escapeBytes(pair.Key) + escapeBytes(pair.Value)
 	}
-	lines, err := linesOf(table, page)
+	b := batch{pairs: page, size: int64(size), printed: plain + escapes}
+	if escapes > size || len(page) == 1 && len(page[0].Value) > largeValue {
+		return b, nil
+	}
+	lines, err := b.encode(table)
 	return batch{lines: lines, size: int64(cap(lines))}, err
 }
 
 func (b batch) writeTo(out io.Writer, table string) (err error) {
-	if b.large != nil {
-		if b.lines, err = linesOf(table, b.large); err != nil {
+	if b.pairs != nil {
+		if b.lines, err = b.encode(table); err != nil {
 			return err
 		}
 	}
@@ -41,13 +51,9 @@ func (b batch) writeTo(out io.Writer, table string) (err error) {
 	return err
 }
 
-func linesOf(table string, page []client.Pair) (lines []byte, err error) {
-	size := 0
-	for _, pair := range page {
-		size += len(table) + len(pair.Key) + printedSize(pair.Value) + lineFrame
-	}
-	lines = make([]byte, 0, size)
-	for _, pair := range page {
+func (b batch) encode(table string) (lines []byte, err error) {
+	lines = make([]byte, 0, b.printed)
+	for _, pair := range b.pairs {
 		if lines, err = pairs.Append(lines, pairs.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
 			return nil, err
 		}
@@ -55,16 +61,19 @@ func linesOf(table string, page []client.Pair) (lines []byte, err error) {
 	return lines, nil
 }
 
-// printedSize estimates a value's length in its line. A large one's escapes are counted, as
-// growing its line by copying would take several times the memory.
-func printedSize(value []byte) int {
-	size := len(value) * 4 / 3
-	if len(value) > largeValue && utf8.Valid(value) {
-		for _, b := range value {
-			if b < ' ' || b == '"' || b == '\\' {
-				size += len(`\u0000`) - 1
-			}
+// escapeBytes returns how much longer JSON's escapes make data. What is not text is printed in base64, and has none.
+func escapeBytes(data []byte) (n int) {
+	if !utf8.Valid(data) {
+		return 0
+	}
+	for _, b := range data {
+		switch {
+		case b >= ' ' && b != '"' && b != '\\':
+		case b >= ' ', b == '\b', b == '\f', b == '\n', b == '\r', b == '\t':
+			n++
+		default:
+			n += len(`\u0000`) - 1
 		}
 	}
-	return size
+	return n
 }
