@@ -21,13 +21,18 @@ const (
 	parseAhead      = 16
 )
 
-var pageDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
-})
+// A pageDecoder keeps a decoder with its buffer. A shared decoder would hold on to one buffer for each core.
+type pageDecoder struct {
+	zstd   *zstd.Decoder
+	err    error
+	buffer [maxPageSize]byte // its capacity is the limit that the decoder enforces
+}
 
-// pageBuffers holds space for one decompressed page. Its capacity is the limit
-// that the decoder enforces.
-var pageBuffers = sync.Pool{New: func() any { return new([maxPageSize]byte) }}
+var pageDecoders = sync.Pool{New: func() any {
+	d := new(pageDecoder)
+	d.zstd, d.err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+	return d
+}}
 
 // readPages fetches and parses pages in parallel, and passes their entries to
 // use in order, on the caller's goroutine.
@@ -75,13 +80,12 @@ func (b *Backup) fetchPage(ctx context.Context, p *page) ([]byte, error) {
 
 // parsePage decodes exactly count lines. parse must not keep its line.
 func parsePage[E any](stored []byte, count int64, parse func([]byte, *E) error) ([]E, error) {
-	decoder, err := pageDecoder()
-	if err != nil {
-		return nil, err
+	decoder := pageDecoders.Get().(*pageDecoder)
+	if decoder.err != nil {
+		return nil, decoder.err
 	}
-	buffer := pageBuffers.Get().(*[maxPageSize]byte)
-	defer pageBuffers.Put(buffer)
-	text, err := decoder.DecodeAll(stored, buffer[:0])
+	defer pageDecoders.Put(decoder)
+	text, err := decoder.zstd.DecodeAll(stored, decoder.buffer[:0])
 	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
 		return nil, fmt.Errorf("it decompresses to more than the limit of %d bytes", maxPageSize)
 	} else if err != nil {
