@@ -98,6 +98,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rebuilt catalog served an abandoned load in place of a table's real shard](bug-abandoned-load-adopted.md)
 - [A node aborted at start with a low limit on open files](bug-abort-with-few-descriptors.md)
 - [Pebble's absurd size for part of a file cost a disk its reserve](bug-absurd-size-lost-the-reserve.md)
+- [`status` advised dropping a table that the last disk had whole](bug-advice-drops-a-whole-table.md)
 - [After a catalog rebuild, the advised recovery brought a dropped table back](bug-advised-recovery-revives-dropped-table.md)
 - [Many archived or denied files held up other tables](bug-archived-files-hold-up-other-tables.md)
 - [Cutting gRPC's back-off short could crash a process](bug-backoff-reset-race.md)
@@ -131,6 +132,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A separate data volume could fill unnoticed](bug-data-volume-fills.md)
 - [Callers with short deadlines kept a dead connection for 20 s](bug-dead-connection-kept.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](bug-deadline-not-matched.md)
+- [Reading a manifest left up to 4 MiB in use for each core](bug-decoder-keeps-page-buffers.md)
 - [A job that waited for a thaw hid all later trouble with the store](bug-deferred-job-hides-trouble.md)
 - [A job stayed paused for minutes after a refused file was served again](bug-deferred-table-probed-slowly.md)
 - [Shards stayed apart after their few large values were deleted](bug-deleted-large-values-keep-shards.md)
@@ -152,7 +154,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a node whose certificate had expired, a restore neither ended nor paused](bug-expired-node-stalls-restore.md)
 - [A process whose certificate had expired went on leading](bug-expired-process-keeps-leading.md)
 - [Export read far past its budget when values were control characters](bug-export-of-control-characters.md)
-- [Export reads far past its budget when values of up to 1 MiB are control characters (open)](bug-export-of-smaller-control-values.md)
+- [Export read far past its budget when values of up to 1 MiB were control characters](bug-export-of-smaller-control-values.md)
 - [An export read too far ahead when large values followed tiny tables](bug-export-reads-far-ahead-after-tiny-tables.md)
 - [`export` read four times its promised 128 MiB ahead](bug-export-reads-far-ahead.md)
 - [`export` failed over a slow link if tiny tables came first](bug-export-slow-link-after-tiny-tables.md)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/catalog"
@@ -115,9 +116,17 @@ func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
 // lostNote says what can be done about a shard that has lost its majority.
 func (v *View) lostNote(s *pb.Shard) string {
 	const lost = "has lost its majority"
+	partial, lacked := v.partialCopy(s)
 	switch last := v.LastCopy(s); {
 	case !s.Published:
 		return lost + ", and is loaded again from the backup"
+	case last == nil && partial != nil:
+		const mostNamed = 10
+		if len(lacked) > mostNamed {
+			lacked = append(lacked[:mostNamed], fmt.Sprintf("the %d that this note will then name", len(lacked)-mostNamed))
+		}
+		return fmt.Sprintf("%s, and the copy on %s lacks some tables; if no other node can be started, drop only %s, and then run `longshore recover --shard %d`",
+			lost, partial.Node, strings.Join(lacked, ", "), s.Id)
 	case last == nil && s.Unconfirmed != nil:
 		return lost + ", and no whole copy is left on the nodes that `longshore nodes` lists; start any other, or else drop its tables and restore them again"
 	case last == nil:
@@ -130,6 +139,20 @@ func (v *View) lostNote(s *pb.Shard) string {
 	default:
 		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its last copy, on %s", lost, s.Id, last.Node)
 	}
+}
+
+// partialCopy returns the member that would be a shard's last copy if the fewest tables were dropped, and their quoted names; or nils.
+func (v *View) partialCopy(s *pb.Shard) (best *pb.Replica, lacked []string) {
+	for _, r := range s.Members() {
+		report := v.Report(s, r)
+		if v.Ruined(s, r) || r.Abandoned || report.GetParent() == 0 && (!report.GetCoversSpan() || report.State == pb.ReplicaReport_JOINING) {
+			continue
+		}
+		if names := v.lackedTables(report); len(names) > 0 && (best == nil || len(names) < len(lacked)) {
+			best, lacked = r, names
+		}
+	}
+	return best, lacked
 }
 
 // noteService keeps the set of unhealthy shards, and since when each has not served. It is called

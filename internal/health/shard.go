@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/longshore-db/longshore/internal/catalog"
@@ -144,13 +145,16 @@ func (v *View) covers(report *pb.ReplicaReport) bool {
 	return report.CoversSpan && !v.lacksTables(report)
 }
 
-func (v *View) lacksTables(report *pb.ReplicaReport) bool {
+func (v *View) lacksTables(report *pb.ReplicaReport) bool { return len(v.lackedTables(report)) > 0 }
+
+// lackedTables returns the quoted names of the tables that lie in the gaps of a copy.
+func (v *View) lackedTables(report *pb.ReplicaReport) (names []string) {
 	for _, gap := range report.Gaps {
-		for range v.TablesIn(gap.Span()) {
-			return true
+		for t := range v.TablesIn(gap.Span()) {
+			names = append(names, strconv.Quote(t.Name))
 		}
 	}
-	return false
+	return slices.Compact(names)
 }
 
 // Serves reports whether a sealed shard can answer clients, as far as is known.

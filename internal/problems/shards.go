@@ -29,7 +29,7 @@ var shardChecks = []check{{
 	kind:  "shard_no_copy",
 	title: "Shards with no whole copy",
 	next: "If `longshore shards` names input/output errors, mend the disks first: copies are read again by themselves. " +
-		"Otherwise drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
+		"If it names tables to drop, drop only those. Otherwise drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
 	find: eachShard(func(f Facts, s *pb.Shard) bool { return f.Lost(s) && f.LastCopy(s) == nil || f.AllUnreadable(s) }),
 }, {
 	kind:  "shard_no_room",
