@@ -28,6 +28,11 @@ Each was treated as a fault of the product until it was shown not to be.
 It failed once in CI: a backup succeeded after the test had removed one of its objects. No piece was complete at that moment, so by reading the object was one that no root names; this was not reproduced.
 The test now removes a file that the stored pages name.
 
+## Four tests on a machine at a load of 180
+
+`TestARebuiltCatalogKeepsABackupThatItDidNotSeeSucceed`, `TestABackupWaitsForItsFolderAndNeverMakesItAnew`, `TestRetriesOfAHiddenTableSpareTheLeaderAndAreNeverStale` and `TestWaitersShareTheNodesCalls` failed in one run.
+The first one's logs show the whole machine standing still for two minutes, and the second ran beside it. The other two depend on a local call taking under 1 s and 2.5 s; that they were starved is likely, and not shown. None was changed.
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |

@@ -21,7 +21,7 @@ An independent reading of the journal, the manual and the history listed these. 
 | Cut input imports as a whole backup | [Fixed for exports](bug-cut-export-imports.md). Other programs' input has no end mark |
 | An import deletes an earlier backup | [Fixed](bug-import-sweeps-earlier-backup.md) |
 | A failed sync stops the process | Not a bug: nothing that it confirmed is lost, and it starts again |
-| Memory under bursts of large values | [Open](bug-shortfalls.md) |
+| Memory under bursts of large values | [Fixed for reads, and open for writes](bug-bursts-of-large-values.md) |
 | Repair stalls on four nodes | [Fixed](bug-second-failure-stalls-repair.md) |
 | A drained witness is stopped too early | [Fixed](bug-safe-to-stop-ignored-witnesses.md) |
 | A second zone fails just after the first returns | [Fixed](bug-needless-waits-for-witnesses.md) |
@@ -56,5 +56,5 @@ An independent reading of the journal, the manual and the history listed these. 
 | The trial of forgotten connections gained 5 s of calm | It stays, since the promised wait of 4 s is longer than the calm was. Nothing holds writes to 4 s amid other faults |
 | `TestARolledBackDiskIsNeverBelieved` excuses any number of rollbacks | Unchanged. `TestARolledBackDiskDoesNotElectAMemberThatMissedWrites` has no excuse, but has not been seen to fail |
 | Tests that fail on starved machines | [Two are steadier](bug-unsteady-tests.md). `TestCommandLimits`, `TestALongEntryCrossesASlowLink` and `TestAChangeOfMembersIsTriedAgainAfterAFullLog` are unchanged. They passed 2, 4 and 4 runs on a core shared with 20 busy loops |
-| No clean run of 200 fault seeds | Not yet repeated |
+| No clean run of 200 fault seeds | Seeds 720001 to 720200 passed at b2eaf3b, on a busy machine, with none rerun or left out |
 | Endless split and merge had no test | `TestAHalfThatASplitAcceptsIsNotSmall` |
