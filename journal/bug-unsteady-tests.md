@@ -28,6 +28,12 @@ Each was treated as a fault of the product until it was shown not to be.
 It failed once in CI: a backup succeeded after the test had removed one of its objects. No piece was complete at that moment, so by reading the object was one that no root names; this was not reproduced.
 The test now removes a file that the stored pages name.
 
+## `TestALeaderThatCannotBeReplacedServesReadsThroughAStall`
+
+- **How it showed.** "never happened: a read" in CI, with the disks of the leader and one follower stalled. With 24 copies at once, most runs hung.
+- **Cause.** If the leader's stall was noticed a few milliseconds before the follower's, the others began an election, which deposed it and could not end. Followers then serve the reads, but the test asked only a leader.
+- **Fix.** The test was wrong, and is now two. The first stalls the leader last, and makes the same demands. `TestReadsGoOnWhenALeaderStallsTogetherWithOthers` keeps the old order, adds a case that forces the election, and reads at any member. Both passed 192 runs of 192 under that load.
+
 ## Four tests on a machine at a load of 180
 
 `TestARebuiltCatalogKeepsABackupThatItDidNotSeeSucceed`, `TestABackupWaitsForItsFolderAndNeverMakesItAnew`, `TestRetriesOfAHiddenTableSpareTheLeaderAndAreNeverStale` and `TestWaitersShareTheNodesCalls` failed in one run.

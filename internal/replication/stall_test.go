@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -59,15 +60,54 @@ func TestAWriteThatWaitsForTwentySecondsIsStuck(t *testing.T) {
 	}
 }
 
+// The leader's disk stalls last, or the others could begin an election, which the next test covers.
 func TestALeaderThatCannotBeReplacedServesReadsThroughAStall(t *testing.T) {
-	for _, stalled := range []string{"ab", "bc", "abc"} {
+	for _, stalled := range []string{"ba", "bc", "bca"} {
 		t.Run(stalled, func(t *testing.T) {
 			c := three(t, 3)
 			g := c.replica("a", 1).handle
 			nodes := strings.Split(stalled, "")
+			var locked []string
+			thaw := sync.OnceFunc(func() {
+				for _, node := range locked {
+					c.process(node).stall.Unlock()
+				}
+			})
+			defer thaw()
 			for _, node := range nodes {
 				c.process(node).stall.Lock()
+				locked = append(locked, node)
 				c.process(node).host.TestDisk()
+				c.eventually("all know of the stall", func() bool {
+					return !slices.ContainsFunc(c.nodes, func(at string) bool { return c.process(at).host.findPeer(node).live.Load() })
+				})
+			}
+			c.expect(1, "first")
+			c.eventually("a refuses writes", func() bool {
+				_, err := g.Propose(t.Context(), putCommand(1, "refused"))
+				return errors.Is(err, ErrStalled)
+			})
+			c.expect(1, "first")
+			thaw()
+			c.expect(1, "first")
+			c.put(1, "second")
+		})
+	}
+}
+
+// If the leader's stall is noticed first, the others begin an election that deposes it and never ends.
+func TestReadsGoOnWhenALeaderStallsTogetherWithOthers(t *testing.T) {
+	for name, test := range map[string]struct{ stalled, tested string }{
+		"ab": {"ab", "ab"}, "abc": {"abc", "abc"}, "b only once it votes": {"ab", "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := three(t, 3)
+			nodes := strings.Split(test.stalled, "")
+			for _, node := range nodes {
+				c.process(node).stall.Lock()
+				if strings.Contains(test.tested, node) {
+					c.process(node).host.TestDisk()
+				}
 			}
 			thaw := sync.OnceFunc(func() {
 				for _, node := range nodes {
@@ -78,12 +118,13 @@ func TestALeaderThatCannotBeReplacedServesReadsThroughAStall(t *testing.T) {
 			c.eventually("a knows of the stalls", func() bool {
 				return !slices.ContainsFunc(nodes, func(node string) bool { return c.process("a").host.findPeer(node).live.Load() })
 			})
-			c.expect(1, "first")
-			c.eventually("a refuses writes", func() bool {
-				_, err := g.Propose(t.Context(), putCommand(1, "refused"))
-				return errors.Is(err, ErrStalled)
+			c.eventually("a read at some member", func() bool {
+				return slices.ContainsFunc(c.nodes, func(node string) bool {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+					defer cancel()
+					return c.readRangeAt(ctx, node, 1) == nil && c.replica(node, 1).get(1) == "first"
+				})
 			})
-			c.expect(1, "first")
 			thaw()
 			c.expect(1, "first")
 			c.put(1, "second")
