@@ -272,8 +272,8 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	if resizing {
 		return "splitting or merging shards, so that their count divides evenly enough"
 	}
-	if c.splitsDue && slices.ContainsFunc(settling, c.splitting) {
-		return "splitting large shards"
+	if split := c.splitting(settling); split != "" {
+		return split
 	}
 	c.adoptLeaders()
 	if c.moving = c.moving || len(r.Commands) > 0; c.settling && !even {

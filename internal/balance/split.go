@@ -1,6 +1,9 @@
 package balance
 
 import (
+	"cmp"
+	"fmt"
+
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -14,17 +17,40 @@ func splitDue(v *health.View, s *pb.Shard) bool {
 	return s.Split != nil || s.Halve && !sizes.GetIndivisible() || !s.KeepSmall && (report.GetMeasuring() || stored > s.SplitSize && (sizes == nil || sizes.Middle != nil))
 }
 
-// splitting reports whether a job must wait for splits. It need not once its shards hold far more than it
-// brought: those splits are the work of clients, who may never stop.
-func (c *census) splitting(job *pb.JobRecord) bool {
-	var due bool
+// awaitedSplit returns a shard whose split a job must wait for, or nil. It need not wait once its shards hold
+// far more than it brought: those splits are the work of clients, who may never stop.
+func (c *census) awaitedSplit(job *pb.JobRecord) (due *entry) {
 	var held, shared int64
 	for _, e := range c.entries {
 		if Owns(job, e.Shard) {
-			due = due || e.splitDue
+			if due == nil && e.splitDue {
+				due = e
+			}
 			held += e.stored
 			shared = max(shared, 2*e.SplitSize) // merges may have added a neighbour at each end
 		}
 	}
-	return due && held <= 2*(job.Bytes+shared)
+	if held > 2*(job.Bytes+shared) {
+		return nil
+	}
+	return due
+}
+
+// splitting says which split some job must wait for, and how far it has come; empty if there is none.
+func (c *census) splitting(settling []*pb.JobRecord) string {
+	if !c.splitsDue {
+		return ""
+	}
+	for _, job := range settling {
+		e := c.awaitedSplit(job)
+		if e == nil {
+			continue
+		}
+		stage := c.View.Note(e.Shard)
+		if leader, report := c.View.Leader(e.Shard); stage == "" && report.GetSizes().GetMiddle() == nil {
+			stage = leader.GetNode() + " is measuring it"
+		}
+		return fmt.Sprintf("splitting large shards (shard %d: %s)", e.Id, cmp.Or(stage, "about to split"))
+	}
+	return ""
 }

@@ -16,17 +16,26 @@ const (
 	// A shard that is written to is measured after this long, or, until the writes
 	// reach a quarter of its size, after a second for each 4 MiB that it holds.
 	measureDelay = 2 * time.Second
-	// After a measurement that no order waits for, the node rests this many times as long.
+	// After a measurement that nothing waits for, the node rests this many times as long.
 	measureRest = 4
 	// No split may leave a half below this size.
 	leastHalf = 1 << 20
 )
 
 // scales hold a token for each measurement in progress, and for each check of a damaged replica's other copies.
-type scales struct{ urgent, routine, copies chan struct{} }
+// Measurements queue by what waits for them, so that none waits behind a less pressing kind.
+type scales struct {
+	urgent  chan struct{} // an order waits
+	awaited chan struct{} // a restore may wait to hear whether the shard can be split
+	routine chan struct{} // nothing waits; while clients write, this queue may never be empty
+	copies  chan struct{}
+}
 
 func newScales() scales {
-	return scales{make(chan struct{}, 2), make(chan struct{}, 1), make(chan struct{}, mostCopyChecks)}
+	return scales{
+		urgent: make(chan struct{}, 2), awaited: make(chan struct{}, 1), routine: make(chan struct{}, 1),
+		copies: make(chan struct{}, mostCopyChecks),
+	}
 }
 
 // sizes tracks how far a replica has drifted from its last measurement. Every
@@ -34,8 +43,8 @@ func newScales() scales {
 type sizes struct {
 	mu        sync.Mutex
 	known     *pb.Sizes // the last measurement, or nil if the record's sizes are the latest
-	shape     int       // counts drops, splits and merges
-	reshaped  bool      // shape has changed since the last measurement began
+	version   int       // rises when known is replaced or voided, which outdates the measurements in progress
+	reshaped  bool      // there has been a drop, split or merge since the last measurement began
 	restarted bool      // the replica was reopened or filled, so earlier drift is unknown
 	written   int64     // bytes written since the last measurement began
 	since     time.Time // when the first of them was
@@ -59,7 +68,7 @@ func (s *sizes) wrote(bytes int) bool {
 func (s *sizes) reshape() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.shape++
+	s.version++
 	s.known, s.reshaped = nil, true
 }
 
@@ -67,7 +76,7 @@ func (s *sizes) reshape() {
 func (s *sizes) refill() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.shape++
+	s.version++
 	s.known, s.restarted = nil, true
 }
 
@@ -89,7 +98,9 @@ func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, void bool, retr
 		if !record.Reshaping() || r.state.Load().Gen >= record.Gen {
 			n.measure(r, record, n.scales.urgent)
 		}
-	case s.restarted, s.known == nil && record.WantsSplit(record.StoredBytes), record.Halve && !s.known.SoughtMiddle():
+	case s.known == nil && record.WantsSplit(record.StoredBytes), record.Halve && !s.known.SoughtMiddle():
+		n.measure(r, record, n.scales.awaited)
+	case s.restarted:
 		n.measure(r, record, n.scales.routine)
 	case s.written > 0:
 		delay := measureDelay
@@ -114,6 +125,7 @@ func (n *node) measure(r *replica, record *pb.Shard, scale chan struct{}) {
 		s.running = map[chan struct{}]bool{}
 	}
 	s.running[scale] = true
+	queued := time.Now()
 	n.tasks.Go(func() {
 		select {
 		case scale <- struct{}{}:
@@ -131,7 +143,12 @@ func (n *node) measure(r *replica, record *pb.Shard, scale chan struct{}) {
 		}
 		s.mu.Lock()
 		delete(s.running, scale)
+		known := s.known
 		s.mu.Unlock()
+		if scale != n.scales.routine {
+			n.log.Debug("measured a shard", "shard", r.shard, "stored", known.GetStored(), "logical", known.GetLogical(),
+				"divisible", known.GetMiddle() != nil, "waited_seconds", began.Sub(queued).Seconds(), "seconds", time.Since(began).Seconds())
+		}
 		n.work.kick(r.shard)
 		parallel.Sleep(n.ctx, rest)
 	})
@@ -142,7 +159,7 @@ func (r *replica) measure(record *pb.Shard) error {
 	r.mu.RLock()
 	lease := r.lease
 	s.mu.Lock()
-	shape, written := s.shape, s.written
+	version, written := s.version, s.written
 	s.mu.Unlock()
 	r.mu.RUnlock()
 	if lease == nil {
@@ -166,7 +183,8 @@ func (r *replica) measure(record *pb.Shard) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shape == shape {
+	if s.version == version {
+		s.version++
 		s.known, s.reshaped, s.restarted = known, false, false
 		s.written, s.since = max(s.written-written, 0), time.Now()
 	}
@@ -201,11 +219,12 @@ func (r *replica) fairMiddle() ([]byte, error) {
 		part, err := view.Measure(r.n.ctx, keys.Span{Start: start, End: end})
 		return min(part.Stored, part.Logical) < leastHalf, err
 	}
-	for candidates := view.Span(); ; {
-		size, err := view.Measure(r.n.ctx, candidates)
-		if err != nil || size.Middle == nil {
-			return nil, err
-		}
+	candidates := view.Span()
+	size, err := view.Measure(r.n.ctx, candidates)
+	if min(size.Stored, size.Logical) < 2*leastHalf {
+		return nil, err
+	}
+	for ; err == nil && size.Middle != nil; size, err = view.Measure(r.n.ctx, candidates) {
 		left, leftErr := small(view.Span().Start, size.Middle)
 		right, rightErr := small(size.Middle, view.Span().End)
 		switch err := errors.Join(leftErr, rightErr); {
@@ -219,4 +238,5 @@ func (r *replica) fairMiddle() ([]byte, error) {
 			return size.Middle, nil
 		}
 	}
+	return nil, err
 }

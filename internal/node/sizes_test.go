@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -124,4 +125,72 @@ func TestAWriteIsCountedOnlyOnceItCanBeMeasured(t *testing.T) {
 			t.Fatal("the write waits to be counted")
 		}
 	}
+}
+
+// Clients can keep the routine measurements queued for minutes, and a restore cannot end without these.
+func TestAMeasurementThatARestoreAwaitsDoesNotQueueBehindRoutineOnes(t *testing.T) {
+	tooLarge := &pb.Shard{StoredBytes: 3 << 20, SplitSize: 2 << 20}
+	for name, c := range map[string]struct {
+		record  *pb.Shard
+		prepare func(*sizes)
+	}{
+		"too large":               {tooLarge, func(*sizes) {}},
+		"too large and written":   {tooLarge, func(s *sizes) { s.wrote(1) }},
+		"too large and restarted": {tooLarge, (*sizes).refill},
+		"to be halved":            {&pb.Shard{Halve: true}, func(s *sizes) { s.known = &pb.Sizes{} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, put := loneReplica(t)
+			put(30, 100<<10, 0)
+			n, measured := r.n, make(chan struct{})
+			n.log, n.scales = slog.New(slog.DiscardHandler), newScales()
+			n.work = newWorkers(func(uint64) time.Duration { close(measured); return 0 })
+			n.work.start()
+			t.Cleanup(n.tasks.Wait)
+			n.scales.routine <- struct{}{}
+			c.prepare(&r.sizes)
+			n.weigh(r, c.record)
+			select {
+			case <-measured:
+			case <-time.After(time.Minute):
+				t.Fatal("the shard is not measured")
+			}
+			if known, _, _ := n.weigh(r, c.record); known.GetMiddle() == nil {
+				t.Errorf("the leader reports %v, with no key to split at", known)
+			}
+		})
+	}
+}
+
+// Both would clear the count of the same writes, and so of later ones that neither saw.
+func TestOnlyOneOfTwoOverlappingMeasurementsCounts(t *testing.T) {
+	r, put := loneReplica(t)
+	put(1, 100, 0)
+	r.sizes.wrote(100)
+	interrupted := false
+	r.n.ctx = pollHook{t.Context(), func() {
+		if interrupted {
+			return
+		}
+		interrupted = true
+		if err := r.measure(&pb.Shard{}); err != nil {
+			t.Error(err)
+		}
+		put(1, 50, 0)
+		r.sizes.wrote(50)
+	}}
+	if err := r.measure(&pb.Shard{}); err != nil || !interrupted || r.sizes.written != 50 {
+		t.Errorf("%d bytes are left to measure, want 50 (interrupted: %v, error: %v)", r.sizes.written, interrupted, err)
+	}
+}
+
+// A pollHook is a context that calls a function whenever it is asked whether it has ended.
+type pollHook struct {
+	context.Context
+	call func()
+}
+
+func (p pollHook) Err() error {
+	p.call()
+	return p.Context.Err()
 }

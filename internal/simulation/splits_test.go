@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/keys"
@@ -119,4 +120,16 @@ func TestSplitsDoNotHoldAJobForEver(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAJobNamesTheSplitThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 3)
+	for _, n := range w.nodes {
+		n.speed = 1 << 30
+	}
+	f := w.restoreOneFile(1 << 30)
+	w.weigh = func(*pb.Shard) *pb.Sizes { return nil }
+	want := regexp.MustCompile(`^splitting large shards \(shard 1: \S+ is measuring it\)$`)
+	w.until("the job name the shard and its leader", func() bool { return want.MatchString(w.settling(f.job).Bottleneck) })
 }
