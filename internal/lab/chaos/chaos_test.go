@@ -39,11 +39,13 @@ func run(t *testing.T, options chaos.Options) chaos.Result {
 	return result
 }
 
-func mustPass(t *testing.T, options chaos.Options) {
+func mustPass(t *testing.T, options chaos.Options) chaos.Result {
 	t.Helper()
-	if result := run(t, options); !result.Passed {
-		t.Errorf("seed %d failed, and left its history and logs in %s: %v", result.Seed, result.Dir, result.Violations)
+	result := run(t, options)
+	if !result.Passed {
+		t.Errorf("seed %d failed, and left its history and logs in %s: %v\n%s", result.Seed, result.Dir, result.Violations, evidence(result.Dir))
 	}
+	return result
 }
 
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that has ever failed")
@@ -92,8 +94,7 @@ func TestSeedsThatHungWhileYielding(t *testing.T) {
 // TestExtras runs a seed with tiny files, stalling bodies and a slow link.
 func TestExtras(t *testing.T) {
 	t.Parallel()
-	result := run(t, chaos.Options{Seed: 30016})
-	if !result.Passed || result.TinyFiles == 0 {
+	if result := mustPass(t, chaos.Options{Seed: 30016}); result.TinyFiles == 0 {
 		t.Errorf("want a pass with tiny files, got %+v", result)
 	}
 }
@@ -130,8 +131,8 @@ func TestLarge(t *testing.T) {
 		t.Skip("needs -large")
 	}
 	t.Parallel()
-	result := run(t, chaos.Options{Seed: 60008, Large: true})
-	if p := result.LargePaths; !result.Passed || min(p.SplitPacks, p.ColdFiles, p.SplitReads, p.LongReadBacks) == 0 {
+	result := mustPass(t, chaos.Options{Seed: 60008, Large: true})
+	if p := result.LargePaths; min(p.SplitPacks, p.ColdFiles, p.SplitReads, p.LongReadBacks) == 0 {
 		t.Errorf("want a pass that takes every path, got %+v", result)
 	}
 }
