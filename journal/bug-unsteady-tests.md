@@ -37,7 +37,11 @@ The test now removes a file that the stored pages name.
 ## Four tests on a machine at a load of 180
 
 `TestARebuiltCatalogKeepsABackupThatItDidNotSeeSucceed`, `TestABackupWaitsForItsFolderAndNeverMakesItAnew`, `TestRetriesOfAHiddenTableSpareTheLeaderAndAreNeverStale` and `TestWaitersShareTheNodesCalls` failed in one run.
-The first one's logs show the whole machine standing still for two minutes, and the second ran beside it. The other two depend on a local call taking under 1 s and 2.5 s; that they were starved is likely, and not shown. None was changed.
+The first one's logs show the whole machine standing still for two minutes, and the second ran beside it. Those two were not changed.
+
+The other two were wrong, and the first guess, that the machine alone had starved them, was incomplete. `TestWaitersShareTheNodesCalls` began 4,000 calls at once, which kept its own process silent for over 2.5 s.
+The pool then rightly replaced the connection, and the test, unlike the client, does not call again. The same burst made its neighbour's node miss the 1 s after which a look-up rightly goes to the leader.
+With six copies on two busy cores they failed 10 and 9 runs of 12. The first now begins its waits a hundred at a time, and checks that all have begun; the second lets the node take its time. Their demands are unchanged.
 
 ## Fault tests that had been loosened, or that were wrong
 

@@ -150,7 +150,7 @@ func (r *rig) list(request *api.ListTablesRequest, eachPage func()) (names []str
 	return names, err
 }
 
-// wait starts a wait, and returns its outcome once the node has begun it.
+// wait starts a wait, and returns its outcome.
 func (r *rig) wait(patterns ...string) <-chan error {
 	outcome := make(chan error, 1)
 	go func() {
@@ -169,6 +169,24 @@ func (r *rig) stillWaiting(outcome <-chan error) {
 			r.Fatalf("the wait ended early, with %v", err)
 		case <-time.After(time.Millisecond):
 		}
+	}
+}
+
+// awaitWaiters returns once the node has begun all of these waits.
+func (r *rig) awaitWaiters(outcomes []<-chan error) {
+	r.Helper()
+	begun := func() int {
+		r.node.brief.mu.Lock()
+		defer r.node.brief.mu.Unlock()
+		return r.node.brief.watchers
+	}
+	for begun() < len(outcomes) {
+		for _, outcome := range outcomes {
+			if len(outcome) > 0 {
+				r.Fatalf("a wait ended early, with %v", <-outcome)
+			}
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -274,7 +292,10 @@ func TestWaitersShareTheNodesCalls(t *testing.T) {
 	r.set(api.TableRestoring, names...)
 	var outcomes []<-chan error
 	for _, name := range names {
-		outcomes = append(outcomes, r.wait(name), r.wait("t*"))
+		// A burst of them all can keep a slow node silent for so long that the pool replaces its connection.
+		if outcomes = append(outcomes, r.wait(name), r.wait("t*")); len(outcomes)%100 == 0 {
+			r.awaitWaiters(outcomes)
+		}
 	}
 	r.stillWaiting(outcomes[0])
 	r.set(api.TableReady, names...)
@@ -357,7 +378,8 @@ func (l *lookups) Locate(_ context.Context, r *api.LocateRequest, _ ...grpc.Call
 func TestRetriesOfAHiddenTableSpareTheLeaderAndAreNeverStale(t *testing.T) {
 	r, leader := newRig(t), new(lookups)
 	r.set(api.TableRestoring, "t")
-	locator := NewLocator(leader, r.node.Hidden)
+	// The node takes as long as it needs. If it were too slow for the locator, the leader would rightly be asked.
+	locator := NewLocator(leader, func(_ context.Context, name string) error { return r.node.Hidden(t.Context(), name) })
 	for range 50 {
 		if _, err := locator.Locate(t.Context(), &api.LocateRequest{Table: "t"}); api.ReasonOf(err) != api.Reason_REASON_BEING_RESTORED {
 			t.Fatal(err)
