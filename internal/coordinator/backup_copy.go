@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -262,9 +261,9 @@ func (r *backupRun) publish(now time.Time) {
 	notes.Traffic, notes.Unlimited = proto.CloneOf(notes.Traffic), !w.board.Limited()
 	// A node's trouble matters only while others have not taken its work.
 	maps.DeleteFunc(w.troubles, func(node, _ string) bool { return !w.board.Needs(node) })
-	if nodes := slices.Sorted(maps.Keys(w.troubles)); len(nodes) > 0 {
-		notes.Bottleneck = fmt.Sprintf("%s (on %s)", w.troubles[nodes[0]], units.Some(nodes))
-		if now.Sub(w.moved) > stalled && 2*len(nodes) > w.board.Needed() {
+	if len(w.troubles) > 0 {
+		notes.Bottleneck = units.FirstTrouble(w.troubles)
+		if now.Sub(w.moved) > stalled && 2*len(w.troubles) > w.board.Needed() {
 			notes.Trouble, notes.Bottleneck = notes.Bottleneck, ""
 		}
 	}

@@ -119,7 +119,7 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 	}
 	l.locked(func() {
 		if transfers.Err() != nil {
-			o.job.failures = streak{} // they may all have been this download's
+			o.job.failures = storeFailures{} // they may all have been this download's
 		}
 		d.over = true
 		o.job.fetching = slices.DeleteFunc(o.job.fetching, func(other *download) bool { return other == d })

@@ -205,7 +205,7 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 		l.charge(j, rest.from-rest.to, now)
 		l.fail(d, rest, err, &f.refusals, now)
 	} else if f.written < f.Size {
-		j.failures = streak{}
+		j.failures = storeFailures{}
 	}
 	l.dispatch(now)
 	return complete
@@ -235,7 +235,7 @@ func (l *Loader) check(d *download, f *file, q *request) error {
 		return err
 	}
 	if q != nil {
-		d.job.failures = streak{}
+		d.job.failures = storeFailures{}
 	}
 	f.checked = true
 	if d.settle(f); q != nil && d.requests == 0 && !d.wants() {
@@ -258,7 +258,7 @@ func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Tim
 	if wrong, isFlaw := errors.AsType[flaw](err); !isFlaw {
 		j.failures.add(now, err)
 	} else if e.add(wrong, now, j.root.failed) && f.rechecked {
-		j.failures = streak{}
+		j.failures = storeFailures{}
 		d.condemn(f, wrong)
 		return
 	} else if e.varies {
@@ -270,6 +270,7 @@ func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Tim
 		d.again = append(d.again, p)
 		return
 	}
+	j.silence = 0
 	d.refused = d.refused || f.tries > 0 && objstore.Refused(err)
 	j.retries++
 	wait := backoff(f.tries)

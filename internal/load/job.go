@@ -2,10 +2,8 @@ package load
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,16 +14,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-const (
-	// noJob has the shards of created tables, which are empty.
-	noJob = 0
-
-	// Failures with no success between them are trouble after troubleAfter. From the
-	// outageFailures-th on, the job only sends a request every outageGap.
-	troubleAfter   = 2 * time.Second
-	outageFailures = 16
-	outageGap      = 200 * time.Millisecond
-)
+// noJob has the shards of created tables, which are empty.
+const noJob = 0
 
 // job is this node's part of one restore.
 type job struct {
@@ -47,10 +37,10 @@ type job struct {
 
 	// served grows with each request. The job that has had least goes next.
 	served   int64
-	failures streak
+	failures storeFailures
 	lastSent time.Time
 	stranded bool          // it was cut off from the store at the last tick
-	silence  time.Duration // spent waiting for the store since its last byte
+	silence  time.Duration // spent waiting for the store since its last byte or error
 
 	throttle                 pace.Throttle
 	requestMeter, limitMeter pace.Meter
@@ -130,7 +120,7 @@ func (l *Loader) job(id uint64) *job {
 
 // reconcileJob acts on a change of j's order, or on its end.
 func (l *Loader) reconcileJob(j *job) {
-	j.failures = streak{}
+	j.failures = storeFailures{}
 	for _, r := range l.replicas {
 		if r.job == nil || r.job.id != j.id {
 			continue
@@ -168,80 +158,6 @@ func insert[T any](list []T, item T, compare func(a, b T) int) []T {
 	i, _ := slices.BinarySearchFunc(list, item, compare)
 	return slices.Insert(list, i, item)
 }
-
-// outageUntil returns when a job whose requests all fail may try the next.
-func (j *job) outageUntil() time.Time {
-	if j.failures.count < outageFailures {
-		return time.Time{}
-	}
-	return j.lastSent.Add(outageGap)
-}
-
-// cutOff returns why the store has served this node nothing for troubleAfter, or nil. Throttling does not count.
-func (j *job) cutOff(now time.Time) error {
-	switch {
-	case j.failures.lasts(now) && !errors.Is(j.failures.last, objstore.ErrThrottled) && !errors.Is(j.failures.last, errStalled):
-		return j.failures.last
-	case j.silence >= troubleAfter:
-		return errStalled
-	}
-	return nil
-}
-
-// storeError says why the node cannot read the store, if peers make up for that.
-func (j *job) storeError(now time.Time) string {
-	if err := j.cutOff(now); err != nil && len(j.fetching) > 0 && j.fetching[0].supplied() {
-		return strings.ToValidUTF8(err.Error(), "?")
-	}
-	return ""
-}
-
-// refusedShards returns the shards that may wait for a file that the store refuses.
-func (j *job) refusedShards() (shards []uint64) {
-	for _, d := range j.fetching {
-		if d.refused {
-			shards = append(shards, d.replica.shardID)
-		}
-	}
-	return shards
-}
-
-// failing reports whether the store has stopped serving this node, or seems about to.
-func (j *job) failing(now time.Time) bool {
-	return j.failures.count >= outageFailures || j.cutOff(now) != nil
-}
-
-// trouble says what has been stopping the job's work, if anything has.
-func (j *job) trouble(now time.Time) string {
-	// Requests for large files end seconds apart, so stalls in a row do not show that the others stand still.
-	harmless := errors.Is(j.failures.last, errStalled) && j.silence < troubleAfter
-	if len(j.fetching) > 0 && j.failures.lasts(now) && !harmless && !j.fetching[0].supplied() {
-		return j.failures.last.Error()
-	}
-	for _, r := range j.queue {
-		if r.failures.lasts(now) {
-			return r.failures.last.Error()
-		}
-	}
-	return ""
-}
-
-// streak counts failures in a row.
-type streak struct {
-	count int
-	since time.Time
-	last  error
-}
-
-func (s *streak) add(now time.Time, err error) {
-	if s.count == 0 {
-		s.since = now
-	}
-	s.count++
-	s.last = err
-}
-
-func (s *streak) lasts(now time.Time) bool { return s.count > 1 && now.Sub(s.since) >= troubleAfter }
 
 // lazyStore opens a job's store on first use, and again if that failed.
 type lazyStore struct {

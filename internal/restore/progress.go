@@ -95,8 +95,7 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	if job.TablesDeferred > 0 && v.Flow(job.Number).Loading == 0 {
 		return deferralReason(job, notes)
 	}
-	var troubled []string
-	var trouble string
+	troubled := map[string]string{}
 	working := 0
 	for _, n := range usable {
 		status := v.Status(n.Name)
@@ -105,7 +104,7 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 		}
 		working++
 		if t := status.Jobs[job.Number].GetTrouble(); t != "" {
-			troubled, trouble = append(troubled, n.Name), t
+			troubled[n.Name] = t
 		}
 	}
 	if len(troubled) == working {
@@ -115,7 +114,7 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	}
 	// A few nodes' trouble is no pause, as long as others could take their work.
 	if 2*len(troubled) > working || len(troubled) > 0 && len(usable)-len(troubled) < catalog.Copies {
-		return fmt.Sprintf("%s (on %s)", trouble, units.Some(troubled))
+		return units.FirstTrouble(troubled)
 	}
 	if strings.HasPrefix(notes.WaitsFor, balance.Stuck) && Settling(v, job) {
 		return notes.WaitsFor

@@ -4,7 +4,9 @@ package units
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -65,6 +67,25 @@ func Some(names []string) string {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
 	}
 	return cmp.Or(strings.Join(names, ", "), "none")
+}
+
+// FirstTrouble quotes the trouble of the first node by name, and says which nodes have that one and which have
+// another. The map must not be empty.
+func FirstTrouble(byNode map[string]string) string {
+	nodes := slices.Sorted(maps.Keys(byNode))
+	trouble := byNode[nodes[0]]
+	var same, others []string
+	for _, node := range nodes {
+		if byNode[node] == trouble {
+			same = append(same, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	if len(others) == 0 {
+		return fmt.Sprintf("%s (on %s)", trouble, Some(same))
+	}
+	return fmt.Sprintf("%s (on %s; also held up: %s)", trouble, Some(same), Some(others))
 }
 
 // SizeFlag is a size as a command-line flag: flags.Var((*units.SizeFlag)(&size), ...).

@@ -30,3 +30,14 @@ func TestFormat(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNodeIsGivenAnothersTrouble(t *testing.T) {
+	for want, byNode := range map[string]map[string]string{
+		"denied (on a, b)":                  {"b": "denied", "a": "denied"},
+		"denied (on a, c; also held up: b)": {"a": "denied", "b": "disk full", "c": "denied"},
+	} {
+		if got := FirstTrouble(byNode); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
