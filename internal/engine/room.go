@@ -17,6 +17,8 @@ import (
 // has blocks and no contents, and deletes it when something else has used up the free space.
 const (
 	reserveFile = "RESERVE"
+	// trialFile exists while a write tests for room. The next test replaces one that a crash has left.
+	trialFile = "TRIAL"
 	// The reserve has room to flush the memtables, plus a share of the data for the MANIFEST and for
 	// a compaction. On a small disk it is a share of the disk instead.
 	baseReserve        = 16 << 20
@@ -100,22 +102,29 @@ func (e *Engine) CheckRoom(size int64, limit space.Limit) error {
 }
 
 // HasRoomToDrop reports whether a drop, or any other change to a whole span, can finish without waiting for room.
-// Where next to nothing is free it tries a write, since a file system may keep some blocks for root.
+// It writes to both databases.
 func (e *Engine) HasRoomToDrop() bool {
+	return e.hasRoomOn(e.dataVolume) && (e.logVolume == e.dataVolume || e.hasRoomOn(e.logVolume))
+}
+
+// hasRoomOn tries a write where next to nothing is free, since a file system may keep some blocks for root.
+func (d *Disk) hasRoomOn(v *volume) bool {
 	const mostTried = 4 << 20
-	usage, err := e.Usage()
-	needed := min(e.reserveSize(usage)/4, mostTried)
+	usage, err := d.measure(v)
+	needed := min(d.reserveSize(usage)/4, mostTried)
 	if err != nil || usage.Free() >= needed {
 		return true
 	}
-	path := e.fs.PathJoin(e.stagingDir, fmt.Sprintf("%016x.room", randomID()))
-	file, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
+	v.trying.Lock()
+	defer v.trying.Unlock()
+	path := d.fs.PathJoin(v.dir, trialFile)
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = file.Write(make([]byte, needed))
-		err = errors.Join(err, file.Close(), e.fs.Remove(path))
+		err = errors.Join(err, file.Close(), d.fs.Remove(path))
 	}
 	if isOutOfSpace(err) {
-		e.releaseReserve() // which may make room for the next try
+		d.releaseReserve() // which may make room for the next try
 	}
 	return !isOutOfSpace(err)
 }

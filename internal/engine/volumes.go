@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,7 @@ type volume struct {
 	dir      string       // the first of them, which also holds the volume's reserve and its probe
 	bulk     bool         // it holds tables, packs or checkpoints
 	reserved atomic.Int64 // the size of the reserve file, or 0 if this run has not made or has deleted it
+	trying   sync.Mutex   // held while its trialFile exists
 }
 
 // findVolumes sets d.volumes, the volume of each folder, and d.mounted.
@@ -122,7 +124,7 @@ func (d *Disk) eachFile(folder string, visit func(name string) error) error {
 	}
 	for _, name := range names {
 		info, err := d.fs.Stat(d.fs.PathJoin(d.path(folder), name))
-		if err == nil && !info.IsDir() && name != reserveFile && name != probeFile {
+		if err == nil && !info.IsDir() && name != reserveFile && name != probeFile && name != trialFile {
 			err = visit(name)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -206,6 +207,43 @@ func TestEachVolumeIsMeasuredAndTested(t *testing.T) {
 		}
 		if check(t, e.probe()); len(filesIn(disk, folder, reserveFile)) == 0 || len(filesIn(disk, folder, probeFile)) == 0 {
 			t.Errorf("%s has no reserve or no probe", folder)
+		}
+	}
+}
+
+// fillingFS is a mountedFS whose mounted volume, once full is set, has no free byte and takes no new file.
+type fillingFS struct {
+	mountedFS
+	full *atomic.Bool
+}
+
+func (m fillingFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if m.full.Load() {
+		m.used = 1 << 30
+	}
+	return m.mountedFS.GetDiskUsage(path)
+}
+
+func (m fillingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if m.full.Load() && m.holds(path) {
+		return nil, syscall.ENOSPC
+	}
+	return m.FS.Create(path, category)
+}
+
+// A drop writes to both databases. It needs no room among the packs, which it frees.
+func TestADropNeedsRoomOnTheVolumeOfEachDatabase(t *testing.T) {
+	t.Parallel()
+	for _, folder := range nodeFolders {
+		disk, _, _ := usedDisk(t)
+		var full atomic.Bool
+		e := open(t, testConfig(fillingFS{mountedFS{disk, folder, 0}, &full}))
+		full.Store(true)
+		if room := e.HasRoomToDrop(); room != (folder == packDir) {
+			t.Errorf("with a full %s, there is room to drop: %v", folder, room)
+		}
+		if full.Store(false); !e.HasRoomToDrop() {
+			t.Errorf("there is no room to drop once %s has been emptied", folder)
 		}
 	}
 }
