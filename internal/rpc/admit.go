@@ -98,7 +98,7 @@ func (m *admittedMethod) admit(ctx context.Context, t *ticket, request any) bool
 func (m *admittedMethod) read(ctx context.Context, t *ticket, request any, handler grpc.UnaryHandler) (any, error) {
 	table := request.(interface{ GetTable() string }).GetTable()
 	room := &replyRoom{ticket: t, least: sizeOf(request)}
-	room.take = func() bool { return t.toRead(ctx, max(room.least, m.replies.expect(table))) }
+	room.take = func() bool { return t.toRead(ctx, room.least, m.replies.expect(table)) }
 	for ctx := context.WithValue(ctx, replyRoomKey{}, room); ; {
 		reply, err := handler(ctx, request)
 		size := sizeOf(reply)

@@ -46,13 +46,12 @@ func (kv *holdingKV) Get(ctx context.Context, request *api.GetRequest) (*api.Get
 		kv.held.Add(1)
 		<-ctx.Done()
 	}
-	if string(request.Key) != "large" {
-		return &api.GetResponse{}, nil
-	}
 	reply := new(api.GetResponse)
 	return reply, WithRoomForReply(ctx, func() error {
-		kv.reads.Add(1)
-		reply.Value = make([]byte, largeValue)
+		if string(request.Key) == "large" {
+			kv.reads.Add(1)
+			reply.Value = make([]byte, largeValue)
+		}
 		return nil
 	})
 }

@@ -96,9 +96,11 @@ func (t *ticket) toWork(ctx context.Context, size int64) bool {
 	return t.await(ctx, 0, beyondAllowance(size), &t.working) && resize(0, &t.ownMoving, &t.moving)
 }
 
-// toRead takes room to build a reply and to send it.
-func (t *ticket) toRead(ctx context.Context, size int64) bool {
-	return t.await(ctx, 0, beyondAllowance(size), &t.ownMoving, &t.moving, &t.working)
+// toRead takes room to build a reply of the expected size, and to send the bytes that it is known to need.
+// A mere guess must not wait for the moving bytes, which other callers can hold for as long as they like.
+func (t *ticket) toRead(ctx context.Context, known, expected int64) bool {
+	expected = beyondAllowance(max(known, expected))
+	return t.await(ctx, 0, expected, &t.ownMoving) && t.await(ctx, 0, beyondAllowance(known), &t.moving) && t.await(ctx, 0, expected, &t.working)
 }
 
 // toFetch follows toRead, and takes room for the reply to be larger than expected.

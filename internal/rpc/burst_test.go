@@ -41,7 +41,7 @@ func TestLargeReadsLeaveAFetchForSmallOnes(t *testing.T) {
 	cancel()
 	fetch := func(size int64) bool {
 		ticket := b.newTicket(b.newShare())
-		return ticket.toRead(expired, size) && ticket.toFetch(expired)
+		return ticket.toRead(expired, 0, size) && ticket.toFetch(expired)
 	}
 	large := 0
 	for fetch(1 << 20) {

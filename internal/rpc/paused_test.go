@@ -129,11 +129,14 @@ func TestRepliesCountUntilTheyHaveLeft(t *testing.T) {
 		resumes = append(resumes, s.stall(1, s.getLarge))
 	}
 	reads := s.kv.reads.Load()
-	if err := s.getLarge(other); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || s.kv.reads.Load() != reads {
-		t.Errorf("a large read, with the room full of unsent replies: %v", err)
+	if err := s.getLarge(other); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || s.kv.reads.Load() > reads+1 {
+		t.Errorf("a large read, with the room full of unsent replies, was fetched %d times and gave %v", s.kv.reads.Load()-reads, err)
 	}
-	if _, err := other.Get(t.Context(), &api.GetRequest{Table: "small"}); err != nil {
-		t.Errorf("a read of a table with small values: %v", err)
+	// The first has large values too, and the second has not been read.
+	for _, table := range []string{"large", "small"} {
+		if _, err := other.Get(t.Context(), &api.GetRequest{Table: table}); err != nil {
+			t.Errorf("a read of a small value in table %q: %v", table, err)
+		}
 	}
 	for _, resume := range resumes {
 		resume()
