@@ -199,13 +199,6 @@ func (d *Disk) checkDatabases() error {
 // not miss a lost write-ahead log, so both are checked here.
 func (d *Disk) openDB(name string, options *pebble.Options, fresh bool) (db *pebble.DB, err error) {
 	defer func() {
-		if fatal := recover(); fatal != nil {
-			cause, ok := fatal.(error)
-			if !ok {
-				cause = fmt.Errorf("%v", fatal)
-			}
-			err = cause
-		}
 		if err != nil {
 			err = fmt.Errorf("%s database: %w", name, err)
 		}

@@ -90,7 +90,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.EventListener.TableDeleted = e.janitor.tableDeleted
 
 	experimental := &options.Experimental
-	experimental.RemoteStorage = remote.MakeSimpleFactory(map[remote.Locator]remote.Storage{packLocator: packs})
+	experimental.RemoteStorage = remoteStorage(packs)
 	// Without this, files go to level 0 whenever a neighbour's file straddles their span.
 	experimental.IngestSplit = func() bool { return true }
 	// A queued excise that meets a corrupt file would fail in every later flush. A direct one
@@ -100,6 +100,10 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	experimental.ReadSamplingMultiplier = -1
 	options.EnsureDefaults()
 	return options
+}
+
+func remoteStorage(packs *packStore) remote.StorageFactory {
+	return remote.MakeSimpleFactory(map[remote.Locator]remote.Storage{packLocator: packs})
 }
 
 // ownFilter is a bloom filter under a name that only the engine's own files use. Pebble reads a

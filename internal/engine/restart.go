@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -118,7 +119,7 @@ func openThenCompact(dir string, options *pebble.Options) (*pebble.DB, error) {
 	// by itself. Ours only changes with a flush or compaction, which schedule anyway.
 	scheduler := &heldScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	options.Experimental.CompactionScheduler = scheduler
-	db, err := pebble.Open(dir, options)
+	db, err := openRecovering(dir, options)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +128,18 @@ func openThenCompact(dir string, options *pebble.Options) (*pebble.DB, error) {
 		grant.Done() // which starts whatever has been waiting
 	}
 	return db, nil
+}
+
+// openRecovering is pebble.Open, with an error in place of the panic with which it reports some damage.
+func openRecovering(dir string, options *pebble.Options) (_ *pebble.DB, err error) {
+	defer func() {
+		if fatal := recover(); fatal != nil {
+			if err, _ = fatal.(error); err == nil {
+				err = fmt.Errorf("%v", fatal)
+			}
+		}
+	}()
+	return pebble.Open(dir, options)
 }
 
 type heldScheduler struct {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -102,9 +103,28 @@ func (d *Disk) onceFilled(names []string) ([]string, error) {
 	}
 	found, err := d.holdsFiles(logDir, dataDir)
 	if found || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, formatPrefix) }) {
-		return []string{logDir, dataDir}, err
+		filled := []string{logDir, dataDir}
+		if d.isBare(packDir) && d.refersToPacks() {
+			filled = append(filled, packDir)
+		}
+		return filled, err
 	}
 	return nil, err
+}
+
+// refersToPacks reports whether the data database has a table in a pack, and changes nothing. Nothing else tells
+// whether an earlier release left packs/ empty. A database that cannot be read is left for its opening to judge.
+func (d *Disk) refersToPacks() bool {
+	options := d.baseOptions(d.dataVolume, false)
+	options.ReadOnly = true
+	options.Experimental.RemoteStorage = remoteStorage(new(packStore))
+	db, err := openRecovering(d.path(dataDir), options)
+	if err != nil {
+		return false
+	}
+	defer db.Close()
+	levels, _ := db.SSTables()
+	return slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return t.BackingType == pebble.BackingTypeExternal })
 }
 
 // markMounted durably records which folders are on other volumes.

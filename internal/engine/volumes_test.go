@@ -100,6 +100,37 @@ func TestAStartBeforeAVolumeIsMountedLosesNothing(t *testing.T) {
 	}
 }
 
+// asReleased removes the files that tie a disk's folders together, which earlier releases did not make.
+func asReleased(disk *vfs.MemFS) *vfs.MemFS {
+	for _, folder := range append([]string{""}, nodeFolders...) {
+		for _, name := range filesIn(disk, folder, ownerPrefix) {
+			must(0, disk.Remove(name))
+		}
+		must(0, SyncDir(disk, disk.PathJoin(testDir, folder)))
+	}
+	return disk
+}
+
+func TestAnUpgradeWaitsForThePacksThatItsTablesAreIn(t *testing.T) {
+	t.Parallel()
+	disk, id, data := usedDisk(t)
+	unmounted := withFolders(asReleased(disk), mountPoints(packDir), packDir)
+	for range 2 {
+		if _, err := Open(testConfig(unmounted)); !errors.Is(err, ErrNotMounted) {
+			t.Fatalf("opening gave %v", err)
+		}
+	}
+	expectDisk(t, withFolders(unmounted, disk, packDir), id, data)
+}
+
+func TestAnUpgradeNeedsNoPacksOnceTheirTablesAreDropped(t *testing.T) {
+	t.Parallel()
+	disk, id, _ := usedDisk(t)
+	e := open(t, testConfig(disk))
+	check(t, errors.Join(must(e.Claim(everything)).Clear(), e.Close()))
+	expectDisk(t, withFolders(asReleased(disk), mountPoints(packDir), packDir), id, contents{})
+}
+
 func TestANewVolumeIsAcceptedOnceItHasAFile(t *testing.T) {
 	t.Parallel()
 	disk, id, _ := usedDisk(t)
