@@ -28,7 +28,13 @@ func Open(t *testing.T, title string) {
 		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(levels, "/"), "-test.timeout=5m")
-	child.Env = append(os.Environ(), Variable+"=1")
+	// A test that fails keeps its data. This is not t.TempDir, which fails the test if a crashed run's processes still write there.
+	scratch, err := os.MkdirTemp("", "longshore-known-bug-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(scratch)
+	child.Env = append(os.Environ(), Variable+"=1", "TMPDIR="+scratch)
 	output, err := child.CombinedOutput()
 	if child.ProcessState == nil {
 		t.Fatalf("run the test of the known bug %q: %v", title, err)
