@@ -13,13 +13,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/knownbug"
 )
 
 // The leader reads one byte of each deferred table in each of its rounds, so the store can count the rounds.
 func TestAServedTableWaitsFewRoundsBehindArchivedShards(t *testing.T) {
-	knownbug.Open(t, "A table whose files are served can wait minutes behind hundreds of archived shards")
 	const mostRounds = 12
 	o := newOperator(t)
 	o.run("lab", "gen", "--to", filepath.Join(o.store.dir, "b"), "--tables", "400", "--files", "400", "--bytes", "600MB",

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/manifest"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/parallel"
@@ -20,6 +22,9 @@ import (
 // So when nodes report such refusals, the leader finds the tables that they concern and defers them. It keeps
 // asking the store, and has each loaded again once all its files are served.
 
+// maxShardsAsked bounds a batch of shards whose files are asked for ahead of the nodes.
+const maxShardsAsked = 256
+
 // refusalWatch is one leader's watch over a job's refused files. One goroutine uses it.
 type refusalWatch struct {
 	*leader
@@ -28,19 +33,40 @@ type refusalWatch struct {
 	prober   *manifest.Prober
 	manifest *manifest.Manifest
 	served   map[uint64]int64 // by deferred table, how many of its first files have been served
+	asked    map[uint64]bool  // the shards whose files have been asked for
 }
 
-// watchRefusals defers and readmits a job's tables until ctx ends. It rests longer after a long turn.
+// watchRefusals defers and readmits a job's tables until ctx ends. Each of the two rests longer after a long turn of its own.
 func (l *leader) watchRefusals(ctx context.Context, run *restoreRun) {
-	w := &refusalWatch{leader: l, run: run}
-	for rest := time.Second; parallel.Sleep(ctx, rest); {
-		began := time.Now()
-		if err := w.turn(ctx); err != nil && ctx.Err() == nil {
-			l.Log.Info("cannot defer or readmit tables; will try again", "error", err)
-			w.noteTrouble(err)
+	w := &refusalWatch{leader: l, run: run, asked: map[uint64]bool{}}
+	turns := []func(context.Context) error{w.deferTurn, w.readmitTurn}
+	due := make([]time.Time, len(turns))
+	for parallel.Sleep(ctx, time.Second) {
+		for i, turn := range turns {
+			began := time.Now()
+			if began.Before(due[i]) || !w.ready() {
+				continue
+			}
+			if err := turn(ctx); err != nil && ctx.Err() == nil {
+				l.Log.Info("cannot defer or readmit tables; will try again", "error", err)
+				w.noteTrouble(err)
+			}
+			due[i] = time.Now().Add(min(4*time.Since(began), time.Minute))
 		}
-		rest = min(max(time.Second, 4*time.Since(began)), time.Minute)
 	}
+}
+
+// ready reports whether the job is running and its manifest is at hand.
+func (w *refusalWatch) ready() bool {
+	defer w.rlock()()
+	job, m := w.run.job, w.run.manifest
+	if m == nil || job.Held || job.State != pb.JobRecord_RUNNING {
+		return false
+	}
+	if w.manifest != m {
+		w.manifest, w.prober = m, m.NewProber()
+	}
+	return true
 }
 
 // look is a question about some of one table's files, and its answer.
@@ -50,38 +76,71 @@ type look struct {
 	refusal     error
 }
 
-func (w *refusalWatch) turn(ctx context.Context) error {
+// deferTurn defers the refused tables of the shards that nodes report. Nodes find only a few shards a second, so it goes on
+// through the shards that they would try next, in batches that double for as long as at least half of each is refused.
+func (w *refusalWatch) deferTurn(ctx context.Context) error {
 	unlock := w.rlock()
-	job, m := w.run.job, w.run.manifest
-	if m == nil || job.Held || job.State != pb.JobRecord_RUNNING {
-		unlock()
-		return nil
-	}
-	if w.manifest != m {
-		w.manifest, w.prober = m, m.NewProber()
-	}
-	urgent := restore.Urgent(job)
-	url, shards, deferred := job.Request.Url, restore.RefusedShards(w.view, job), w.deferredLooks()
-	var suspects [][]*look
-	for _, s := range shards {
-		suspects = append(suspects, w.shardLooks(s))
-	}
+	job := w.run.job
+	url, urgent, shards := job.Request.Url, restore.Urgent(job), restore.RefusedShards(w.view, job)
 	unlock()
-	if len(shards)+len(deferred) == 0 {
+	if len(shards) == 0 {
 		return nil
 	}
 	return w.withStore(ctx, url, func(store objstore.PatientStore) error {
-		var err error
 		// If the store refuses everything, no table gains by the others' leaving, and the plan is better kept.
-		if len(shards) > 0 && w.prober.ServesSome(ctx, store, urgent) {
-			err = w.ask(ctx, store, slices.Concat(suspects...))
-			err = errors.Join(err, w.deferTables(shards, suspects))
+		if !w.prober.ServesSome(ctx, store, urgent) {
+			return nil
 		}
-		if len(deferred) > 0 {
-			err = errors.Join(err, w.ask(ctx, store, deferred))
-			err = errors.Join(err, w.readmit(deferred))
+		refused, err := w.deferIn(ctx, store, shards)
+		if refused == 0 {
+			return err
+		}
+		unlock := w.rlock()
+		ahead := slices.DeleteFunc(restore.LoadingShards(w.view, job), func(s *pb.Shard) bool { return w.asked[s.Id] })
+		unlock()
+		for size := refused; len(ahead) > 0 && w.ready(); size = min(2*size, maxShardsAsked) {
+			batch := ahead[:min(size, len(ahead))]
+			refused, batchErr := w.deferIn(ctx, store, batch)
+			if ahead, err = ahead[len(batch):], cmp.Or(err, batchErr); 2*refused < len(batch) {
+				break
+			}
 		}
 		return err
+	})
+}
+
+// deferIn asks the store for some shards' files, defers the tables that it refuses, and returns how many shards had one.
+func (w *refusalWatch) deferIn(ctx context.Context, store objstore.PatientStore, shards []*pb.Shard) (refused int, _ error) {
+	var suspects [][]*look
+	unlock := w.rlock()
+	for _, s := range shards {
+		suspects, w.asked[s.Id] = append(suspects, w.shardLooks(s)), true
+	}
+	unlock()
+	askErr := w.ask(ctx, store, slices.Concat(suspects...))
+	commands := w.exclusions(shards, suspects)
+	for _, entry := range entries(commands) {
+		refusals, err := w.commit(entry)
+		// A stale command is no trouble: its shard has changed since, and nodes will report it again if need be.
+		refusals = slices.DeleteFunc(refusals, func(err error) bool { return errors.Is(err, catalog.ErrStale) })
+		if err := cmp.Or(err, errors.Join(refusals...)); err != nil {
+			return 0, err
+		}
+	}
+	return len(commands), askErr
+}
+
+// readmitTurn has each deferred table loaded again if the store now serves all its files.
+func (w *refusalWatch) readmitTurn(ctx context.Context) error {
+	unlock := w.rlock()
+	url, deferred := w.run.job.Request.Url, w.deferredLooks()
+	unlock()
+	if len(deferred) == 0 {
+		return nil
+	}
+	return w.withStore(ctx, url, func(store objstore.PatientStore) error {
+		err := w.ask(ctx, store, deferred)
+		return errors.Join(err, w.readmit(deferred))
 	})
 }
 
@@ -110,8 +169,9 @@ func (w *refusalWatch) deferredLooks() (looks []*look) {
 	return looks
 }
 
-// ask answers the looks as far as it can. It stops at an error that is no refusal.
+// ask answers the looks as far as it can, and returns the first error that is no refusal.
 func (w *refusalWatch) ask(ctx context.Context, store objstore.PatientStore, looks []*look) error {
+	var failures manifest.Failures
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(manifest.ParallelProbes)
 	for _, k := range looks {
@@ -120,13 +180,15 @@ func (w *refusalWatch) ask(ctx context.Context, store objstore.PatientStore, loo
 			if k.first, k.left = k.first+served, k.left-served; objstore.Refused(err) {
 				k.refusal, err = err, nil
 			}
-			return err
+			return failures.Add(err)
 		})
 	}
-	return asking.Wait()
+	_ = asking.Wait() // failures has it
+	return failures.First()
 }
 
-func (w *refusalWatch) deferTables(shards []*pb.Shard, suspects [][]*look) (err error) {
+// exclusions returns the commands that defer the refused tables, one for each shard that has any.
+func (w *refusalWatch) exclusions(shards []*pb.Shard, suspects [][]*look) (commands []*pb.Command) {
 	for i, s := range shards {
 		exclude := &pb.Exclude{Shard: s.Id, Epoch: s.Content.Epoch, Defer: true, Reasons: map[uint64]string{}}
 		for _, k := range suspects[i] {
@@ -136,10 +198,10 @@ func (w *refusalWatch) deferTables(shards []*pb.Shard, suspects [][]*look) (err 
 			}
 		}
 		if len(exclude.Reasons) > 0 {
-			err = errors.Join(err, w.propose(&pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}}))
+			commands = append(commands, &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}})
 		}
 	}
-	return err
+	return commands
 }
 
 func (w *refusalWatch) readmit(looks []*look) error {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -66,6 +67,32 @@ func (p *Prober) probe(ctx context.Context, store objstore.PatientStore, name st
 	return err
 }
 
+// Failures collects the errors of many probes. A few must not end the others, or one file that the store always
+// fails would hide all those after it. It is safe for concurrent use.
+type Failures struct {
+	count atomic.Int64
+	first atomic.Pointer[error]
+}
+
+// Add notes err, if it is not nil. It returns err once ParallelProbes have failed, which shows that the store is down.
+func (f *Failures) Add(err error) error {
+	if err == nil {
+		return nil
+	}
+	if f.first.CompareAndSwap(nil, &err); f.count.Add(1) < ParallelProbes {
+		return nil
+	}
+	return err
+}
+
+// First returns the first error that was added, or nil.
+func (f *Failures) First() error {
+	if first := f.first.Load(); first != nil {
+		return *first
+	}
+	return nil
+}
+
 // errFound ends a search.
 var errFound = errors.New("found a file that is served")
 
@@ -73,6 +100,7 @@ var errFound = errors.New("found a file that is served")
 // found, and then goes on with two sweeps, through the urgent tables and through all. So repeated calls find any
 // such table. One goroutine may call it at a time.
 func (p *Prober) ServesSome(ctx context.Context, store objstore.PatientStore, urgent func(table string) bool) bool {
+	var failures Failures
 	search := func(files []int64) error {
 		return parallel.Ordered(ctx, len(files), ParallelProbes,
 			func(ctx context.Context, i int) (served bool, _ error) {
@@ -80,7 +108,7 @@ func (p *Prober) ServesSome(ctx context.Context, store objstore.PatientStore, ur
 				if objstore.Refused(err) {
 					return false, nil
 				}
-				return err == nil, err
+				return err == nil, failures.Add(err)
 			},
 			func(i int, served bool) error {
 				if !served {

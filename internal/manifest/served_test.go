@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -82,5 +83,21 @@ func TestTheOnlyTableThatIsServedIsFound(t *testing.T) {
 	}
 	if requests.Store(0); !p.ServesSome(t.Context(), store, none) || requests.Load() != 1 {
 		t.Errorf("the table is not remembered: %d requests", requests.Load())
+	}
+}
+
+func TestAFileThatAlwaysFailsHidesNoServedTable(t *testing.T) {
+	m, name := loaded(t)
+	m.Tables = []backup.Table{{Name: "failing", Files: 1}, {Name: "served", FirstFile: 1, Files: 1}}
+	p := m.NewProber()
+	p.lastServed, p.next = []int64{0}, 0
+	store := storeThat(func(_ context.Context, asked string) error {
+		if asked == name(0) {
+			return fs.ErrInvalid
+		}
+		return nil
+	})
+	if !p.ServesSome(t.Context(), store, func(string) bool { return false }) {
+		t.Error("the served table is not found")
 	}
 }

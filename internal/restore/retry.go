@@ -29,6 +29,13 @@ func RefusedShards(v *health.View, job *pb.JobRecord) (shards []*pb.Shard) {
 	return shards
 }
 
+// LoadingShards returns a job's loading shards, in the order in which nodes load them.
+func LoadingShards(v *health.View, job *pb.JobRecord) []*pb.Shard {
+	shards := slices.DeleteFunc(slices.Collect(v.UnpublishedShards(job)), func(s *pb.Shard) bool { return s.State != pb.Shard_LOADING })
+	slices.SortFunc(shards, func(a, b *pb.Shard) int { return a.LoadOrder().Compare(b.LoadOrder()) })
+	return shards
+}
+
 // Readmit returns the commands that load deferred tables again: those of each group in which all are readable.
 func Readmit(v *health.View, job *pb.JobRecord, readable map[uint64]bool) ([]*pb.Command, error) {
 	waiting := map[string]bool{} // by group
