@@ -1,9 +1,13 @@
-# A node that can read the store but not upload is not named, and can pause a backup (open)
+# A node that could read the store but not upload was not named, and could pause a backup
 
 - **Found by** an independent test of the paths to the store.
-- **How it shows.** One node's uploads fail while its reads work: its path loses full-size packets on the way out, or its credentials are read-only. `status` names no path.
-  If the other replicas restart during a backup, only that node has the cut. The backup then stays paused and takes no new cut. No data is lost.
-- **Cause.** `probe.Reach` tests a backup's path with a small read of the root, and takes "no such key" for a pass. That clears the suspicion that the failed uploads raised, so the node never counts as cut off.
-- **What helps.** The job's line names the node. Mend its path or credentials.
-- **Plan, not tried.** Test a backup's path with an upload of several packets. Paths are tested for up to an hour after the job, so that upload must leave nothing in a finished or cancelled backup.
-- **Test.** `TestAPathThatTakesNoUploadsFailsABackupsTest` in `probe` is expected to fail. It shows the cause, not the pause.
+- **How it showed.** One node's uploads failed while its reads worked: its path lost full-size packets on the way out, or its credentials were read-only. `status` named no path.
+  If the other replicas restarted during a backup, only that node had the cut. The backup then stayed paused and took no new cut. No data was lost.
+- **Cause.** `probe.Reach` tested a backup's path with a small read of the root, and took "no such key" for a pass. That cleared the suspicion that the failed uploads had raised, so the node never counted as cut off.
+- **Fix.** The test also uploads 10 kB with a wrong `Content-MD5`. The store has to authorize it and read all of it before it refuses, and keeps nothing. For a directory the node asks whether it may write there.
+  A full link could fail that test, so a cut is kept for as long as its holder stores files.
+- **Rejected.** A real upload and a delete: paths are tested for an hour after the job, and an object could stay in a finished or cancelled backup. Judging by the copies alone
+  cannot tell one bad path from a bad store when only one node has work, nor see a path mended.
+- **Cost.** One refused upload from each node for each cut, and more from a suspected node and one other. A store that ignores the header and forbids deleting keeps `data/probe`.
+  One that answers with neither `BadDigest` nor `InvalidDigest` fails the test on every node, so no path to it is named. Only the emulator and SeaweedFS were tried.
+- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` in `probe`; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.

@@ -186,6 +186,7 @@ func (b *Board) Sent(c *Copy, bytes int64) {
 	t := b.tasks[c.Piece]
 	if bytes > 0 {
 		b.slowest, c.silence = max(b.slowest, c.silence), 0
+		t.owner.cutOff = time.Time{} // a full link can fail a test of its path
 	}
 	t.owner.wrote += bytes
 	bytes = min(bytes, t.size-c.sent)

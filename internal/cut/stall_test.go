@@ -81,6 +81,17 @@ func TestACutIsGivenUpIfAPiecesLastHolderCannotReachTheStore(t *testing.T) {
 	}
 }
 
+func TestACutIsKeptWhileItsLastHolderStoresFiles(t *testing.T) {
+	held, _ := scatter(rand.New(rand.NewPCG(1, 0)), 3, 1)
+	held[0].Nodes = []string{"a"}
+	b, now := NewBoard(held), time.Unix(1, 0)
+	b.NoteBrokenPaths(held[0].Nodes, now)
+	b.Sent(b.Start(now, 0)[0], 1)
+	if b.NoteBrokenPaths(held[0].Nodes, now.Add(patience)); b.Orphan(now.Add(patience)) != nil {
+		t.Error("the cut is given up")
+	}
+}
+
 func TestACopyIsNotStalledByAWaitThatIsUsualForItsStore(t *testing.T) {
 	held, _ := scatter(rand.New(rand.NewPCG(1, 0)), 3, 6)
 	b := NewBoard(held)

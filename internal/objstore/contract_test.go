@@ -68,6 +68,11 @@ func testContract(t *testing.T, s objstore.Store) {
 			wantError(t, s.Delete(ctx, name), fs.ErrInvalid)
 		}
 	})
+	t.Run("a trial upload leaves nothing", func(t *testing.T) {
+		wantError(t, objstore.Patient(s).TryUpload(ctx, "data/trial"), nil)
+		_, err := s.Read(ctx, "data/trial", 0, -1)
+		wantError(t, err, fs.ErrNotExist)
+	})
 	t.Run("missing and deleted", func(t *testing.T) {
 		put(t, s, "gone", []byte("x"))
 		for range 2 {

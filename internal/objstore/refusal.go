@@ -74,6 +74,8 @@ func refusal(resp *http.Response, code string) error {
 	case "AccessDenied":
 		return fmt.Errorf("%w (%s): check this process's AWS credentials and the bucket's policy; "+
 			"without s3:ListBucket, S3 also says this of a missing object", ErrDenied, code)
+	case "BadDigest", "InvalidDigest":
+		return fmt.Errorf("%w (%s)", errBadDigest, code)
 	case "KeyTooLongError":
 		return fmt.Errorf("%w: the object's name passes the store's limit: use a shorter prefix", fs.ErrInvalid)
 	case "InvalidToken":

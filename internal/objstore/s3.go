@@ -174,18 +174,19 @@ func objectSize(resp *http.Response, offset int64) (int64, error) {
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, body io.ReadSeeker) error {
-	return s.put(ctx, name, body, nil)
+	return s.put(ctx, name, body, &s3.PutObjectInput{})
 }
 
 func (s *s3Store) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
-	return s.put(ctx, name, body, new("*"))
+	return s.put(ctx, name, body, &s3.PutObjectInput{IfNoneMatch: new("*")})
 }
 
-func (s *s3Store) put(ctx context.Context, name string, body io.ReadSeeker, ifNoneMatch *string) error {
+// put completes request, which has only its conditions, and sends it.
+func (s *s3Store) put(ctx context.Context, name string, body io.ReadSeeker, request *s3.PutObjectInput) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	request := &s3.PutObjectInput{Bucket: &s.at.bucket, Key: new(s.key(name)), Body: body, IfNoneMatch: ifNoneMatch}
+	request.Bucket, request.Key, request.Body = &s.at.bucket, new(s.key(name)), body
 	_, err := body.Seek(0, io.SeekStart)
 	if err == nil && s.checksums {
 		request.ChecksumCRC32, err = checksum(body)

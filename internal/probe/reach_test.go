@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/objstore/objstoretest"
@@ -14,7 +13,6 @@ import (
 
 // A pass clears the suspicion that the node's failed uploads have raised. An order with no digest is a backup's.
 func TestAPathThatTakesNoUploadsFailsABackupsTest(t *testing.T) {
-	knownbug.Open(t, "A node that can read the store but not upload is not named, and can pause a backup")
 	objstoretest.SetEnv(t)
 	store := objstoretest.Emulator(t, emulator.Config{})
 	order := &pb.Probe{Url: store.URL, PatienceMs: 30_000}

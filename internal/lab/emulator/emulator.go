@@ -189,7 +189,7 @@ func (s *Server) route(r *request) error {
 	case query.Has("uploads") || query.Has("uploadId"):
 		return s.uploads.handle(r, buckets, query)
 	case r.Method == http.MethodPut:
-		return putObject(r, buckets, uploadBody(r.Request))
+		return putObject(r, buckets, checkMD5(uploadBody(r.Request), r.Header.Get("Content-Md5")))
 	case r.Method == http.MethodDelete:
 		return r.noContent(buckets.Delete(r.bucket, r.key))
 	}

@@ -2,8 +2,11 @@ package emulator
 
 import (
 	"bufio"
+	"crypto/md5"
+	"encoding/base64"
 	"encoding/xml"
 	"errors"
+	"hash"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -46,6 +49,28 @@ func (b wholeBody) Read(p []byte) (int, error) {
 		err = errIncomplete
 	}
 	return n, err
+}
+
+// checkMD5 makes a body end in an error unless it has the digest, which is in base64 or empty.
+func checkMD5(body io.Reader, digest string) io.Reader {
+	if digest == "" {
+		return body
+	}
+	sum := md5.New()
+	return io.MultiReader(io.TeeReader(body, sum), digestCheck{sum, digest})
+}
+
+// digestCheck is the empty end of a body.
+type digestCheck struct {
+	sum  hash.Hash
+	want string
+}
+
+func (c digestCheck) Read([]byte) (int, error) {
+	if base64.StdEncoding.EncodeToString(c.sum.Sum(nil)) != c.want {
+		return 0, errBadDigest
+	}
+	return 0, io.EOF
 }
 
 // uploads keeps the parts of each unfinished multipart upload in a temporary directory.

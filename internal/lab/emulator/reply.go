@@ -21,6 +21,7 @@ func (e *s3Error) Error() string { return e.Code }
 var (
 	errInvalidName    = &s3Error{status: http.StatusBadRequest, Code: "InvalidURI"}
 	errBadArgument    = &s3Error{status: http.StatusBadRequest, Code: "InvalidArgument"}
+	errBadDigest      = &s3Error{status: http.StatusBadRequest, Code: "BadDigest"}
 	errIncomplete     = &s3Error{status: http.StatusBadRequest, Code: "IncompleteBody"}
 	errInvalidPart    = &s3Error{status: http.StatusBadRequest, Code: "InvalidPart"}
 	errExpired        = &s3Error{status: http.StatusBadRequest, Code: "ExpiredToken"}
