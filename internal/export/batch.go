@@ -18,7 +18,7 @@ const (
 )
 
 // A batch is one page that awaits printing. Its reader turns it into lines, unless it is one large pair
-// or escapes would more than double it. They can make it six times as long, so such a page waits as pairs.
+// or that would more than double it, as escapes or a long table name on every line can. Such a page waits as pairs.
 type batch struct {
 	lines   []byte
 	pairs   []client.Pair
@@ -27,14 +27,14 @@ type batch struct {
 }
 
 func newBatch(table string, page []client.Pair) (batch, error) {
-	var size, plain, escapes int
+	var size, printed int
+	frame := len(table) + escapeBytes([]byte(table)) + lineFrame
 	for _, pair := range page {
 		size += len(pair.Key) + len(pair.Value) + pairFrame
-		plain += len(table) + len(pair.Key) + len(pair.Value)*4/3 + lineFrame
-		escapes += escapeBytes(pair.Key) + escapeBytes(pair.Value)
+		printed += frame + len(pair.Key) + len(pair.Value)*4/3 + escapeBytes(pair.Key) + escapeBytes(pair.Value)
 	}
-	b := batch{pairs: page, size: int64(size), printed: plain + escapes}
-	if escapes > size || len(page) == 1 && len(page[0].Value) > largeValue {
+	b := batch{pairs: page, size: int64(size), printed: printed}
+	if printed > 2*size || len(page) == 1 && len(page[0].Value) > largeValue {
 		return b, nil
 	}
 	lines, err := b.encode(table)

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
@@ -41,6 +42,15 @@ func TestAWindowOfPagesOfControlCharactersFitsTheReadAhead(t *testing.T) {
 		var out bytes.Buffer
 		if err := b.writeTo(&out, "t"); err != nil || !bytes.Equal(out.Bytes(), want) {
 			t.Errorf("%s: it printed %d bytes of %d: %v", name, out.Len(), len(want), err)
+		}
+	}
+}
+
+func TestAWindowOfPagesOfALongNamedTableFitsTheReadAhead(t *testing.T) {
+	page := slices.Repeat([]client.Pair{{Key: []byte("k")}}, 16_000)
+	for _, table := range []string{strings.Repeat("t", 500), strings.Repeat(`"`, 40)} {
+		if b, err := newBatch(table, page); err != nil || max(b.size, int64(cap(b.lines)))*widestWindow > readAhead {
+			t.Errorf("a page of %q counts %d bytes, and holds %d of lines: %v", table, b.size, cap(b.lines), err)
 		}
 	}
 }
