@@ -35,6 +35,11 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 				return usagef("--file-size must be from 1B to %s", units.BinarySize(importer.MaxFileSize))
 			}
 			return withBackupStore(command.Context(), to, func(store objstore.PatientStore, url string) error {
+				store, release, err := store.HoldShare(command.Context())
+				if err != nil {
+					return err
+				}
+				defer release()
 				name, file := "standard input", env.stdin
 				if args[0] != "-" {
 					opened, err := os.Open(args[0])

@@ -28,10 +28,11 @@ type dirStore struct {
 
 	mount   *mount
 	waiting func(error) // Options.Waiting
+	held    *heldFolder // nil unless the store is from HoldShare
 }
 
 func newDirStore(root string, o Options) dirStore {
-	d := dirStore{root, filepath.Join(root, filepath.FromSlash(o.Existing)), new(atomic.Bool), mountAt(root), o.Waiting}
+	d := dirStore{root, filepath.Join(root, filepath.FromSlash(o.Existing)), new(atomic.Bool), mountAt(root), o.Waiting, nil}
 	d.made.Store(o.Existing != "")
 	return d
 }
@@ -50,7 +51,7 @@ func FolderGone(err error) bool { return errors.As(err, new(folderGone)) }
 // checkMounted fails if a directory that is known to have existed is now missing.
 func (d dirStore) checkMounted() error {
 	if !d.made.Load() { // before the look, since another put may make the directory just after it
-		return nil
+		return d.held.check()
 	}
 	if _, err := os.Stat(d.existing); errors.Is(err, fs.ErrNotExist) {
 		return folderGone(d.existing)
