@@ -143,7 +143,10 @@ func (c *cluster) begin(name string, args ...string) {
 // finish lets a slow backup run to its end, and returns what it holds.
 func (c *cluster) finish(name string) tables {
 	c.t.Helper()
-	c.run("job", "limit", name, "0")
+	// A job whose limit is lifted already may end at any moment, and then refuses another.
+	if c.until(name, func(*api.Job) bool { return true }).RateLimit != 0 {
+		c.run("job", "limit", name, "0")
+	}
 	c.run("job", "wait", name)
 	return c.read(name)
 }
