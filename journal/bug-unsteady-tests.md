@@ -88,6 +88,6 @@ These verdicts are by an independent reading of the tests, of every change to an
 ### What the reading also showed
 
 - The spell restarts a node once the hosts' own state says that it may, so it would follow a slower product. `TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway` now holds that to the clock, and fails if witnesses are called a fifth as often.
-  It allows 3 s and 4 s where the promises say about a second, because a simulated call that meets a crash hangs for 2 s. With gaps of 2 s, about a sixth of the seeds wait, and a tenth did at e3ed29e. This was not tried on real processes.
+  At first it allowed 3 s and 4 s where the promises say about a second, which hid [a bug](bug-restarted-witness-found-late.md).
 - New spells give `TestSeedsThatOnceFailed` other histories, so its older seeds no longer replay what they name.
 - One run of the trials found [a bug in writing to a folder](bug-first-put-finds-its-folder-gone.md).

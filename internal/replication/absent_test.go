@@ -100,27 +100,30 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) {
 }
 
 // The spell that loses a zone restarts a node once the hosts' own state says that it may. This holds that to the clock:
-// the promised second, the 2 s for which a simulated call that met the crash hangs, and a second for the proof after a reboot.
+// the promised second, and another for the proof after a reboot. Requests have the witnesses called sooner than on idle
+// nodes, but they also keep a call under way, which hangs if it meets the crash.
 func TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway(t *testing.T) {
 	for what, c := range map[string]struct {
 		restart func(*world, *simNode)
 		gap     time.Duration
 	}{
-		"processes": {(*world).restartProcess, 3 * time.Second},
-		"machines":  {(*world).restart, 4 * time.Second},
+		"processes": {(*world).restartProcess, time.Second},
+		"machines":  {(*world).restart, 2 * time.Second},
 	} {
-		t.Run(what, func(t *testing.T) {
-			playScript(t, 6, func(w *world, r *simRecord) {
-				w.clients.stopped = true // their requests would have the witnesses called sooner
-				w.setApart(w.zone("0")...)
-				w.runFor(5 * time.Second)
-				for _, n := range slices.Concat(w.zone("1"), w.zone("2")) {
-					c.restart(w, n)
-					w.runFor(c.gap)
-				}
-				w.mustServe(r.keys.lo)
+		for state, idle := range map[string]bool{"idle": true, "busy": false} {
+			t.Run(state+" "+what, func(t *testing.T) {
+				playScript(t, 6, func(w *world, r *simRecord) {
+					w.clients.stopped = idle
+					w.setApart(w.zone("0")...)
+					w.runFor(5 * time.Second)
+					for _, n := range slices.Concat(w.zone("1"), w.zone("2")) {
+						c.restart(w, n)
+						w.runFor(c.gap)
+					}
+					w.mustServe(r.keys.lo)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -189,4 +192,19 @@ func TestSixNodesInZonesOfThreeAndOneHaveWitnesses(t *testing.T) {
 	if chooseWitnesses("b", candidates, func(string) bool { return true }, func(string) bool { return false }) == nil {
 		t.Error("b1 has no witnesses, so its shards wait after a restart beside an absent member")
 	}
+}
+
+func TestOnlyACallThatMayHangOnAnEarlierRunIsGivenUp(t *testing.T) {
+	playScript(t, 6, func(w *world, _ *simRecord) {
+		s := &w.nodes[0].process.host.stamps
+		c := s.contacts[s.witnesses[0].Name]
+		for _, answering := range []bool{false, true} {
+			s.update(func() { c.due = 0 })
+			call := c.calls
+			c.answering = answering
+			if s.callNewRun(c.name, c.reply.Run+1); (c.calls != call) != answering {
+				w.failf("answering: %t, but call %d was followed by %d", answering, call, c.calls)
+			}
+		}
+	})
 }

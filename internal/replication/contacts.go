@@ -28,6 +28,7 @@ type contact struct {
 	home          string // its address among the candidates, or else on the disk
 	claimed       string // an address from Relocate, to try after a call to its home has failed
 	calling       bool
+	calls         uint64 // how many have begun; only the latest one's answer counts
 	callChecks    uint64 // how many checks had been asked for when the latest call began
 	due           int64  // the beat of the next call
 	// Whether any call has ended, whether the last one succeeded, and the beat at which one last did.
@@ -45,6 +46,17 @@ func (h *Host) Relocate(name, address string) {
 	s.update(func() {
 		if c := s.contacts[name]; c != nil {
 			c.claimed = address
+		}
+	})
+}
+
+// callNewRun calls a contact at once if an earlier run gave its last answer. A call that is under way is given up,
+// as it may hang on that run. Until the new one is listed, this host could be left with too few for a proof.
+// After a failed call nothing hangs on that run, and the next may be the only try of an address from Relocate.
+func (s *stamps) callNewRun(name string, run uint64) {
+	s.update(func() {
+		if c := s.contacts[name]; c != nil && c.answering && c.reply.Run != run {
+			c.calling, c.due = false, 0
 		}
 	})
 }
@@ -211,15 +223,15 @@ func (s *stamps) callLocked() {
 		case c.claimed != "":
 			c.address, c.claimed = c.claimed, ""
 		}
-		checks := s.checks.asked
-		c.calling, c.callChecks = true, checks
+		call, checks := c.calls+1, s.checks.asked
+		c.calling, c.calls, c.callChecks = true, call, checks
 		h.env.note(c.address, request, func(reply *wire.NoteReply, err error) {
 			if h.HearOfRun(reply.GetSupersededBy()) {
 				err = ErrSuperseded
 			}
 			s.update(func() {
-				if c.callChecks != checks {
-					return // callUnsure has given this call up
+				if c.calls != call {
+					return // it has been given up
 				}
 				if s.endCallLocked(c, request, reply, err); err == nil {
 					c.checked = checks

@@ -64,7 +64,11 @@ func (s *system) note(address string, request *wire.NoteRequest, done func(*wire
 		defer h.running.Done()
 		ctx, cancel := context.WithTimeout(h.ctx, h.span(callBeats))
 		defer cancel()
-		done(wire.NewRaftClient(h.config.Pool.Conn(address)).Note(ctx, request))
+		reply, err := wire.NewRaftClient(h.config.Pool.Conn(address)).Note(ctx, request)
+		if err != nil {
+			h.config.Pool.DialOnce(address) // for the next call, a beat from now
+		}
+		done(reply, err)
 	}()
 }
 

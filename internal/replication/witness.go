@@ -24,6 +24,7 @@ type witnessedDisk struct {
 	mu     sync.Mutex          // held across the write
 	record *wire.WitnessRecord // as stored; nil until it has been read
 	sure   bool
+	run    uint64 // the last that has sent a stamp
 	// firmAt is this host's own stamp that follows its meeting with the run whose epoch is firmFor.
 	firmFor, firmAt uint64
 }
@@ -76,6 +77,10 @@ func (h *Host) note(request *wire.NoteRequest) (reply *wire.NoteReply, err error
 			d.record = next
 		}
 		d.sure = d.sure || proven
+		if d.run != request.Stamp.Run {
+			d.run = request.Stamp.Run
+			h.stamps.callNewRun(request.Disk, d.run)
+		}
 		if epoch := request.Lineage.GetEpoch(); request.WantsFirm && d.firmFor != epoch {
 			d.firmFor, d.firmAt = epoch, h.stamps.request()
 		}

@@ -51,8 +51,18 @@ func (r *redial) try(ctx context.Context, dial func()) {
 func (p *Pool) Reconnect(addr string) {
 	r := &p.link(addr).redial
 	r.mu.Lock()
+	r.tries = 0
+	r.mu.Unlock()
+	p.DialOnce(addr)
+}
+
+// DialOnce ends the present pause before a try to connect to addr, and leaves the later ones as long as they were.
+// It is for a caller that polls a process, and must find it soon after it is back.
+func (p *Pool) DialOnce(addr string) {
+	r := &p.link(addr).redial
+	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.tries = 0; r.cancel != nil {
+	if r.cancel != nil {
 		r.cancel()
 	}
 }
