@@ -48,6 +48,7 @@ func (n *node) endFreeze(r *replica, record *pb.Shard) (retry time.Duration) {
 }
 
 // refusedHere reports whether this node's replica of the left shard has refused a frozen one, and not absorbed it before.
+// Beside the frozen replica the span shows that, even where RefusedInTime cannot tell.
 func (n *node) refusedHere(frozen *shard.State) bool {
 	left := n.holderOf(frozen.FrozenFor)
 	if left == nil {
@@ -95,10 +96,7 @@ func (m *merges) Refuse(_ context.Context, request *pb.RefuseRequest) (*pb.Refus
 		n.log.Warn("calling off a merge that the catalog has not finished", "shard", request.Right, "left", left.shard)
 		n.commitCommand(left, &pb.ShardCommand{Command: &pb.ShardCommand_RefuseMerge{RefuseMerge: gen}})
 	}
-	// An order to absorb has a later gen than its freeze. After one, a refusal may have come too late, and
-	// a split may have hidden that. Only a node that still has the frozen replica can tell: see refusedHere.
-	state := left.state.Load()
-	return &pb.RefuseResponse{Refused: state.Refuses(gen) && state.Gen <= gen}, nil
+	return &pb.RefuseResponse{Refused: left.state.Load().RefusedInTime(gen)}, nil
 }
 
 // refused reports whether a shard with the given state will never carry out its record's order to absorb, if any.

@@ -31,7 +31,10 @@ func TestAFrozenShardServesAgainWhileTheCatalogIsDown(t *testing.T) {
 
 // Node a leads both shards, and then loses its replica of one. So it knows nothing of that shard's part in the merge.
 func TestAFrozenShardServesAgainThoughALeaderLacksTheOtherShard(t *testing.T) {
-	for name, lost := range map[string]uint64{"left": 1, "right": 2} {
+	for name, test := range map[string]struct {
+		lost       uint64
+		laterOrder bool // the left shard has had one since the freeze, as from a catalog that came back for a moment
+	}{"left": {1, false}, "right": {2, false}, "left, after another order": {1, true}} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, "a", "b", "c")
 			c.serve(1, 1, 1)
@@ -39,12 +42,16 @@ func TestAFrozenShardServesAgainThoughALeaderLacksTheOtherShard(t *testing.T) {
 			c.put("t2", "k", "v")
 			c.await("a leads both", func() bool { return c.reports["a"][1].GetLeading() && c.reports["a"][2].GetLeading() })
 			c.freeze(1, 2)
+			if test.laterOrder {
+				c.order(1, func(*pb.Shard) {})
+				c.settle(1)
+			}
 			c.change(func() {
 				missing := c.newReplica("a")
 				missing.Joiner, missing.Incarnation = true, missing.Incarnation+1
-				c.shards[lost].Replicas[0] = missing
+				c.shards[test.lost].Replicas[0] = missing
 			})
-			c.awaitState(lost, pb.ReplicaReport_BROKEN, "a")
+			c.awaitState(test.lost, pb.ReplicaReport_BROKEN, "a")
 			c.change(func() { c.down = true })
 			c.put("t2", "k", "after the thaw")
 		})

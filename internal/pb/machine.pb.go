@@ -550,7 +550,9 @@ type ShardState struct {
 	// The highest gen in any refuse_merge.
 	RefusedGen uint64 `protobuf:"varint,6,opt,name=refused_gen,json=refusedGen,proto3" json:"refused_gen,omitempty"`
 	// The keys whose tombstones are no drops: a rebuilt catalog has merged across them without knowing their tables.
-	Unknown       []*KeySpan `protobuf:"bytes,7,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown []*KeySpan `protobuf:"bytes,7,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// The shard has absorbed none at the last so many gens, up to gen.
+	UnmergedGens  uint64 `protobuf:"varint,8,opt,name=unmerged_gens,json=unmergedGens,proto3" json:"unmerged_gens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *ShardState) GetUnknown() []*KeySpan {
 	return nil
 }
 
+func (x *ShardState) GetUnmergedGens() uint64 {
+	if x != nil {
+		return x.UnmergedGens
+	}
+	return 0
+}
+
 var File_internal_pb_machine_proto protoreflect.FileDescriptor
 
 const file_internal_pb_machine_proto_rawDesc = "" +
@@ -678,7 +687,7 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\x05split\x18\x03 \x01(\v2\x19.longshore.internal.SplitR\x05split\x122\n" +
 	"\x06freeze\x18\x04 \x01(\v2\x1a.longshore.internal.FreezeR\x06freeze\x122\n" +
 	"\x06absorb\x18\x05 \x01(\v2\x1a.longshore.internal.AbsorbR\x06absorb\x125\n" +
-	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xd5\x01\n" +
+	"\aunknown\x18\x06 \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"\xfa\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -689,7 +698,8 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"frozen_for\x18\x05 \x01(\x04R\tfrozenFor\x12\x1f\n" +
 	"\vrefused_gen\x18\x06 \x01(\x04R\n" +
 	"refusedGen\x125\n" +
-	"\aunknown\x18\a \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown2Q\n" +
+	"\aunknown\x18\a \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12#\n" +
+	"\runmerged_gens\x18\b \x01(\x04R\funmergedGens2Q\n" +
 	"\x05Marks\x12H\n" +
 	"\x03Sum\x12\x1e.longshore.internal.SumRequest\x1a\x1f.longshore.internal.SumResponse0\x012Y\n" +
 	"\x06Merges\x12O\n" +

@@ -45,6 +45,12 @@ func (s *State) Lacks(absorb *pb.Absorb) bool { return bytes.Compare(absorb.GetE
 // Refuses reports whether the shard will never absorb a neighbour that is frozen at the given gen.
 func (s *State) Refuses(frozenGen uint64) bool { return s.RefusedGen > 0 && frozenGen <= s.RefusedGen }
 
+// RefusedInTime reports whether the shard Refuses frozenGen, and is known not to have absorbed that neighbour first.
+// An order to absorb has a later gen than its freeze. The span cannot tell, since a split may have followed.
+func (s *State) RefusedInTime(frozenGen uint64) bool {
+	return s.Refuses(frozenGen) && s.Gen-s.UnmergedGens <= frozenGen
+}
+
 // Refusing returns the state of a shard that Refuses frozenGen.
 func (s *State) Refusing(frozenGen uint64) *State {
 	next := *s
@@ -71,6 +77,7 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 	}
 	next := *s
 	next.Gen, next.FrozenFor = order.Gen, order.Freeze.GetLeft()
+	next.UnmergedGens += order.Gen - s.Gen
 	change := &Change{State: &next, Absorbed: s.Absorbs(order)}
 
 	var raised []run
@@ -79,7 +86,7 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 		if !s.canAbsorb(id, order.Absorb, right) {
 			return nil, fmt.Errorf("shard %d is to be absorbed, but this node has no replica of it frozen at gen %d", order.Absorb.Right, order.Absorb.FrozenGen)
 		}
-		next.Span.End = right.Span.End
+		next.Span.End, next.UnmergedGens = right.Span.End, 0
 		raised = slices.Clone(right.fences)
 		// The tables in a gap are gone, and a node with a stale name must not find them empty.
 		_, last := s.Span.Tables()

@@ -21,3 +21,39 @@ func TestARefusalAndItsThawBearOnlyOnTheirOwnFreeze(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalIsInTimeUnlessAMergeCameFirst(t *testing.T) {
+	const frozenGen = 5
+	right := &State{Span: keys.TableSpan(2), Gen: frozenGen, FrozenFor: 1}
+	absorb := &pb.ShardOrder{Gen: 6, Absorb: &pb.Absorb{Right: 2, FrozenGen: frozenGen, End: right.Span.End}}
+	split, idle := &pb.ShardOrder{Gen: 7, Split: &pb.Split{Key: right.Span.Start, Right: 3}}, &pb.ShardOrder{Gen: 8}
+	var refusal *pb.ShardOrder
+	for name, c := range map[string]struct {
+		log    []*pb.ShardOrder
+		inTime bool
+	}{
+		"no refusal":                {[]*pb.ShardOrder{idle}, false},
+		"before another order":      {[]*pb.ShardOrder{refusal, idle}, true},
+		"after another order":       {[]*pb.ShardOrder{idle, refusal}, true},
+		"before the merge":          {[]*pb.ShardOrder{refusal, absorb, idle}, true},
+		"after the merge":           {[]*pb.ShardOrder{absorb, refusal}, false},
+		"after a merge and a split": {[]*pb.ShardOrder{absorb, split, idle, refusal}, false},
+	} {
+		left := &State{Span: keys.TableSpan(1), Gen: 2}
+		for _, order := range c.log {
+			if order == refusal {
+				left = left.Refusing(frozenGen)
+			} else if change, err := left.Apply(1, order, right); err != nil {
+				t.Fatal(err)
+			} else if left, err = Unmarshal(change.State.Marshal()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if left.RefusedInTime(frozenGen) != c.inTime {
+			t.Errorf("%s: %+v, want in time: %t", name, left, c.inTime)
+		}
+	}
+	if old := (&State{Span: keys.TableSpan(1), Gen: 7}).Refusing(frozenGen); old.RefusedInTime(frozenGen) {
+		t.Error("a state that an earlier release stored may hide a merge")
+	}
+}

@@ -34,6 +34,8 @@ type State struct {
 	FrozenFor uint64
 	// RefusedGen rules out absorbing a neighbour that was frozen at that gen or before.
 	RefusedGen uint64
+	// UnmergedGens says that the shard has absorbed none at the last so many gens, up to Gen. So 0 claims nothing.
+	UnmergedGens uint64
 	// Unknown has the keys whose tombstones are no drops: a rebuilt catalog has merged across them without
 	// knowing their tables. It may reach past Span.
 	Unknown []*pb.KeySpan
@@ -133,7 +135,8 @@ func (s *State) Joined(right *State) *State {
 // Marshal returns the stored form of s.
 func (s *State) Marshal() []byte {
 	data, err := proto.Marshal(&pb.ShardState{
-		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, RefusedGen: s.RefusedGen, Fences: s.fences.pack(), Unknown: s.Unknown,
+		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, RefusedGen: s.RefusedGen,
+		UnmergedGens: s.UnmergedGens, Fences: s.fences.pack(), Unknown: s.Unknown,
 	})
 	if err != nil {
 		panic(err) // the message has no field that can fail
@@ -152,6 +155,6 @@ func Unmarshal(data []byte) (*State, error) {
 	}
 	return &State{
 		Span: keys.Span{Start: m.Start, End: m.End}, Gen: m.Gen, FrozenFor: m.FrozenFor, RefusedGen: m.RefusedGen,
-		Unknown: m.Unknown, fences: unpack(m.Fences),
+		UnmergedGens: m.UnmergedGens, Unknown: m.Unknown, fences: unpack(m.Fences),
 	}, nil
 }
