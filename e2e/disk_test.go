@@ -174,24 +174,19 @@ func TestDisksThatAreTooSmallOrFillUp(t *testing.T) {
 
 // Six of seven nodes can hold and lead this backup's 28 shards within 1.25 times the mean. Not every count of shards allows that.
 func TestOneFullDiskDoesNotHoldUpAJob(t *testing.T) {
-	o := newOperator(t)
 	larger := medium
 	larger.Bytes = 36 * mib
-	s := o.generate("b", larger)
-	setRoom := o.upCramped(7, 1<<30, "node-1")
-	restore := o.startHeld(s)
-	setRoom(mib)
-	o.finishHeld()
-	o.succeeds(restore)
-	o.must(o.inShape(o.exempt...))
-	o.checkData(s.contents)
+	newOperator(t).restoreAsOneDiskFills(7, larger)
 }
 
 // Four of five cannot with this backup's 19 shards, which are too small to split, so a few are merged.
 func TestOneFullDiskOfFiveDoesNotHoldUpAJob(t *testing.T) {
-	o := newOperator(t)
-	s := o.generate("b", medium)
-	setRoom := o.upCramped(5, 1<<30, "node-1")
+	newOperator(t).restoreAsOneDiskFills(5, medium)
+}
+
+func (o *operator) restoreAsOneDiskFills(nodes int, c gen.Config) {
+	s := o.generate("b", c)
+	setRoom := o.upCramped(nodes, 1<<30, "node-1")
 	restore := o.startHeld(s)
 	setRoom(mib)
 	o.finishHeld()
