@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -108,7 +109,9 @@ func (n *node) takeInventory() *pb.Inventory {
 		status := r.status()
 		state := r.state.Load() // after the status, so that a leader's has all that its log holds
 		if status.Phase == replication.Broken {
-			r.fail(status.Err)
+			if !errors.Is(status.Err, errInstallRefused) {
+				r.fail(status.Err)
+			}
 			continue
 		}
 		found := &pb.Copy{

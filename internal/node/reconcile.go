@@ -147,6 +147,10 @@ func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
 		n.order(r, g, record)
 	}
 	status := r.status()
+	if errors.Is(status.Err, errInstallRefused) {
+		n.startOver(r)
+		return recheck
+	}
 	if status.Phase == replication.Broken {
 		r.fail(status.Err)
 	}

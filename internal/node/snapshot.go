@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/space"
 )
+
+var errInstallRefused = errors.New("the disk keeps failing")
 
 // Capture implements replication.Machine.
 func (r *replica) Capture() (replication.Image, error) {
@@ -150,7 +153,7 @@ func (s *staged) Install(uint64) error {
 		}
 	}
 	if err := s.installIn(lease); err != nil {
-		return fmt.Errorf("install a snapshot: %w", err)
+		return err
 	}
 	r.sizes.refill()
 	r.assume(s.state) // a crash before it is stored breaks the replica
@@ -166,14 +169,39 @@ func (s *staged) Install(uint64) error {
 	return nil
 }
 
-// installIn outlasts a passing failure of the disk. The replica's log has gone by now, so an error breaks it.
+// installIn outlasts a brief failure of the disk, during which the replica answers nothing. Its log has gone by now,
+// so after a longer one it must start over.
 func (s *staged) installIn(lease *engine.Lease) error {
-	const tries, pause = 240, 250 * time.Millisecond
+	const tries, pause = 20, 250 * time.Millisecond
 	for try := 1; ; try++ {
 		err := lease.Install(s.data)
-		if _, refused := errors.AsType[syscall.Errno](err); !refused || try == tries || !parallel.Sleep(s.r.n.ctx, pause) {
+		if _, refused := errors.AsType[syscall.Errno](err); !refused {
 			return err
 		}
+		if try == tries || !parallel.Sleep(s.r.n.ctx, pause) {
+			return fmt.Errorf("%w: %w", errInstallRefused, err)
+		}
+	}
+}
+
+// startOver puts an empty replica with the same id in the place of one that has stopped with errInstallRefused, as a restart
+// would. It votes, and takes another snapshot. Broken, it would count as a lost disk, and an outage may strike several.
+func (n *node) startOver(r *replica) {
+	r.ending.Lock()
+	defer r.ending.Unlock()
+	r.erase()
+	empty := n.newReplica(r.shard, r.id)
+	g, err := r.group.Load().Reload(empty)
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	n.log.Warn("the replica starts over, and waits for another snapshot", "shard", r.shard, "replica", r.id)
+	empty.start(g)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if i := slices.Index(n.replicas[r.shard], r); i >= 0 {
+		n.replicas[r.shard][i] = empty
 	}
 }
 

@@ -88,3 +88,40 @@ func TestFailedReadsInAnInstallDoNotBreakTheReplica(t *testing.T) {
 		t.Errorf("the snapshot's table was read only %d times", failures.Load())
 	}
 }
+
+// The replica keeps its id, so its vote is never missed.
+func TestAReplicaOutlastsALongOutageOfReadsInAnInstall(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d", "e")
+	var failing atomic.Bool
+	var failedFiles sync.Map
+	c.cut("c")
+	c.machines["c"].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/staging/") {
+			failedFiles.Store(op.Path, true)
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.start("c")
+	c.serve(1, 1, 1)
+	c.fill("t1", 10, "old")
+	c.agree(1, 10)
+	c.cut("c")
+	c.fill("t1", 10, "missed")
+	c.move(1, "a", "d") // the newcomers' logs begin too late for c
+	c.move(1, "b", "e")
+	failing.Store(true)
+	c.start("c")
+	c.await("c has given one snapshot up, and tries another", func() bool {
+		count := 0
+		for range failedFiles.Range {
+			count++
+		}
+		return count > 1
+	})
+	failing.Store(false)
+	want := c.fill("t1", 10, "new")
+	c.agree(1, 10)
+	c.cut("e")
+	c.expect("t1", want)
+}

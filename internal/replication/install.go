@@ -66,6 +66,7 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 
 	r.arrived.staged = nil
 	if err := staged.Install(snapshot.GetIndex()); err != nil {
+		r.arrived.failure = err
 		must(fmt.Errorf("install a snapshot: %w", err))
 	}
 	r.syncData()
@@ -80,4 +81,30 @@ func (r *replica) install(snapshot *raftpb.SnapshotMetadata, hard hardState) {
 	})
 	r.abandonProposals(errors.New("a snapshot replaced the log"))
 	r.rosterChanged()
+}
+
+// Reload stops a replica whose Staged.Install has failed, and reopens it from the disk with an empty machine, as after a crash
+// there. It returns the Group that takes g's place, which needs its Want again. It fails with ErrAbsorbed if g is gone.
+func (g *Group) Reload(m Machine) (*Group, error) {
+	h := g.host
+	if !h.enter() {
+		return nil, ErrClosed
+	}
+	defer h.running.Done()
+	if !g.claim() {
+		return nil, ErrAbsorbed
+	}
+	var next *Group
+	logs, err := readLogsIn(h.disk, &h.cache, g.key(0), g.key(0xff))
+	if err == nil && (len(logs) == 0 || logs[0].record.Installing == nil) {
+		err = errors.New("it has no unfinished install")
+	} else if err == nil {
+		next = newGroup(h, logs[0])
+		_, err = h.register(next, g)
+	}
+	if g.release(err == nil); err != nil {
+		return nil, fmt.Errorf("reload replica %d of group %d: %w", g.Replica(), g.group, err)
+	}
+	next.start(launch{machine: m, stored: true})
+	return next, nil
 }

@@ -64,8 +64,8 @@ type TrackedImage interface {
 type Staged interface {
 	// Install replaces the machine's data and State with the snapshot's, which is
 	// at the given index. Config.SyncData follows; a Checkpointer must be durable
-	// on return. An error breaks the replica until it is reopened. After that, or a
-	// crash here, it is Empty.
+	// on return. An error breaks the replica until Group.Reload or Host.Reopen. After
+	// that, or a crash here, it is Empty.
 	Install(index uint64) error
 	// Discard drops the snapshot.
 	Discard()

@@ -174,11 +174,15 @@ func (m *simMachine) StageOffer(ctx context.Context, state []byte, body io.Reade
 
 func (*simMachine) TakeRoom(int64) bool { return true }
 
+var errInstallFailed = errors.New("the disk has failed an install")
+
 func (s *simStaged) Install(index uint64) error {
 	m, p := s.m, s.m.p
 	p.w.counts.snapshots++
 	p.w.logf("%s installs %v at %d", p.name, m.name, index)
-	if p.crashInInstall {
+	if p.crashInInstall && p.w.chance(0.3) {
+		return errInstallFailed
+	} else if p.crashInInstall {
 		p.writesLeft = 1 + p.w.random.IntN(4)
 	}
 	m.values, m.index = s.values, index

@@ -134,6 +134,14 @@ func (p *simProcess) join(n name, r *simRecord) {
 
 func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 	w := p.w
+	if errors.Is(status.Err, errInstallFailed) {
+		w.logf("%s reloads %v", p.name, m.name)
+		empty := p.newMachine(m.name, nil)
+		g, err := m.handle.Reload(empty.machine())
+		must(err)
+		p.adopt(empty, g)
+		return
+	}
 	if m.given != r.want || m.damaged != p.damaged {
 		want := *r.want
 		m.given, m.damaged, want.Damaged = r.want, p.damaged, p.damaged

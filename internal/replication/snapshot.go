@@ -152,6 +152,7 @@ type arrival struct {
 	header  *wire.SnapshotHeader
 	message *raftpb.Message
 	staged  Staged // nil once its Install has been called
+	failure error  // of that call
 	abandon func() // makes the receiving fail
 }
 
@@ -245,7 +246,7 @@ func (g *Group) stageAndInstall(ctx context.Context, a *arrival, body io.Reader)
 		a.staged.Discard()
 		return errors.Join(errors.New("its replica did not need the snapshot, or did not get all of it"), err)
 	}
-	return nil
+	return a.failure
 }
 
 // impatientReader fails when a body pauses too long or ctx ends.

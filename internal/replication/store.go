@@ -68,9 +68,13 @@ func encode(m proto.Message) []byte {
 
 // readLogs reads every stored replica. Damage breaks only the replica that has it.
 func readLogs(d disk, cache *budget) ([]*raftLog, error) {
+	return readLogsIn(d, cache, []byte{keyPrefix}, []byte{keyPrefix + 1})
+}
+
+func readLogsIn(d disk, cache *budget, lower, upper []byte) ([]*raftLog, error) {
 	var logs []*raftLog
 	var l *raftLog
-	err := d.scan([]byte{keyPrefix}, []byte{keyPrefix + 1}, func(key, value []byte) error {
+	err := d.scan(lower, upper, func(key, value []byte) error {
 		if len(key) <= kindAt {
 			return fmt.Errorf("key %q is not one of replication's", key)
 		}
