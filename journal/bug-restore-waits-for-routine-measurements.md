@@ -24,4 +24,4 @@ neither had seen. The reported size then stayed wrong until the next write. Now 
 
 **Left.** With the race detector a trial's cluster and clients fill four cores, and `frozen disk` then has little time to spare: its last restore took 34 to 53 s of its 60.
 About 25 s pass before the disk counts as frozen. Most of the rest goes to merges of earlier jobs' shards, which the clients' writes and the compactions after them have made small, and which P4 makes the job wait for.
-On four cores it failed both runs before this fix. Afterwards one of five failed, on a write that took over 15 s while reads took 1 to 2 s. On under three cores it fails every time.
+On four cores it failed all three runs before this fix. Afterwards one of seven failed, on a write that took over 15 s while reads took 1 to 2 s. On under three cores it fails every time.
