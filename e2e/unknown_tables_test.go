@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -34,9 +33,7 @@ func mergeAcrossLateNodes(o *operator, rebuildAgain bool) {
 	rollBack()
 	rebuild := func() {
 		o.rebuildFrom("coordinator-3")
-		for _, name := range append(nodeNames(3), "coordinator-1", "coordinator-2", "coordinator-3") {
-			o.must(o.processes().Start(name))
-		}
+		o.startOnly(append(nodeNames(3), "coordinator-1", "coordinator-2", "coordinator-3")...)
 	}
 	rebuild()
 	o.eventually(func() error { return unless(o.start("table", "create", "new").status() == 0, "no table can be made") })
@@ -158,46 +155,4 @@ func TestTheLastCopyOfAnUnknownTableIsRecoveredUnlessItSeemsDropped(t *testing.T
 			}
 		})
 	}
-}
-
-// The other two coordinators were only thought lost. They return while the rebuilt one is down, and their witnesses prove their disks.
-func TestTheCatalogFromBeforeARebuildGivesNoOrders(t *testing.T) {
-	t.Run("never rebuilt", func(t *testing.T) { startOldCatalog(newOperator(t), false) })
-	t.Run("rebuilt once", func(t *testing.T) { startOldCatalog(newOperator(t), true) })
-}
-
-func startOldCatalog(o *operator, rebuiltBefore bool) {
-	want := contents{"t": {"k": "v"}}
-	s := o.importData("b", want)
-	o.up(6)
-	if rebuiltBefore {
-		o.rebuildFrom(o.leadingCoordinator())
-		o.up(6)
-		o.awaitWhole()
-	}
-	for _, p := range o.processes().Processes() {
-		o.eventually(func() error { return o.witnessed(o.processes(), p) })
-	}
-	o.run("table", "create", "known") // a commit, which the witnesses vouch for
-	want["known"] = map[string]string{}
-	o.run("down", "--dir", o.dir)
-	o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, "coordinator-1"))
-	start := func(coordinators ...string) {
-		for _, name := range append(coordinators, nodeNames(6)...) {
-			o.must(o.processes().Start(name))
-		}
-	}
-	start("coordinator-1")
-	o.run("nodes", "--wait", "6")
-	o.restore(s.url)
-	o.must(o.write(o.client(), want["t"], "t", "later", "after the rebuild"))
-	o.kill()
-	start("coordinator-2", "coordinator-3")
-	o.eventually(func() error {
-		listing := o.start("tables", "--timeout", "1s")
-		return unless(listing.status() != 0 && strings.Contains(listing.stderr.String(), "from before"), "the old catalog says %q", listing.stderr.String())
-	})
-	o.up(6)
-	o.awaitWhole()
-	o.checkData(want)
 }

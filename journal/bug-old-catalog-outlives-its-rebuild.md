@@ -12,6 +12,6 @@ since it would deny tables that exist. One that was rebuilt earlier was at first
 
 **Cost.** One synced write on each node for each rebuild, and two optional numbers in a record of the log database.
 
-**Still so.** The old catalog answers until the first such node reaches it, and what it accepts in that time is undone.
+The old catalog still answered until the first such node reached it: see bug-old-catalog-answers-without-nodes.md.
 
 **Tests.** `TestANodeFollowsNoCatalogFromBeforeARebuild`, and `TestTheCatalogFromBeforeARebuildGivesNoOrders` on real processes.

@@ -16,6 +16,6 @@ It refuses a catalog whose last rebuild is among those, and that catalog then an
 
 **Cost.** Eight bytes for each rebuild in the catalog, in each batch of orders and on each node.
 
-**Still so.** As before, the old catalog answers until a node that knows better reaches it. A node that joined a catalog which had itself missed the old one's rebuild does not know better.
+**Still so.** A node that joined a catalog which had itself missed the old one's rebuild does not know that the old one was replaced.
 
 **Tests.** `TestARebuiltCatalogTellsItsSuccessorFromARebuildThatItMissed`, `TestANodeRemembersWhichRebuildsWereFollowedByAnother`, and `TestTheCatalogFromBeforeARebuildGivesNoOrders` on real processes.

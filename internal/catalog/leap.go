@@ -40,6 +40,9 @@ func (c *Catalog) Rebuilds() []uint64 {
 // Leap returns a number above every id and gen from before the last rebuild, and below every later one.
 func (c *Catalog) Leap() uint64 { return c.header.Leap }
 
+// LeapTime returns the time, in Unix milliseconds, of a rebuild that would leap as far as the last one has.
+func (c *Catalog) LeapTime() uint64 { return leapEpochMs + c.header.Leap/idsPerMs }
+
 // LastRebuild identifies the rebuild that the catalog last leapt for.
 func (c *Catalog) LastRebuild() uint64 { return c.header.LastRebuild }
 

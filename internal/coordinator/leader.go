@@ -24,6 +24,7 @@ type leader struct {
 	*coordinator
 	ctx    context.Context
 	resign context.CancelFunc
+	began  time.Time
 	tasks  sync.WaitGroup
 	wake   parallel.Signal // of the loop
 
@@ -38,6 +39,8 @@ type leader struct {
 
 	// replaced says that a node has followed a rebuild which this catalog has missed.
 	replaced atomic.Bool
+	// followed says that most nodes follow this leader: see authoritative.
+	followed atomic.Bool
 
 	traces chan traceRequest
 
@@ -97,6 +100,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	}
 	l.startBackups()
 	c.mu.Unlock()
+	l.began = time.Now()
 	c.leader.Store(l)
 	c.Log.Info("leading the cluster")
 

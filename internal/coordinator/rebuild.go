@@ -19,15 +19,25 @@ var errReplaced = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: these 
 
 // surveyIfRebuilt finishes a rebuild, before any node is given orders. Whoever leads first does
 // it, which need not be the survivor, and the catalog ignores repeats.
+//
+// Nodes follow ever higher leaps, whatever the clocks say. The coordinators are made to rank rebuilds in the same order.
 func (l *leader) surveyIfRebuilt() error {
 	rebuild := l.quorum.LastRebuild()
 	unlock := l.rlock()
 	leapt := l.catalog.LastRebuild()
 	unlock()
-	if rebuild == 0 || rebuild == leapt {
+	if rebuild == 0 {
 		return nil
 	}
-	return l.propose(&pb.Command{Kind: &pb.Command_BeginSurvey{BeginSurvey: &pb.BeginSurvey{Rebuild: rebuild}}})
+	if rebuild != leapt {
+		if err := l.propose(&pb.Command{Kind: &pb.Command_BeginSurvey{BeginSurvey: &pb.BeginSurvey{Rebuild: rebuild}}}); err != nil {
+			return err
+		}
+	}
+	unlock = l.rlock()
+	rank := l.catalog.LeapTime()
+	unlock()
+	return l.quorum.Outrank(l.ctx, rank)
 }
 
 // leapPastNode fails if a node has followed another rebuild that leapt further than this one, and so

@@ -172,6 +172,7 @@ func (l *leader) disconnect(s *session) {
 	}
 	delete(l.sessions, s.node)
 	l.view.Disconnect(s.node)
+	l.countFollowers()
 	l.wake.Send()
 	if l.ctx.Err() == nil {
 		l.Log.Info("lost touch with a node", "node", s.node)
@@ -199,6 +200,9 @@ func (l *leader) take(s *session, report *pb.Report) {
 		return
 	}
 	l.view.Take(s.node, report)
+	if !l.followed.Load() {
+		l.countFollowers()
+	}
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity
 	}

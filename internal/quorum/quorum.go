@@ -18,6 +18,11 @@
 // everyone on the newest roster known has been greeted or declared gone, or the nodes that witness
 // the disk have proven it. Package replication's old-disk rule takes over from there.
 //
+// # Rebuilds
+//
+// A rebuild makes one coordinator a group of its own, and the others give way when they meet its roster: see rebuild.go.
+// Until then both groups can have a leader, so the owner must not rely on one alone unless it is Unanimous.
+//
 // # Twins
 //
 // A run takes no part while the others see another at work under its name: see twins.go.
@@ -100,7 +105,11 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	q.close = sync.OnceValue(q.shutDown)
 	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone, Disk: disk.DiskID()}
 	if err := q.start(cfg, server); err != nil {
-		return nil, errors.Join(fmt.Errorf("start the coordinator in %s: %w", cfg.Data, err), q.Close())
+		err = errors.Join(fmt.Errorf("start the coordinator in %s: %w", cfg.Data, err), q.Close())
+		if errors.Is(err, errRebuildVoid) {
+			err = errors.Join(err, engine.GiveUp(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log}))
+		}
+		return nil, err
 	}
 	quorumpb.RegisterQuorumServer(server, service{q: q})
 	q.workers.Go(q.greetForever)
@@ -114,6 +123,9 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 
 func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 	if q.store, err = openStore(q.disk.LogDB(), cfg.FS, cfg.Data, q.changes.raise); err != nil {
+		return err
+	}
+	if err := q.confirmRebuild(); err != nil {
 		return err
 	}
 	q.host, err = replication.Open(replication.Config{

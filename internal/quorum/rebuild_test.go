@@ -1,9 +1,14 @@
 package quorum
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/rpc"
 )
 
 func TestALaterRebuildWinsOverOneThatWasRepeated(t *testing.T) {
@@ -13,7 +18,7 @@ func TestALaterRebuildWinsOverOneThatWasRepeated(t *testing.T) {
 	c.crash(c.all...)
 	earlier, later := c.all[0], c.all[2]
 	for _, co := range []*coordinator{earlier, earlier, later} {
-		check(t, Rebuild(co.disk, dataDir, slog.New(slog.DiscardHandler)))
+		check(t, Rebuild(co.disk, dataDir, quiet))
 		time.Sleep(2 * time.Millisecond) // rebuilds are ordered by the millisecond
 	}
 	c.start(c.all[1:]...)
@@ -24,5 +29,92 @@ func TestALaterRebuildWinsOverOneThatWasRepeated(t *testing.T) {
 	if got := later.LastRebuild(); got != want {
 		t.Fatalf("the rebuild of %d gave way to that of %d", want, got)
 	}
+	c.settle()
+}
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// stoppedCluster has three members with the same commands, none of which runs.
+func stoppedCluster(t *testing.T) *cluster {
+	c := startedCluster(t)
+	c.crash(c.all...)
+	return c
+}
+
+func TestARebuildThatOutranksAnotherWinsWhateverTheirClocksSaid(t *testing.T) {
+	c := stoppedCluster(t)
+	earlier, later, ahead := c.all[0], c.all[2], time.Now().Add(time.Hour)
+	check(t, rebuildAt(ahead, earlier.disk, dataDir, quiet))
+	check(t, Rebuild(later.disk, dataDir, quiet))
+	c.start(later)
+	c.write(1, 10)
+	c.eventually("it outranks the other", func() bool { return later.Outrank(t.Context(), uint64(ahead.UnixMilli())+1) == nil })
+	c.start(earlier, c.all[1])
+	c.settle() // which fails if the last command is lost
+}
+
+func TestTwoRebuildsOfARosterThatIsAheadOfTheClockEndAsOneGroup(t *testing.T) {
+	c := stoppedCluster(t)
+	now := time.Now()
+	check(t, rebuildAt(now.Add(time.Hour), c.all[0].disk, dataDir, quiet))
+	c.start(c.all...)
+	c.settle()
+	c.crash(c.all...)
+	for i, co := range c.all {
+		check(t, rebuildAt(now.Add(time.Duration(i)*time.Second), co.disk, dataDir, quiet))
+	}
+	c.start(c.all...)
+	c.settle()
+}
+
+// The others go on without the survivor, as they do if they are started first and their disks are proven.
+func TestARebuildGivesWayToAGroupThatIsAtWork(t *testing.T) {
+	c := startedCluster(t)
+	survivor := c.all[0]
+	c.crash(survivor)
+	for range 2 {
+		check(t, Rebuild(survivor.disk, dataDir, quiet))
+	}
+	c.write(1, 10)
+	pool := rpc.NewPool(c.folder, c.dial)
+	defer pool.Close()
+	config := process.Config{Name: survivor.name, Data: dataDir, Advertise: survivor.address, Folder: c.folder, FS: survivor.disk, Log: quiet}
+	if q, err := Open(config, rpc.NewServer(c.folder, quiet), pool, &history{}); !errors.Is(err, process.ErrDismissed) {
+		t.Fatalf("it starts with %v", errors.Join(err, q.Close()))
+	}
+	c.start(survivor)
+	c.settle()
+	if rebuild := survivor.LastRebuild(); rebuild != 0 {
+		t.Errorf("the group has been rebuilt, as %d", rebuild)
+	}
+}
+
+func TestOnlyAWholeGroupIsUnanimous(t *testing.T) {
+	c := startedCluster(t)
+	stays := c.all[0]
+	c.eventually("all three agree", stays.Unanimous)
+	c.crash(c.all[2])
+	c.eventually("one is missed", func() bool { return !stays.Unanimous() })
+	c.crash(c.running()...)
+	check(t, Rebuild(stays.disk, dataDir, quiet))
+	c.start(stays, c.all[1])
+	if c.settle(); stays.Unanimous() {
+		t.Error("a rebuilt group is unanimous without a coordinator that it has given up")
+	}
+	c.start(c.all[2])
+	c.eventually("all three agree again", stays.Unanimous)
+}
+
+// The others go on without the survivor, and have stopped again when it first starts.
+func TestARebuildUndoesNothingThatWasAcceptedAfterIt(t *testing.T) {
+	knownbug.Open(t, "Coordinators that `recover --catalog` gave up can accept changes before the rebuilt one first starts, and those can be undone")
+	c := startedCluster(t)
+	survivor := c.all[0]
+	c.crash(survivor)
+	check(t, Rebuild(survivor.disk, dataDir, quiet))
+	c.write(1, 10)
+	c.crash(c.running()...)
+	c.start(survivor)
+	c.start(c.all[1:]...)
 	c.settle()
 }

@@ -19,6 +19,7 @@ import (
 const (
 	knowledgeKey  = "q/knowledge" // a Greeting with only the roster and the gone replicas
 	checkpointKey = "q/checkpoint"
+	displacedKey  = "q/displaced" // the Roster from before a rebuild, until the coordinator has started
 )
 
 // store is what a coordinator keeps besides its Raft log. Nothing is visible before it is durable.
@@ -77,6 +78,17 @@ func (s *store) changeGroup(roster *quorumpb.Roster) error {
 	defer s.mu.Unlock()
 	return s.setKnown(&quorumpb.Greeting{Roster: roster})
 }
+
+// displaced returns the roster from before a rebuild of which no other process has heard yet, or nil.
+func (s *store) displaced() (*quorumpb.Roster, error) {
+	roster := &quorumpb.Roster{}
+	if err := s.get(displacedKey, roster); err != nil || roster.Gen == 0 {
+		return nil, err
+	}
+	return roster, nil
+}
+
+func (s *store) forgetDisplaced() error { return s.db.Delete([]byte(displacedKey), pebble.Sync) }
 
 // setKnown needs mu.
 func (s *store) setKnown(known *quorumpb.Greeting) error {

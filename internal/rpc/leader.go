@@ -96,8 +96,8 @@ func (a *attempt) settle(err error) (again bool, _ error) {
 
 // search runs try at one coordinator after another. If it succeeds, the caller ends the attempt.
 func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt, error) {
-	var cause string
-	answered := false // a coordinator's own account says more than a failure to reach another
+	var cause, source string
+	answered := false // a coordinator's own account says more than a failure to reach another, or a redirection to it
 	pause := firstPause
 	for tries := 1; ; tries++ {
 		a := &attempt{leader: l, addr: l.Address()}
@@ -113,8 +113,9 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 		if !again {
 			return nil, err
 		}
-		if answer := api.FailureOf(err) != nil; cause == "" || answer || !answered && status.Code(err) != codes.DeadlineExceeded {
-			cause, answered = fmt.Sprintf("%s: %s", a.addr, status.Convert(err).Message()), answer
+		failure := api.FailureOf(err)
+		if answer := failure != nil && (failure.Leader != source || a.addr == source); cause == "" || answer || !answered && status.Code(err) != codes.DeadlineExceeded {
+			cause, source, answered = fmt.Sprintf("%s: %s", a.addr, status.Convert(err).Message()), a.addr, failure != nil
 		}
 		// Finding a healthy leader takes up to three tries, so only then is there reason to wait.
 		if tries%3 == 0 {
