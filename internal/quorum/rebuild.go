@@ -127,10 +127,10 @@ func sameRebuild(a, b *quorumpb.Roster) bool {
 // Unanimous reports whether the group is at full strength, and each other member has answered the last
 // greeting with this coordinator's rebuild. No other group can then have come of it, or be left from before it.
 func (q *Quorum) Unanimous() bool {
-	roster := q.store.Roster()
-	return len(roster.GetMembers()) >= len(q.listed) && !slices.ContainsFunc(roster.GetMembers(), func(seat *quorumpb.Seat) bool {
+	roster, r := q.store.Roster(), q.replica.Load()
+	return r != nil && len(roster.GetMembers()) >= len(q.listed) && !slices.ContainsFunc(roster.GetMembers(), func(seat *quorumpb.Seat) bool {
 		if seat.Name == q.self.Name {
-			return false
+			return seat.Replica != r.Replica()
 		}
 		answer := q.peers.outcome(q.addressOf(seat.Name)).answer
 		return answer.GetSelf().GetDisk() != seat.Disk || !sameRebuild(answer.GetRoster(), roster)

@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func TestALaterRebuildWinsOverOneThatWasRepeated(t *testing.T) {
 	if got := later.LastRebuild(); got != want {
 		t.Fatalf("the rebuild of %d gave way to that of %d", want, got)
 	}
-	c.settle()
+	c.awaitOneGroup()
 }
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -41,6 +42,15 @@ func stoppedCluster(t *testing.T) *cluster {
 	return c
 }
 
+// awaitOneGroup is settle for rival rebuilds, each of which may lead until it has met the others.
+func (c *cluster) awaitOneGroup() {
+	c.Helper()
+	c.eventually("all are one group", func() bool {
+		return !slices.ContainsFunc(c.all, func(co *coordinator) bool { return !co.Unanimous() })
+	})
+	c.settle()
+}
+
 func TestARebuildThatOutranksAnotherWinsWhateverTheirClocksSaid(t *testing.T) {
 	c := stoppedCluster(t)
 	earlier, later, ahead := c.all[0], c.all[2], time.Now().Add(time.Hour)
@@ -48,9 +58,9 @@ func TestARebuildThatOutranksAnotherWinsWhateverTheirClocksSaid(t *testing.T) {
 	check(t, Rebuild(later.disk, dataDir, quiet))
 	c.start(later)
 	c.write(1, 10)
-	c.eventually("it outranks the other", func() bool { return later.Outrank(t.Context(), uint64(ahead.UnixMilli())+1) == nil })
+	c.eventually("it outranks the other", func() bool { return later.Outrank(t.Context(), uint64(ahead.UnixMilli())+rebuildLeap) == nil })
 	c.start(earlier, c.all[1])
-	c.settle() // which fails if the last command is lost
+	c.awaitOneGroup()
 }
 
 func TestTwoRebuildsOfARosterThatIsAheadOfTheClockEndAsOneGroup(t *testing.T) {
@@ -64,7 +74,19 @@ func TestTwoRebuildsOfARosterThatIsAheadOfTheClockEndAsOneGroup(t *testing.T) {
 		check(t, rebuildAt(now.Add(time.Duration(i)*time.Second), co.disk, dataDir, quiet))
 	}
 	c.start(c.all...)
-	c.settle()
+	c.awaitOneGroup()
+}
+
+func TestRebuildsWhoseRostersReachOneGenEndAsOneGroup(t *testing.T) {
+	c := stoppedCluster(t)
+	check(t, Rebuild(c.all[0].disk, dataDir, quiet))
+	c.start(c.all[0])
+	c.leader()
+	c.start(c.all[1])
+	c.eventually("the second has joined", func() bool { return len(c.all[0].store.Roster().Members) == 2 })
+	check(t, rebuildAt(time.UnixMilli(int64(c.all[0].store.Roster().Gen)), c.all[2].disk, dataDir, quiet))
+	c.start(c.all[2])
+	c.awaitOneGroup()
 }
 
 // The others go on without the survivor, as they do if they are started first and their disks are proven.
@@ -114,7 +136,6 @@ func TestARebuildUndoesNothingThatWasAcceptedAfterIt(t *testing.T) {
 	check(t, Rebuild(survivor.disk, dataDir, quiet))
 	c.write(1, 10)
 	c.crash(c.running()...)
-	c.start(survivor)
-	c.start(c.all[1:]...)
-	c.settle()
+	c.start(c.all...)
+	c.awaitOneGroup()
 }

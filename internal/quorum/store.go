@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +56,7 @@ func (s *store) Roster() *quorumpb.Roster { return s.known.Load().Roster }
 func (s *store) Gone() []uint64 { return s.known.Load().Gone }
 
 // learn takes in a committed roster and its group's gone replicas, and ignores another group's.
-// Of two rosters with one gen the first is kept, and on every replica that is the first in the log.
+// Of two rosters with one gen, the later rebuild's is kept, or else the first: on every replica that is the first in the log.
 func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -64,7 +65,7 @@ func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
 		return nil
 	}
 	gone = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Gone, gone))))
-	if roster.Gen <= old.Roster.GetGen() {
+	if cmp.Or(cmp.Compare(roster.Gen, old.Roster.GetGen()), cmp.Compare(roster.Rebuilt, old.Roster.GetRebuilt())) <= 0 {
 		if roster = old.Roster; len(gone) == len(old.Gone) {
 			return nil
 		}
