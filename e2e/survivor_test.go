@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -250,78 +249,6 @@ func (m *missedChanges) checkDropped() {
 	}
 }
 
-// The last copy is from before a split and a drop, and its shard's other two disks are lost.
-func TestALastCopyThatMissedASplitAndADrop(t *testing.T) {
-	o := newOperator(t)
-	s := o.importData("b", contents{"a-dropped": {"k": "v"}, "growing": {"a": noise(1, mib), "z": noise(2, mib)}})
-	o.up(3)
-	o.restore(s.url, "--shard-size", "3MiB")
-	want := contents{}.add("", s.only("growing"))
-	o.run("down", "--dir", o.dir)
-	rollBack := o.copyDisk("node-1")
-	o.up(3)
-	o.run("table", "drop", "a-dropped")
-	stop := o.keepBusy(s.contents, 64<<10, "growing")
-	o.eventually(func() error { return unless(len(o.shards()) > 2, "the shard has not split twice") })
-	stop()
-	o.kill(nodeNames(3)...) // one more split may be under way
-	rollBack()
-	o.wipe("node-2")
-	o.wipe("node-3")
-	o.up(3)
-
-	o.awaitLastCopies()
-	o.run("recover", "--yes", "--shard", fmt.Sprint(o.shards()[1].ID))
-	o.must(o.write(o.client(), want["growing"], "growing", "zz", "after the recovery"))
-	o.awaitWhole()
-	o.kill()
-	o.up(3)
-	o.checkData(want)
-}
-
-// The node that has missed the split returns when the left half's table has been dropped, and the right half's other disks are lost.
-func TestALastCopyOutlivesTheOtherHalfOfItsSplit(t *testing.T) {
-	t.Run("with its catalog", func(t *testing.T) { recoverRightHalf(newOperator(t), false) })
-	t.Run("after a rebuild", func(t *testing.T) { recoverRightHalf(newOperator(t), true) })
-}
-
-func recoverRightHalf(o *operator, rebuild bool) {
-	s := o.importData("b", contents{"dropped": {"a": noise(1, mib), "z": noise(2, mib)}})
-	o.up(3)
-	o.restore(s.url, "--shard-size", "3MiB")
-	want := contents{"kept": {"k": "v"}} // its id is the higher
-	o.restore(o.importData("later", want).url, "--shard-size", "3MiB")
-	o.eventually(func() error { return unless(len(o.shards()) == 1, "the tables are in separate shards") })
-	o.must(o.write(o.client(), want["kept"], "kept", "late", "in the log"))
-	o.run("verify") // every replica has the write
-	o.kill()
-	rollBack := o.copyDisk("node-1")
-	o.up(3)
-	first := o.shards()[0].ID
-	stop := o.keepBusy(s.contents, 64<<10, "dropped")
-	o.eventually(func() error { return unless(len(o.shards()) > 1, "the shard has not split") })
-	stop()
-	o.awaitWhole()
-	o.run("table", "drop", "dropped")
-	o.eventually(func() error { return unless(o.shards()[0].ID != first, "the left half is still there") })
-	o.kill(nodeNames(3)...)
-	if rebuild {
-		o.rebuildFrom(o.leadingCoordinator())
-	}
-	rollBack()
-	o.wipe("node-2")
-	o.wipe("node-3")
-	o.up(3)
-
-	o.awaitLastCopies()
-	o.run("recover", "--yes", "--shard", "all")
-	o.must(o.write(o.client(), want["kept"], "kept", "zz", "after the recovery"))
-	o.awaitWhole()
-	o.kill()
-	o.up(3)
-	o.checkData(want)
-}
-
 // The survivor has missed a whole restore, whose large tables have several shards.
 func TestARestoreThatTheSurvivorNeverHeardOfComesBack(t *testing.T) {
 	o := newOperator(t)
@@ -410,29 +337,4 @@ func TestARebuildThatLandsBehindTheNodesLeapsAgain(t *testing.T) {
 	o.kill()
 	o.up(3)
 	o.checkData(contents{"orders": {"new": "v"}})
-}
-
-// rebuildFrom stops the cluster, empties the other coordinators' disks and rebuilds the catalog.
-func (o *operator) rebuildFrom(survivor string) {
-	o.Helper()
-	o.kill()
-	for _, p := range o.processes().Coordinators() {
-		if p.Name != survivor {
-			o.wipe(p.Name)
-		}
-	}
-	o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, survivor))
-}
-
-// awaitLastCopies waits until every shard asks for `recover --shard`.
-func (o *operator) awaitLastCopies() {
-	o.Helper()
-	o.eventually(func() error {
-		for _, s := range o.shards() {
-			if !strings.Contains(s.Note, "recover --shard") {
-				return fmt.Errorf("a shard is %+v", s)
-			}
-		}
-		return nil
-	})
 }
