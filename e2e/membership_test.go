@@ -31,7 +31,9 @@ func (o *operator) wipe(name string) { o.must(os.RemoveAll(filepath.Join(o.dir, 
 
 // copyDisk saves the disk of a stopped process, and returns what rolls it back to the copy.
 func (o *operator) copyDisk(name string) (rollBack func()) {
-	disk, saved := filepath.Join(o.dir, name), filepath.Join(o.work, "saved-"+name)
+	disk := filepath.Join(o.dir, name)
+	saved, err := os.MkdirTemp(o.work, "saved-"+name)
+	o.must(err)
 	o.must(os.CopyFS(saved, os.DirFS(disk)))
 	return func() {
 		o.wipe(name)

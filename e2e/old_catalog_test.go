@@ -65,7 +65,9 @@ func TestTheCatalogFromBeforeARebuildAnswersNobodyWithoutItsNodes(t *testing.T) 
 	}
 	o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, "coordinator-1"))
 	o.startOnly(others...)
-	o.eventually(func() error { return unless(o.start("nodes", "--wait", "3").status() == 0, "the nodes have not joined") })
+	o.eventually(func() error {
+		return unless(o.start("nodes", "--wait", "3").status() == 0, "the nodes have not joined")
+	})
 	o.run("table", "create", "t")
 	o.run("put", "t", "k", "v")
 	o.kill(others...)

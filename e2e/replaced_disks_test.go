@@ -3,13 +3,10 @@ package e2e
 import (
 	"strings"
 	"testing"
-
-	"github.com/longshore-db/longshore/internal/knownbug"
 )
 
 // The survivor has missed the table's create, and the start of two nodes on new disks.
 func TestATableWhoseDisksWereReplacedBeforeARebuildDoesNotSeemDropped(t *testing.T) {
-	knownbug.Open(t, "After `recover --catalog`, a table that has lost two disks can be taken for dropped")
 	o := newOperator(t)
 	o.up(3)
 	o.kill("coordinator-3")

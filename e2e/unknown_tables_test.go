@@ -17,29 +17,69 @@ func TestATableOnNodesThatTheSurvivorNeverKnewOutlastsMerges(t *testing.T) {
 	t.Run("two rebuilds", func(t *testing.T) { mergeAcrossLateNodes(newTidyOperator(t), true) })
 }
 
-func mergeAcrossLateNodes(o *operator, rebuildAgain bool) {
-	late := contents{"late": {"k": string(incompressible(mib)), "l": string(incompressible(mib))}}
+// restoreOnLateNodes restores one table on three nodes, and then another on three more. rollBack takes coordinator-3 back to before those.
+func (o *operator) restoreOnLateNodes() (known, late contents, rollBack func()) {
+	late = contents{"late": {"k": string(incompressible(mib)), "l": string(incompressible(mib))}}
 	first, second := o.importData("a", contents{"known": {"k": string(incompressible(2 * mib))}}), o.importData("b", late)
 	o.up(3)
 	o.restore(first.url)
 	o.kill("coordinator-3")
-	rollBack := o.copyDisk("coordinator-3")
+	rollBack = o.copyDisk("coordinator-3")
 	o.up(6)
 	o.restore(second.url)
 	if shards := o.shards(); len(shards) != 2 || slices.Min(shards[1].Replicas) != "node-4" {
 		o.Fatalf("the second table is not on the new nodes alone: %+v", shards)
 	}
-	o.kill()
-	rollBack()
-	rebuild := func() {
-		o.rebuildFrom("coordinator-3")
-		o.startOnly(append(nodeNames(3), "coordinator-1", "coordinator-2", "coordinator-3")...)
-	}
-	rebuild()
+	return first.contents, late, rollBack
+}
+
+// rebuildWith rebuilds the catalog, and starts the coordinators and only these nodes.
+func (o *operator) rebuildWith(survivor string, nodes ...string) {
+	o.rebuildFrom(survivor)
+	o.startOnly(append(nodes, "coordinator-1", "coordinator-2", "coordinator-3")...)
+}
+
+// mergeWithoutLateNodes rebuilds the catalog from coordinator-3, and has the known table's shard absorb that of a new table.
+func (o *operator) mergeWithoutLateNodes() {
+	o.rebuildWith("coordinator-3", nodeNames(3)...)
 	o.eventually(func() error { return unless(o.start("table", "create", "new").status() == 0, "no table can be made") })
 	o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards have not merged") })
+}
+
+// The second survivor knows the late table and has missed the first rebuild, and that table's nodes start first.
+func TestAMergedShardServesAfterTheTableThatItMergedAcross(t *testing.T) {
+	o := newTidyOperator(t)
+	known, late, forgetLate := o.restoreOnLateNodes()
+	second := o.leadingCoordinator()
+	o.kill()
+	forgetRebuild := o.copyDisk(second)
+	forgetLate()
+	o.mergeWithoutLateNodes()
+	made := contents{"new": {}}
+	o.must(o.write(o.client(), made["new"], "new", "k", "between the rebuilds"))
+	o.kill()
+	forgetRebuild()
+	o.rebuildWith(second, nodeNames(6)[3:]...)
+	o.eventually(func() error {
+		return unless(o.start("put", "late", "m", "v").status() == 0, "the late table does not serve")
+	})
+	late["late"]["m"] = "v"
+
+	o.up(6)
+	want := o.awaitRecovered(made).add("", known).add("", late)
+	o.awaitWhole()
+	o.kill()
+	o.up(6)
+	o.checkData(want)
+}
+
+func mergeAcrossLateNodes(o *operator, rebuildAgain bool) {
+	known, late, rollBack := o.restoreOnLateNodes()
+	o.kill()
+	rollBack()
+	o.mergeWithoutLateNodes()
 	if rebuildAgain {
-		rebuild()
+		o.rebuildWith("coordinator-3", nodeNames(3)...)
 		o.eventually(func() error { return unless(o.start("get", "known", "k").status() == 0, "the shard does not serve") })
 	}
 	o.up(6)
@@ -50,7 +90,7 @@ func mergeAcrossLateNodes(o *operator, rebuildAgain bool) {
 	o.kill()
 	o.up(6)
 	o.awaitWhole()
-	o.checkData(want.add("", first.contents))
+	o.checkData(want.add("", known))
 }
 
 func TestAnEmptyTableThatTheSurvivorMissedComesBack(t *testing.T) {

@@ -12,6 +12,6 @@ A client's write takes it away too, in case it comes before the news.
 
 **Cost.** One synced write to the log database for each restored replica, shared between replicas, and one more report.
 
-What is left is in bug-tables-without-a-trace.md.
+The moment after the report is in bug-tables-without-a-trace.md.
 
 **Tests.** `TestARestoreThatTheSurvivorMissedOutlastsACrashAtItsEnd`. Data from an earlier release was tried with a script that is not kept.

@@ -1,11 +1,33 @@
-# Two kinds of table leave no trace for a rebuilt catalog (open)
+# Two kinds of table left no trace for a rebuilt catalog
 
-**Found by** reading, during the fixes in bug-published-mark-lost.md and bug-empty-table-left-no-trace.md. Neither has been shown on real processes.
-Both need a survivor that never heard of the table, and neither loses a client's write.
+**Found by** reading, during the fixes in bug-published-mark-lost.md and bug-empty-table-left-no-trace.md. Both need a survivor that never heard of the table.
 
-| The table | Cause | Not built, and why |
-|---|---|---|
-| A restored one, if every process dies just after its report. It is discarded, or is unavailable if only some of its shards had heard | The catalog reports it a moment before its nodes hear that it is published | Report it only once its leaders have stored that: a second step in every table's report, on the restore's critical path. Adopting unpublished copies lost writes: see bug-abandoned-load-adopted.md |
-| An empty one that an earlier release made. It is gone | Its shard has no fence for it until a rename, a rebuild or `recover --shard` | Order fences in every shard at the upgrade: all shards would be unsettled at once, and those on full disks would stay so. It cannot help if the catalog is lost before the upgrade |
+## A restored table, just after its report
 
-**Tests.** `TestATableThatIsReportedAsEveryProcessDiesComesBack` and `TestAnEmptyTableOfAnEarlierReleaseIsGivenATrace`, both expected to fail.
+**How it showed.** If every process died just after the report, a rebuilt catalog discarded the table. If only one piece's nodes had stopped just before it, the table could be written to and came back with a hole.
+
+**Cause.** The catalog reported a table a moment before its nodes heard that it was published, and a copy that was never published is not adopted (bug-abandoned-load-adopted.md).
+
+**Fix** (`health/publishing.go`). The catalog's record is as it was, but the leader holds back every look-up and listing that would show the table as ready, and a job's final count, until two replicas of each of its shards have synced the news.
+After 3 s the table counts as unavailable instead, so that one shard holds up no listing. A new leader waits in the same way for the shards of running jobs.
+
+| Rejected on paper | Why |
+|---|---|
+| A second command between publishing the shards and opening the tables | Cancels, merges and rebuilds all rest on the two being one step |
+| Mark the disks before the publishing | A load that is then given up would look published |
+| List the table as `restoring` meanwhile | A new leader cannot tell whether its predecessor has reported it, and P2 forbids going back |
+
+**Cost.** A table opens one round trip and one sync later. While a restore runs, a listing can wait as long. If all three nodes of a shard are away when the leader changes, its table cannot be looked up until one returns or the shard is lost.
+
+**Still so.** A running job's count of finished tables can be that moment ahead, and after the 3 s includes a table that is listed as unavailable.
+
+## An empty table of an earlier release
+
+**Cause.** Its shard had no fence for it until a rename, a rebuild or `recover --shard`.
+
+**Fix** (`balance/traces.go`). After an upgrade the leader goes once through the shards, 16 at a time and only while no job runs, and orders the fences. It waits at a shard that is not healthy, so it unsettles none that is already in trouble.
+
+**Cost.** One order in each older shard, and an optional span in the catalog's header. It cannot help if the catalog is lost before that pass has reached the table.
+
+**Tests.** `TestATableIsReportedOnlyOnceMostOfItsReplicasHaveStoredThat`, `TestAShardThatDoesNotStoreItsPublishingHoldsUpNoListing` and `TestAnEmptyTableOfAnEarlierReleaseIsGivenATrace`.
+They replace two tests that expected the catalog to adopt an unpublished copy, and to order every fence as a leader began.

@@ -40,6 +40,9 @@ func Survey(v *health.View) (commands []*pb.Command) {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Adopt{Adopt: found}})
 		}
 	}
+	if len(commands) == 0 {
+		commands = splitStraddling(v, copies)
+	}
 	v.Searched = len(commands) == 0 && len(v.Unsurveyed()) == 0
 	if len(commands) == 0 {
 		commands = uncover(v, copies)
@@ -49,8 +52,33 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	}
 	for _, s := range v.Unhealthy() {
 		// A last copy may have unknown tables that are only in its log.
-		if s.Unconfirmed != nil && v.Lost(s) && !hasTables(v, s) && (v.LastCopy(s) == nil || !v.UnknownIn(s.Span())) {
+		if s.Unconfirmed != nil && v.Lost(s) && !v.HasTables(s.Span()) && (v.LastCopy(s) == nil || !v.UnknownIn(s.Span())) {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}}) // which deletes it
+		}
+	}
+	return commands
+}
+
+// splitStraddling orders each shard that has merged across confirmed tables to split at the last of their edges.
+func splitStraddling(v *health.View, copies []*pb.Copy) (commands []*pb.Command) {
+	for _, part := range copies {
+		s := v.Shard(part.Shard)
+		if len(part.Unknown) == 0 || s.GetUnconfirmed() == nil {
+			continue
+		}
+		whole := v.LeadingCopy(s)
+		if whole == nil {
+			continue
+		}
+		var key []byte
+		for _, span := range v.Straddled(whole) {
+			if key = span.End; bytes.Compare(key, whole.End) >= 0 {
+				key = span.Start
+			}
+		}
+		if bytes.Compare(key, s.End) >= 0 && !bytes.Equal(key, s.Unconfirmed.Split.GetKey()) {
+			split := &pb.BeginSplit{At: catalog.At(s), Key: key}
+			commands = append(commands, &pb.Command{Kind: &pb.Command_SplitUnconfirmed{SplitUnconfirmed: split}})
 		}
 	}
 	return commands
@@ -104,13 +132,6 @@ func compareCopies(a, b *pb.Copy) int {
 	rank := map[bool]int{true: 1}
 	return cmp.Or(cmp.Compare(a.Gen, b.Gen), cmp.Compare(a.MembersGen, b.MembersGen),
 		cmp.Compare(rank[a.Leading], rank[b.Leading]), cmp.Compare(a.Applied, b.Applied))
-}
-
-func hasTables(v *health.View, s *pb.Shard) bool {
-	for range v.TablesIn(s.Span()) {
-		return true
-	}
-	return false
 }
 
 // fitSurvivor deals with a salvaged shard whose survivor has missed splits, and so holds keys up to end.

@@ -150,6 +150,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return nil
 	case *pb.Command_Adopt:
 		return c.adopt(k.Adopt)
+	case *pb.Command_SplitUnconfirmed:
+		return c.splitUnconfirmed(k.SplitUnconfirmed)
 	case *pb.Command_Register:
 		return c.register(k.Register)
 	case *pb.Command_Maintain:
@@ -222,6 +224,12 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.changeTable(k.ChangeTable)
 	case *pb.Command_TraceTable:
 		c.traceTable(k.TraceTable)
+		return nil
+	case *pb.Command_BeginTracing:
+		c.beginTracing()
+		return nil
+	case *pb.Command_TraceBefore:
+		c.traceBefore(k.TraceBefore)
 		return nil
 
 	case *pb.Command_OpenBackup:

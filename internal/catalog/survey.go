@@ -58,6 +58,7 @@ func (c *Catalog) doubt(s *pb.Shard) {
 	s = proto.CloneOf(s)
 	switch {
 	case s.Unconfirmed != nil:
+		s.Unconfirmed.Split = nil
 	case s.Survivor != nil: // its gen may be later than a split that the record has yet to show
 		s.Unconfirmed = &pb.Unconfirmed{}
 	default:
@@ -169,6 +170,7 @@ func (c *Catalog) vacate(span keys.Span) (last *pb.Shard) {
 		c.header.LastShard++
 		rest := proto.CloneOf(last)
 		rest.Id, rest.Start, rest.Survivor = c.header.LastShard, span.End, nil
+		rest.Unconfirmed = &pb.Unconfirmed{Gen: last.Unconfirmed.GetGen()}
 		c.order(rest)
 		c.putShard(rest)
 	}

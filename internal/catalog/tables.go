@@ -53,6 +53,14 @@ func (c *Catalog) TablesIn(span keys.Span) iter.Seq[*pb.TableRecord] {
 	}
 }
 
+// HasTables reports whether span touches any table.
+func (c *Catalog) HasTables(span keys.Span) bool {
+	for range c.TablesIn(span) {
+		return true
+	}
+	return false
+}
+
 // Changed returns the table that the change with this token applied to, if it has.
 func (c *Catalog) Changed(token uint64) (table uint64, ok bool) {
 	answer := c.Answer(token)
@@ -163,26 +171,6 @@ func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 	return t.Id, nil
 }
 
-// traceTable has a created table's shard store that the table exists. Until it has pairs, a rebuilt catalog could find no other trace of it.
-func (c *Catalog) traceTable(id uint64) {
-	if c.Table(id).GetState() == pb.TableRecord_READY {
-		for _, s := range slices.Collect(c.ShardsIn(keys.TableSpan(id))) {
-			c.fence(s, &pb.Fence{Table: id, Waived: true})
-		}
-	}
-}
-
-// Tracing reports whether a shard that is not lost has yet to store that a table exists.
-func (c *Catalog) Tracing(id uint64) bool {
-	span := keys.TableSpan(id)
-	for s := range c.ShardsIn(span) {
-		if !s.Lost && slices.ContainsFunc(s.Fences, func(f *pb.Fence) bool { return f.Version == 0 && f.Span().Overlaps(span) }) {
-			return true
-		}
-	}
-	return false
-}
-
 // dropOrRename fences the table in each of its shards, since nodes cache what
 // a name means. countFences finishes the change.
 func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
@@ -240,14 +228,14 @@ func raiseVersion(t *pb.TableRecord, version uint64) {
 
 // fence adds f to a shard's order. The shard can be reshaping only if f is waived. Its order, which
 // may have been carried out, keeps its gen, and settle orders f afresh in what comes of it.
-func (c *Catalog) fence(s *pb.Shard, f *pb.Fence) {
+func (c *Catalog) fence(s *pb.Shard, fences ...*pb.Fence) {
 	s = proto.CloneOf(s)
-	if s.Fences = append(s.Fences, f); !s.Reshaping() {
+	if s.Fences = append(s.Fences, fences...); !s.Reshaping() {
 		c.order(s)
 	}
 	c.putShard(s)
 	if c.Absorbing(s) {
-		c.fence(c.shardByID[s.Freeze.Left], f) // it may have the keys already
+		c.fence(c.shardByID[s.Freeze.Left], fences...) // it may have the keys already
 	}
 }
 

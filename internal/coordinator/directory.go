@@ -34,11 +34,29 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 	if err != nil {
 		return nil, err
 	}
-	unlock, err := l.rlockForClient(ctx)
-	if err != nil {
-		return nil, err
+	for {
+		unlock, err := l.rlockForClient(ctx)
+		if err != nil {
+			return nil, err
+		}
+		response, err := l.locate(r)
+		var publishing []uint64
+		if err == nil {
+			publishing = l.view.PublishingIn(keys.TableSpan(response.TableId))
+		}
+		if unlock(); len(publishing) == 0 {
+			return response, err
+		}
+		if all, err := l.awaitPublished(ctx, publishing); err != nil {
+			return nil, err
+		} else if !all {
+			return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q: %s", r.Table, publishingNote)
+		}
 	}
-	defer unlock()
+}
+
+// locate answers from the catalog. The caller holds the lock.
+func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 	t := l.view.Named(r.Table)
 	switch state := t.GetState(); {
 	case t == nil && l.view.MayClaim(r.Table):

@@ -98,13 +98,18 @@ func (c *coordinator) GetJob(ctx context.Context, r *api.GetJobRequest) (*api.Jo
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(r.WaitMs)*time.Millisecond)
+	wait, cancel := context.WithTimeout(ctx, time.Duration(r.WaitMs)*time.Millisecond)
 	defer cancel()
-	if err := l.await(ctx, func() bool { return job.State != pb.JobRecord_RUNNING }); err != nil && ctx.Err() == nil {
+	if err := l.await(wait, func() bool { return job.State != pb.JobRecord_RUNNING }); err != nil && wait.Err() == nil {
 		return nil, err
 	}
-	defer l.rlock()()
-	return l.describe(job), nil
+	unlock := l.rlock()
+	status := l.describe(job)
+	unlock()
+	if err := l.awaitJobPublished(ctx, job); err != nil {
+		return nil, err
+	}
+	return status, nil
 }
 
 // ListJobs implements api.AdminServer.

@@ -77,6 +77,27 @@ func TestACopyThatMissedADropIsRecoveredOnlyByItsID(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatIsMissingFromALaterDiskIsNoSignOfADrop(t *testing.T) {
+	for firstRevision, seemsDropped := range map[uint64]bool{0: true, 20: true, 21: false} {
+		l := newTestLeader(t)
+		s := l.shards()[0]
+		last := leaderOf(s)
+		last.Leading, last.MembersGen = false, 20
+		l.beginSurvey(someRebuild, 0)
+		l.hear(s, 0, wholeCopy())
+		for i := 1; i < catalog.Copies; i++ {
+			l.hear(s, i, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN, Note: pb.NoteAbsent})
+		}
+		l.survey(last)
+		for _, r := range s.Replicas[1:] {
+			l.view.Take(r.Node, &pb.Report{FirstRevision: firstRevision})
+		}
+		if l.view.SeemsDropped(l.shards()[0]) != seemsDropped {
+			t.Errorf("with disks from revision %d, it should seem dropped: %t", firstRevision, seemsDropped)
+		}
+	}
+}
+
 func TestARebuiltCatalogFitsASurvivorThatMissedASplit(t *testing.T) {
 	l := newTestLeader(t)
 	left, right := l.halves()

@@ -10,7 +10,6 @@ import (
 	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -144,16 +143,6 @@ func TestATableThatAnotherRebuildMergedAcrossIsNotTakenForDropped(t *testing.T) 
 		t.Fatal("the nodes need not search their copies again")
 	}
 	l.awaitAdoption(found)
-}
-
-func TestAMergedShardThatComesAfterTheTableItMergedAcrossIsConfirmed(t *testing.T) {
-	knownbug.Open(t, "Shards can stay unavailable after `recover --catalog` from a coordinator that missed an earlier rebuild")
-	merged := mergedLeader(t, newTestLeader(t))
-	l, found := knowingSurvivor(t)
-	l.survey(found)
-	if l.survey(merged); l.catalog.Surveying() {
-		t.Errorf("the shards are %v", l.shards())
-	}
 }
 
 func TestNoSnapshotGoesToANodeThatMayHoldUnknownTablesInItsKeys(t *testing.T) {

@@ -84,7 +84,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l.ctx, l.resign = context.WithCancel(ctx)
 	defer l.resign()
 	// This entry also settles the fate of every proposal from an earlier spell.
-	if l.propose(&pb.Command{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}) != nil {
+	if l.propose(openingCommands()...) != nil {
 		return
 	}
 	if err := l.surveyIfRebuilt(); err != nil {
@@ -116,6 +116,11 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	c.mu.Unlock()
 	l.tasks.Wait()
 	c.Log.Info("no longer leading the cluster")
+}
+
+// openingCommands returns a spell's first commands. Each changes the catalog only once.
+func openingCommands() []*pb.Command {
+	return []*pb.Command{{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}, {Kind: &pb.Command_BeginTracing{BeginTracing: true}}}
 }
 
 // lock takes the lock for a change to the view, and returns the function that releases it.

@@ -52,6 +52,11 @@ func (o outage) equal(other outage) bool {
 func (l *leader) findOutages() map[uint64]outage {
 	defer l.rlock()()
 	v, outages := l.view, map[uint64]outage{}
+	for _, id := range v.PublishingShards() {
+		if _, overdue := v.Publishing(id); overdue {
+			outages[id] = outage{v.Shard(id).Span(), fmt.Sprintf("shard %d: %s", id, publishingNote)}
+		}
+	}
 	for _, s := range v.Unhealthy() {
 		if s.Published && (v.Unavailable(s) || v.AllUnreadable(s)) {
 			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
@@ -87,11 +92,28 @@ func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snap
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
-	changes, err := c.lister.changes(l, previous.Feed())
-	if err != nil {
-		return nil, err
+	return c.lister.next(ctx, l, previous)
+}
+
+// next returns the snapshot after previous, once no table that it shows as ready has a shard that is publishing.
+func (ls *lister) next(ctx context.Context, l *leader, previous *directory.Snapshot) (*directory.Snapshot, error) {
+	for {
+		changes, err := ls.changes(l, previous.Feed())
+		if err != nil {
+			return nil, err
+		}
+		previous = previous.Next(changes)
+		unlock := l.rlock()
+		publishing := slices.DeleteFunc(l.view.PublishingShards(), func(id uint64) bool { return ls.outages[id].reason != "" })
+		unlock()
+		if all, err := l.awaitPublished(ctx, publishing); err != nil {
+			ls.spell = nil // the changes are lost
+			return nil, err
+		} else if all {
+			return previous, nil
+		}
+		ls.outagesAfter = time.Time{}
 	}
-	return previous.Next(changes), nil
 }
 
 // changes returns what has changed since the last call, or the whole list if the caller's is of another feed.

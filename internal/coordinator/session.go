@@ -199,7 +199,10 @@ func (l *leader) take(s *session, report *pb.Report) {
 	if l.sessions[s.node] != s || l.ctx.Err() != nil {
 		return
 	}
-	l.view.Take(s.node, report)
+	publishing := l.view.PublishingCount()
+	if l.view.Take(s.node, report); l.view.PublishingCount() < publishing {
+		l.wakeWaiters()
+	}
 	if !l.followed.Load() {
 		l.countFollowers()
 	}

@@ -7,11 +7,8 @@ import (
 
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
-
-const tableLeavesNoTrace = "`recover --catalog` can lose a table that the surviving coordinator never knew"
 
 // strangeTable is an id that only a lost catalog has given out.
 const strangeTable = 1 << 30
@@ -97,35 +94,5 @@ func TestAReplicaThatWasLearntFromAnotherCopyIsOnItsNodesNewDisk(t *testing.T) {
 	l.join(found.Members[1].Node, 2)
 	if s := l.shards()[0]; s.ReplicaOn(found.Members[1].Node, 2).GetId() != 99 || l.view.Ruined(s, s.Member(99)) {
 		t.Errorf("its record is %v", s)
-	}
-}
-
-// Every process dies as the table is reported, so its nodes have only heard of the seal.
-func TestATableThatIsReportedAsEveryProcessDiesComesBack(t *testing.T) {
-	knownbug.Open(t, tableLeavesNoTrace)
-	lost := newTestLeader(t)
-	lost.apply(&pb.Command{Kind: &pb.Command_Leap{Leap: 1}}) // which gives the table a shard of its own
-	s := lost.create("reported")
-	lost.apply(&pb.Command{Kind: &pb.Command_Seal{Seal: &pb.Seal{Shard: s.Id, Replicas: s.Replicas, ReadBack: &pb.Totals{}}}})
-	heard := lost.view.Shard(s.Id)
-	lost.apply(&pb.Command{Kind: &pb.Command_Publish{Publish: &pb.Publish{Shards: []*pb.ShardAt{catalog.At(heard)}}}})
-	table, found := lost.view.Named("reported"), leaderOf(heard)
-	found.Gen, found.Published, found.Tables = 0, heard.Published, []uint64{table.Id}
-
-	l := newTestLeader(t)
-	l.beginSurvey(someRebuild, 0)
-	if l.survey(found); table.State == pb.TableRecord_READY && l.recovered(table.Id) == nil {
-		t.Error("the table was reported, and is discarded")
-	}
-}
-
-// An earlier release's create ended with the catalog's command, and its seal named no tables.
-func TestAnEmptyTableOfAnEarlierReleaseIsGivenATrace(t *testing.T) {
-	knownbug.Open(t, tableLeavesNoTrace)
-	l := newTestLeader(t)
-	s := l.create("empty")
-	l.apply(&pb.Command{Kind: &pb.Command_Found{Found: 1}}) // as a new leader does
-	if id := l.view.Named("empty").Id; !l.view.Tracing(id) {
-		t.Errorf("no order tells shard %d of table %d", s.Id, id)
 	}
 }

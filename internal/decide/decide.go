@@ -70,7 +70,7 @@ func (d *Decider) Next() (next Decision) {
 		d.Balancer.Tick(v)
 		d.Balancer.Repair(round)
 		restore.Steal(round)
-		next.Commands = slices.Concat(next.Commands, round.Commands, balance.Survey(v))
+		next.Commands = slices.Concat(next.Commands, round.Commands, balance.Survey(v), balance.Trace(v))
 	})
 	if d.stale = d.stale || len(shards)+len(next.Commands) > 0; more {
 		return next

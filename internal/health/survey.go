@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/units"
@@ -33,18 +35,50 @@ func (v *View) Unsurveyed() (nodes []string) {
 	return nodes
 }
 
-// Copies yields every copy in the inventories of the live nodes.
+// Copies yields every copy in the inventories of the live nodes, as far as it can have a record: see Straddled.
 func (v *View) Copies() iter.Seq[*pb.Copy] {
 	return func(yield func(*pb.Copy) bool) {
 		for _, n := range v.Nodes() {
 			status := v.nodes[n.Name]
 			for _, found := range status.inventory.GetCopies() {
-				if status.Live && !yield(found) {
+				if status.Live && !yield(v.recordable(found)) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// recordable returns a copy, or the part of it before the first table that it has Straddled. That part cannot be confirmed.
+func (v *View) recordable(found *pb.Copy) *pb.Copy {
+	straddled := v.Straddled(found)
+	if len(straddled) == 0 {
+		return found
+	}
+	part := proto.CloneOf(found)
+	part.End, part.Leading = straddled[0].Start, false
+	part.Tables = slices.DeleteFunc(part.Tables, func(id uint64) bool { return !part.Span().Overlaps(keys.TableSpan(id)) })
+	return part
+}
+
+// LeadingCopy returns what the leader of a shard says that it holds, or nil.
+func (v *View) LeadingCopy(s *pb.Shard) (latest *pb.Copy) {
+	for _, n := range v.Nodes() {
+		if found := v.copyOn(n.Name, s); found.GetLeading() && (latest == nil || found.Gen > latest.Gen) {
+			latest = found
+		}
+	}
+	return latest
+}
+
+// copyOn returns a live node's copy of a shard, or nil.
+func (v *View) copyOn(node string, s *pb.Shard) *pb.Copy {
+	for _, found := range v.nodes[node].inventory.GetCopies() {
+		if found.Shard == s.Id && v.nodes[node].Live {
+			return found
+		}
+	}
+	return nil
 }
 
 // Unneeded returns the gens of a node's copies that the catalog has nothing left to learn from, by shard.
@@ -109,8 +143,11 @@ func (v *View) SeemsDropped(s *pb.Shard) bool {
 	if s.Unconfirmed == nil || s.Survivor != nil || !v.Lost(s) || v.LastCopy(s) == nil {
 		return false
 	}
+	// A disk that came after the last copy's list of members never had a replica on it.
+	membersGen := v.copyOn(v.LastCopy(s).Node, s).GetMembersGen()
 	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
-		return !v.Vanished(r) && !r.Abandoned && v.Report(s, r).GetNote() == pb.NoteAbsent
+		newDisk := v.Vanished(r) || membersGen > 0 && v.nodes[r.Node].firstRevision > membersGen
+		return !newDisk && !r.Abandoned && v.Report(s, r).GetNote() == pb.NoteAbsent
 	})
 }
 

@@ -44,6 +44,8 @@ type View struct {
 
 	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
 
+	publishing map[uint64]time.Time // by shard that is publishing: since when
+
 	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
 }
 
@@ -69,7 +71,8 @@ type Status struct {
 	since   time.Time                    // when Live last changed
 	reports map[uint64]*pb.ReplicaReport // nil until it first connects
 
-	inventory *pb.Inventory // nil until this session has sent one
+	inventory     *pb.Inventory // nil until this session has sent one
+	firstRevision uint64        // of the orders that its disk has followed; zero if unknown
 
 	missingWitnesses []string // as it last reported them
 
@@ -93,7 +96,7 @@ func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
 		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
-		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{},
+		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{}, publishing: map[uint64]time.Time{},
 	}
 	for _, job := range c.Jobs() {
 		v.inheritTraffic(job)
@@ -103,6 +106,7 @@ func New(c *catalog.Catalog, now time.Time) *View {
 	}
 	for s := range c.ShardsFrom(nil) {
 		v.ShardChanged(nil, s)
+		v.inheritPublishing(s)
 	}
 	return v
 }
@@ -125,6 +129,7 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 		v.flow(after.Job).Sealed = v.Now
 	}
 	v.indexZones(before, after)
+	v.followPublishing(before, after)
 	if after != nil {
 		v.Touch(after.Id)
 	} else {
@@ -183,6 +188,7 @@ func (v *View) Take(node string, report *pb.Report) {
 		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
 			v.noteProgress(n, v.Shard(r.Shard), n.reports[r.Shard], r)
 			v.setReport(n, r.Shard, r)
+			v.notePublished(v.Shard(r.Shard))
 			v.Touch(r.Shard)
 		}
 	}
@@ -190,7 +196,7 @@ func (v *View) Take(node string, report *pb.Report) {
 		n.inventory = report.Inventory
 	}
 	n.Free, n.reliance = report.FreeBytes, Reliance{Known: true, Witnesses: report.Witnesses}
-	n.WritesStuck = report.WritesStuck
+	n.WritesStuck, n.firstRevision = report.WritesStuck, report.FirstRevision
 	v.takeMissingWitnesses(node, report.MissingWitnesses)
 	if report.Connectivity != nil {
 		n.expiresUnix = report.Connectivity.CertificateExpiresUnix

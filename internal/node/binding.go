@@ -15,6 +15,9 @@ import (
 // bindingKey is where the log database holds the disk's binding. Earlier releases stored only its first field.
 var bindingKey = []byte("ncluster")
 
+// firstRevisionKey is where it holds the binding's firstRevision. A disk that an earlier release bound has none.
+var firstRevisionKey = []byte("nfirst")
+
 // A binding says which catalog a disk follows. It is zero until the first orders.
 type binding struct {
 	cluster uint64
@@ -23,6 +26,8 @@ type binding struct {
 	// rebuild identifies that catalog's last rebuild, and earlier has all that are known to have come before it.
 	rebuild uint64
 	earlier []uint64
+	// firstRevision is that of the first orders.
+	firstRevision uint64
 }
 
 // fields returns what is stored before earlier.
@@ -63,7 +68,11 @@ func (n *node) bind(batch *pb.Orders) error {
 	case batch.Cluster == 0:
 		return nil
 	case next.cluster == 0:
-		next.cluster, next.firstLeap = batch.Cluster, batch.Leap
+		next.cluster, next.firstLeap, next.firstRevision = batch.Cluster, batch.Leap, batch.Revision
+		// The write below syncs it.
+		if err := n.engine.LogDB().Set(firstRevisionKey, binary.BigEndian.AppendUint64(nil, batch.Revision), pebble.NoSync); err != nil {
+			return fmt.Errorf("store the first revision: %w", err)
+		}
 	case next.cluster != batch.Cluster:
 		return fmt.Errorf("the data in %s belongs to another cluster; start the node with an empty data directory to join this one", n.cfg.Data)
 	case batch.Leap < next.lastLeap || slices.Contains(next.earlier, lastOf(batch.Rebuilds)):
@@ -106,5 +115,23 @@ func (n *node) readBinding() error {
 	if err != nil {
 		return fmt.Errorf("read the cluster's id: %w", err)
 	}
+	return n.readFirstRevision()
+}
+
+func (n *node) readFirstRevision() error {
+	value, closer, err := n.engine.LogDB().Get(firstRevisionKey)
+	if err == nil {
+		defer closer.Close()
+		_, err = binary.Decode(value, binary.BigEndian, &n.binding.firstRevision)
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return fmt.Errorf("read the first revision: %w", err)
+	}
 	return nil
+}
+
+func (n *node) firstRevision() uint64 {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.binding.firstRevision
 }

@@ -116,7 +116,7 @@ func (n *node) takeInventory() *pb.Inventory {
 		}
 		found := &pb.Copy{
 			Shard: r.shard, Start: state.Span.Start, End: state.Span.End, Gen: state.Gen, FrozenFor: state.FrozenFor,
-			MembersGen: status.Gen, Applied: status.Applied, Leading: status.Leading,
+			MembersGen: status.Gen, Applied: status.Applied, Leading: status.Leading, Unknown: state.Unknown,
 		}
 		tables, searched := r.unknownTables(leap, growths, unknown)
 		found.Tables, found.Published, complete = tables, r.wasPublished(), complete && searched
@@ -124,7 +124,7 @@ func (n *node) takeInventory() *pb.Inventory {
 			found.Members = append(found.Members, &pb.Replica{Id: m.ID, Node: m.Node})
 		}
 		if found.Leading {
-			found.Fences, found.Unknown = state.Fences(), state.Unknown
+			found.Fences = state.Fences()
 		}
 		list.Copies = append(list.Copies, found)
 	}
@@ -132,6 +132,15 @@ func (n *node) takeInventory() *pb.Inventory {
 		return nil
 	}
 	return list
+}
+
+// leadUnconfirmed commits the split that an unconfirmed record may order.
+func (n *node) leadUnconfirmed(r *replica, record *pb.Shard) (retry time.Duration) {
+	order := r.state.Load().DueUnconfirmed(record)
+	if order == nil {
+		return 0
+	}
+	return n.commitCommand(r, &pb.ShardCommand{Command: &pb.ShardCommand_Order{Order: order}})
 }
 
 // seenGen returns the highest catalog revision that the node knows of.

@@ -99,7 +99,7 @@ func (n *node) Vitals() *pb.Report {
 	return &pb.Report{
 		FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
 		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(),
-		Inventory: n.changedInventory(),
+		Inventory: n.changedInventory(), FirstRevision: n.firstRevision(),
 	}
 }
 

@@ -181,6 +181,9 @@ func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
 	}
 	if !report.Leading || record.Unconfirmed != nil {
 		n.report(record, report)
+		if report.Leading {
+			return sooner(retry, n.leadUnconfirmed(r, record))
+		}
 		return retry
 	}
 	return n.lead(r, record, status, report)

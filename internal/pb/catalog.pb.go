@@ -387,8 +387,11 @@ type Header struct {
 	UnknownGrowths uint64 `protobuf:"varint,82,opt,name=unknown_growths,json=unknownGrowths,proto3" json:"unknown_growths,omitempty"`
 	// The rebuilds that the catalog followed before `last_rebuild`.
 	EarlierRebuilds []uint64 `protobuf:"varint,83,rep,packed,name=earlier_rebuilds,json=earlierRebuilds,proto3" json:"earlier_rebuilds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The keys of the tables that an earlier release may have made, and whose shards have yet to store that they exist.
+	// It is unset until a release that stores this has led, and empty once none is left.
+	Untraced      *KeySpan `protobuf:"bytes,84,opt,name=untraced,proto3" json:"untraced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -564,6 +567,13 @@ func (x *Header) GetUnknownGrowths() uint64 {
 func (x *Header) GetEarlierRebuilds() []uint64 {
 	if x != nil {
 		return x.EarlierRebuilds
+	}
+	return nil
+}
+
+func (x *Header) GetUntraced() *KeySpan {
+	if x != nil {
+		return x.Untraced
 	}
 	return nil
 }
@@ -1625,6 +1635,7 @@ type Command struct {
 	//	*Command_LeapJobs
 	//	*Command_BeginSurvey
 	//	*Command_Adopt
+	//	*Command_SplitUnconfirmed
 	//	*Command_StageClaims
 	//	*Command_OpenJob
 	//	*Command_AddTables
@@ -1658,6 +1669,8 @@ type Command struct {
 	//	*Command_ChangeTable
 	//	*Command_Refuse
 	//	*Command_TraceTable
+	//	*Command_BeginTracing
+	//	*Command_TraceBefore
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -1760,6 +1773,15 @@ func (x *Command) GetAdopt() *Copy {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Adopt); ok {
 			return x.Adopt
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSplitUnconfirmed() *BeginSplit {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SplitUnconfirmed); ok {
+			return x.SplitUnconfirmed
 		}
 	}
 	return nil
@@ -2062,6 +2084,24 @@ func (x *Command) GetTraceTable() uint64 {
 	return 0
 }
 
+func (x *Command) GetBeginTracing() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginTracing); ok {
+			return x.BeginTracing
+		}
+	}
+	return false
+}
+
+func (x *Command) GetTraceBefore() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_TraceBefore); ok {
+			return x.TraceBefore
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetOpenBackup() *JobRecord {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_OpenBackup); ok {
@@ -2113,6 +2153,11 @@ type Command_BeginSurvey struct {
 type Command_Adopt struct {
 	// Makes the records agree with a copy. A leader's also confirms its shard.
 	Adopt *Copy `protobuf:"bytes,7,opt,name=adopt,proto3,oneof"`
+}
+
+type Command_SplitUnconfirmed struct {
+	// Orders the split in a shard's `unconfirmed`. Only `at` and `key` count.
+	SplitUnconfirmed *BeginSplit `protobuf:"bytes,8,opt,name=split_unconfirmed,json=splitUnconfirmed,proto3,oneof"`
 }
 
 type Command_StageClaims struct {
@@ -2251,6 +2296,16 @@ type Command_TraceTable struct {
 	TraceTable uint64 `protobuf:"varint,43,opt,name=trace_table,json=traceTable,proto3,oneof"`
 }
 
+type Command_BeginTracing struct {
+	// Sets the header's `untraced`, unless it is set.
+	BeginTracing bool `protobuf:"varint,44,opt,name=begin_tracing,json=beginTracing,proto3,oneof"`
+}
+
+type Command_TraceBefore struct {
+	// Does as trace_table for all the tables of the untraced keys before this one.
+	TraceBefore []byte `protobuf:"bytes,45,opt,name=trace_before,json=traceBefore,proto3,oneof"`
+}
+
 type Command_OpenBackup struct {
 	OpenBackup *JobRecord `protobuf:"bytes,50,opt,name=open_backup,json=openBackup,proto3,oneof"`
 }
@@ -2272,6 +2327,8 @@ func (*Command_LeapJobs) isCommand_Kind() {}
 func (*Command_BeginSurvey) isCommand_Kind() {}
 
 func (*Command_Adopt) isCommand_Kind() {}
+
+func (*Command_SplitUnconfirmed) isCommand_Kind() {}
 
 func (*Command_StageClaims) isCommand_Kind() {}
 
@@ -2338,6 +2395,10 @@ func (*Command_ChangeTable) isCommand_Kind() {}
 func (*Command_Refuse) isCommand_Kind() {}
 
 func (*Command_TraceTable) isCommand_Kind() {}
+
+func (*Command_BeginTracing) isCommand_Kind() {}
+
+func (*Command_TraceBefore) isCommand_Kind() {}
 
 func (*Command_OpenBackup) isCommand_Kind() {}
 
@@ -4037,7 +4098,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03end\x12J\n" +
 	"\x0fabandoned_table\x18\n" +
 	" \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x0eabandonedTableB\x06\n" +
-	"\x04kind\"\x8c\x06\n" +
+	"\x04kind\"\xc5\x06\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -4064,7 +4125,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aunknown\x18P \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12;\n" +
 	"\tdismissed\x18Q \x03(\v2\x1d.longshore.internal.DismissedR\tdismissed\x12'\n" +
 	"\x0funknown_growths\x18R \x01(\x04R\x0eunknownGrowths\x12)\n" +
-	"\x10earlier_rebuilds\x18S \x03(\x04R\x0fearlierRebuilds\"H\n" +
+	"\x10earlier_rebuilds\x18S \x03(\x04R\x0fearlierRebuilds\x127\n" +
+	"\buntraced\x18T \x01(\v2\x1b.longshore.internal.KeySpanR\buntraced\"H\n" +
 	"\tDismissed\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12%\n" +
 	"\x0enewest_replica\x18\x02 \x01(\x04R\rnewestReplica\"\x87\x01\n" +
@@ -4197,7 +4259,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xe0\x12\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xfb\x13\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -4205,7 +4267,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04leap\x18\x04 \x01(\x04H\x00R\x04leap\x12\x1d\n" +
 	"\tleap_jobs\x18\x05 \x01(\bH\x00R\bleapJobs\x12D\n" +
 	"\fbegin_survey\x18\x06 \x01(\v2\x1f.longshore.internal.BeginSurveyH\x00R\vbeginSurvey\x120\n" +
-	"\x05adopt\x18\a \x01(\v2\x18.longshore.internal.CopyH\x00R\x05adopt\x12D\n" +
+	"\x05adopt\x18\a \x01(\v2\x18.longshore.internal.CopyH\x00R\x05adopt\x12M\n" +
+	"\x11split_unconfirmed\x18\b \x01(\v2\x1e.longshore.internal.BeginSplitH\x00R\x10splitUnconfirmed\x12D\n" +
 	"\fstage_claims\x18\x16 \x01(\v2\x1f.longshore.internal.StageClaimsH\x00R\vstageClaims\x128\n" +
 	"\bopen_job\x18\n" +
 	" \x01(\v2\x1b.longshore.internal.OpenJobH\x00R\aopenJob\x12>\n" +
@@ -4249,7 +4312,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x125\n" +
 	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12!\n" +
 	"\vtrace_table\x18+ \x01(\x04H\x00R\n" +
-	"traceTable\x12@\n" +
+	"traceTable\x12%\n" +
+	"\rbegin_tracing\x18, \x01(\bH\x00R\fbeginTracing\x12#\n" +
+	"\ftrace_before\x18- \x01(\fH\x00R\vtraceBefore\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
 	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
@@ -4466,90 +4531,92 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	6,  // 6: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
 	44, // 7: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
 	5,  // 8: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	7,  // 9: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	45, // 10: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,  // 11: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	1,  // 12: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 13: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	46, // 14: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	47, // 15: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	48, // 16: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	49, // 17: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	11, // 18: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	50, // 19: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	51, // 20: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	52, // 21: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	53, // 22: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	49, // 23: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	54, // 24: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	13, // 25: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	8,  // 26: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	18, // 27: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15, // 28: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	55, // 29: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	21, // 30: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	20, // 31: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	22, // 32: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	23, // 33: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	25, // 34: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	26, // 35: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	27, // 36: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	28, // 37: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	29, // 38: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	30, // 39: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	31, // 40: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	32, // 41: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	33, // 42: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	19, // 43: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	14, // 44: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	34, // 45: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	37, // 46: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	38, // 47: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	39, // 48: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	40, // 49: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	14, // 50: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	14, // 51: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	14, // 52: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	14, // 53: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	35, // 54: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	17, // 55: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	36, // 56: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	16, // 57: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	41, // 58: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	7,  // 59: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	10, // 60: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	56, // 61: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	14, // 62: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	14, // 63: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	14, // 64: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 65: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	10, // 66: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	9,  // 67: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	24, // 68: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	57, // 69: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	58, // 70: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	48, // 71: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	49, // 72: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	42, // 73: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	14, // 74: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	14, // 75: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	59, // 76: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	46, // 77: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	11, // 78: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	51, // 79: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	14, // 80: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	14, // 81: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	14, // 82: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	14, // 83: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	14, // 84: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	14, // 85: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	14, // 86: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	60, // 87: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	44, // 9: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	7,  // 10: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	45, // 11: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,  // 12: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	1,  // 13: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 14: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	46, // 15: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	47, // 16: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	48, // 17: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	49, // 18: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	11, // 19: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	50, // 20: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	51, // 21: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	52, // 22: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	53, // 23: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	49, // 24: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	54, // 25: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	13, // 26: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	8,  // 27: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	18, // 28: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15, // 29: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	55, // 30: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	39, // 31: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	21, // 32: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	20, // 33: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	22, // 34: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	23, // 35: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	25, // 36: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	26, // 37: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	27, // 38: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	28, // 39: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	29, // 40: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	30, // 41: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	31, // 42: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	32, // 43: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	33, // 44: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	19, // 45: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	14, // 46: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	34, // 47: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	37, // 48: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	38, // 49: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	39, // 50: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	40, // 51: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	14, // 52: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	14, // 53: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	14, // 54: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	14, // 55: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	35, // 56: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	17, // 57: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	36, // 58: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	16, // 59: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	41, // 60: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	7,  // 61: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	10, // 62: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	56, // 63: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	14, // 64: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	14, // 65: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	14, // 66: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 67: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	10, // 68: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	9,  // 69: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	24, // 70: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	57, // 71: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	58, // 72: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	48, // 73: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	49, // 74: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	42, // 75: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	14, // 76: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	14, // 77: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	59, // 78: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	46, // 79: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	11, // 80: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	51, // 81: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	14, // 82: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	14, // 83: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	14, // 84: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	14, // 85: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	14, // 86: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	14, // 87: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	14, // 88: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	60, // 89: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -4576,6 +4643,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_LeapJobs)(nil),
 		(*Command_BeginSurvey)(nil),
 		(*Command_Adopt)(nil),
+		(*Command_SplitUnconfirmed)(nil),
 		(*Command_StageClaims)(nil),
 		(*Command_OpenJob)(nil),
 		(*Command_AddTables)(nil),
@@ -4609,6 +4677,8 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_ChangeTable)(nil),
 		(*Command_Refuse)(nil),
 		(*Command_TraceTable)(nil),
+		(*Command_BeginTracing)(nil),
+		(*Command_TraceBefore)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
 	}

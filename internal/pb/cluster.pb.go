@@ -436,7 +436,9 @@ type Report struct {
 	// In every report: all the nodes that its disk relies on as witnesses.
 	Witnesses []string `protobuf:"bytes,63,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// If the catalog was ever rebuilt: after the session's first orders, and whenever it has changed.
-	Inventory     *Inventory `protobuf:"bytes,100,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Inventory *Inventory `protobuf:"bytes,100,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// In every report: the revision of the first orders that the node's disk followed. Zero if it has not stored that.
+	FirstRevision uint64 `protobuf:"varint,101,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *Report) GetInventory() *Inventory {
 		return x.Inventory
 	}
 	return nil
+}
+
+func (x *Report) GetFirstRevision() uint64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
 }
 
 // Inventory lists the node's copies from before the catalog's last rebuild that no confirmed record names.
@@ -2669,7 +2678,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12$\n" +
 	"\x0eneeded_unix_ms\x18\x03 \x01(\x03R\fneededUnixMs\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause\"\xa8\x04\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\"\xcf\x04\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -2682,7 +2691,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\x12!\n" +
 	"\fwrites_stuck\x18n \x01(\bR\vwritesStuck\x12\x1c\n" +
 	"\twitnesses\x18? \x03(\tR\twitnesses\x12;\n" +
-	"\tinventory\x18d \x01(\v2\x1d.longshore.internal.InventoryR\tinventory\"z\n" +
+	"\tinventory\x18d \x01(\v2\x1d.longshore.internal.InventoryR\tinventory\x12%\n" +
+	"\x0efirst_revision\x18e \x01(\x04R\rfirstRevision\"z\n" +
 	"\tInventory\x12\x12\n" +
 	"\x04leap\x18\x01 \x01(\x04R\x04leap\x120\n" +
 	"\x06copies\x18\x02 \x03(\v2\x18.longshore.internal.CopyR\x06copies\x12'\n" +

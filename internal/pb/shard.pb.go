@@ -330,7 +330,10 @@ func (x *Shard) GetUnconfirmed() *Unconfirmed {
 type Unconfirmed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gen as of which the bounds were right. A copy from before it cannot change them.
-	Gen           uint64 `protobuf:"varint,1,opt,name=gen,proto3" json:"gen,omitempty"`
+	Gen uint64 `protobuf:"varint,1,opt,name=gen,proto3" json:"gen,omitempty"`
+	// If set, the shard holds keys past its record's end, and is to split there as if the lost catalog had ordered it.
+	// Both halves are then copies from before the rebuild.
+	Split         *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +375,13 @@ func (x *Unconfirmed) GetGen() uint64 {
 	return 0
 }
 
+func (x *Unconfirmed) GetSplit() *Split {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
 // Copy describes a replica that has had no order since the catalog was last rebuilt.
 type Copy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +406,7 @@ type Copy struct {
 	Published bool `protobuf:"varint,11,opt,name=published,proto3" json:"published,omitempty"`
 	// The ids of its tables that lie in the catalog's unknown keys.
 	Tables []uint64 `protobuf:"varint,12,rep,packed,name=tables,proto3" json:"tables,omitempty"`
-	// From the leader only: the keys whose tombstones are no drops, as their tables may be in another shard.
+	// The keys whose tombstones are no drops, as their tables may be in another shard.
 	Unknown       []*KeySpan `protobuf:"bytes,13,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1247,9 +1257,10 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\v\n" +
-	"\aDAMAGED\x10\x02\"\x1f\n" +
+	"\aDAMAGED\x10\x02\"P\n" +
 	"\vUnconfirmed\x12\x10\n" +
-	"\x03gen\x18\x01 \x01(\x04R\x03gen\"\xa1\x03\n" +
+	"\x03gen\x18\x01 \x01(\x04R\x03gen\x12/\n" +
+	"\x05split\x18\x02 \x01(\v2\x19.longshore.internal.SplitR\x05split\"\xa1\x03\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1359,17 +1370,18 @@ var file_internal_pb_shard_proto_depIdxs = []int32{
 	13, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
 	5,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
 	2,  // 9: longshore.internal.Shard.unconfirmed:type_name -> longshore.internal.Unconfirmed
-	6,  // 10: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
-	10, // 11: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
-	4,  // 12: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
-	9,  // 13: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
-	8,  // 14: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
-	10, // 15: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 10: longshore.internal.Unconfirmed.split:type_name -> longshore.internal.Split
+	6,  // 11: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
+	10, // 12: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
+	4,  // 13: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
+	9,  // 14: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
+	8,  // 15: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
+	10, // 16: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_shard_proto_init() }
