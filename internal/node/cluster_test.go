@@ -114,7 +114,7 @@ func (c *cluster) start(name string) {
 		cfg.Data, cfg.FS = m.dir, vfs.Default
 	}
 	if m.faults != nil {
-		cfg.FS = errorfs.Wrap(m.disk, m.faults)
+		cfg.FS = errorfs.Wrap(cfg.FS, m.faults)
 	}
 	running.Go(func() {
 		if err := node.Run(ctx, cfg); err != nil {

@@ -72,14 +72,14 @@ func TestAnOutageOfAllLogsSetsNoDiskAside(t *testing.T) {
 }
 
 func TestAFailedReadOfTheLogBreaksNoReplica(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
+	c := newClusterOnRealDisks(t, "a", "b", "c")
 	var failing atomic.Bool
 	for _, name := range []string{"a", "b"} {
 		c.cut(name)
 		c.machines[name].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpLock {
 				failing.Store(false) // the outage ends when a node opens its disk again
-			} else if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "/data/log/") {
+			} else if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, c.machines[name].dir+"/log/") {
 				return syscall.EIO
 			}
 			return nil
