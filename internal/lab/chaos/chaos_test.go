@@ -22,8 +22,9 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// clusters bounds how many run at once.
-var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4))
+// clusters bounds how many run at once. Under the race detector each fills four cores, and a package has
+// a quarter of the machine, since others run beside it.
+var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4/4))
 
 func run(t *testing.T, options chaos.Options) chaos.Result {
 	t.Helper()
