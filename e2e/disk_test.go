@@ -189,6 +189,8 @@ func (o *operator) restoreAsOneDiskFills(nodes int, c gen.Config) {
 	setRoom := o.upCramped(nodes, 1<<30, "node-1")
 	restore := o.startHeld(s)
 	setRoom(mib)
+	o.store.SetCaps(0, 0)
+	o.awaitFullNode() // the bounds hold when the job succeeds, and not across a fault that is noticed later
 	o.finishHeld()
 	o.succeeds(restore)
 	o.must(o.inShape(o.exempt...))

@@ -34,6 +34,12 @@ The test now removes a file that the stored pages name.
 - **Cause.** If the leader's stall was noticed a few milliseconds before the follower's, the others began an election, which deposed it and could not end. Followers then serve the reads, but the test asked only a leader.
 - **Fix.** The test was wrong, and is now two. The first stalls the leader last, and makes the same demands. `TestReadsGoOnWhenALeaderStallsTogetherWithOthers` keeps the old order, adds a case that forces the election, and reads at any member. Both passed 192 runs of 192 under that load.
 
+## `TestOneFullDiskDoesNotHoldUpAJob`
+
+- **How it showed.** "node-4 holds 6 leaders", once, on a busy machine.
+- **Cause.** By its log, the cramped node noticed its full disk 0.55 s before the job ended, and gave up its leads just as the test read the cluster's shape. P5 is promised at success, not across a later fault.
+- **Fix.** The job's last file is held until `status` names the full node. The demands are unchanged. The five-node form shares these steps.
+
 ## Four tests on a machine at a load of 180
 
 `TestARebuiltCatalogKeepsABackupThatItDidNotSeeSucceed`, `TestABackupWaitsForItsFolderAndNeverMakesItAnew`, `TestRetriesOfAHiddenTableSpareTheLeaderAndAreNeverStale` and `TestWaitersShareTheNodesCalls` failed in one run.
