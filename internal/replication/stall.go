@@ -23,10 +23,11 @@ import (
 
 // In beats.
 const (
-	stalledAfter = 8   // a log write that takes longer marks the host as stalled
-	probeAfter   = 2   // an Apply that takes longer has the disk tested
-	mostPatience = 120 // the longest that a slow disk's writes are waited for
-	slowMemory   = 240 // how long a slow write is remembered
+	stalledAfter   = 8   // a log write that takes longer marks the host as stalled
+	probeAfter     = 2   // an Apply that takes longer has the disk tested
+	probeDataAfter = 40  // and its data too; much later, as a busy store holds writes back for seconds
+	mostPatience   = 120 // the longest that a slow disk's writes are waited for
+	slowMemory     = 240 // how long a slow write is remembered
 )
 
 // stuckAfter is how long a write may wait before the disk needs an operator.
@@ -133,22 +134,28 @@ func (w *waits) longest(now int64) (beats int64) {
 }
 
 // judgeDisk decides whether the disk is stalled. A slow Apply may be waiting for
-// something else, so it counts only by way of a test write.
+// something else, so it counts only by way of a test write. The machines' data may be stuck on a volume
+// of its own, or in a flush that does not fit, while the log still takes writes.
 func (h *Host) judgeDisk(now int64) {
 	h.stalled.Store(h.writes.stalled(now))
-	if h.applies.longest(now) > probeAfter {
-		h.TestDisk()
+	if waited := h.applies.longest(now); waited > probeAfter {
+		h.probe(waited > probeDataAfter)
 	}
 }
 
 // TestDisk starts a test write to the log, unless one is under way. If it does not return, the host
 // counts as stalled. It must not be called once Close has been.
-func (h *Host) TestDisk() {
+func (h *Host) TestDisk() { h.probe(false) }
+
+func (h *Host) probe(dataToo bool) {
 	if h.probing.CompareAndSwap(false, true) {
 		h.running.Go(func() {
 			defer h.probing.Store(false)
 			// Only the time matters here. Replicas meet any error in their own writes.
 			h.watch(&h.writes, func() { _ = h.config.DB.LogData(nil, pebble.Sync) })
+			if dataToo {
+				h.watch(&h.writes, func() { _ = h.config.SyncData() })
+			}
 		})
 	}
 }

@@ -159,3 +159,20 @@ func TestAWriteThatWaitsForRoomHoldsUpNoRead(t *testing.T) {
 	c.eventually("a writes the second entry", func() bool { return a.answer().LogIndex > index })
 	c.expect(1, "committed")
 }
+
+// The machine's data may be on a volume of its own, so that test writes to the log still return.
+func TestALeaderWhoseDataIsStuckIsReplaced(t *testing.T) {
+	c := three(t, 3)
+	a := c.process("a")
+	a.dataStall.Lock()
+	defer a.dataStall.Unlock()
+	c.eventually("a waits for its data", func() bool {
+		for _, node := range c.nodes {
+			_, _ = c.replica(node, 1).handle.submit([]byte{'r', 1}) // only the leader takes it
+		}
+		return a.host.applies.longest(a.host.beats.Load()) > 0
+	})
+	c.eventually("a counts as stalled", a.host.stalled.Load)
+	c.put(1, "second")
+	c.expect(1, "second")
+}
