@@ -181,16 +181,17 @@ func (l *leader) disconnect(s *session) {
 
 func (l *leader) receive(s *session, stream sessionStream) {
 	defer s.end()
-	watchdog := time.AfterFunc(silence, s.end)
-	defer watchdog.Stop()
+	watchdog := &watchdog{expire: s.end}
+	watchdog.arm()
+	defer watchdog.disarm()
 	for {
 		report, err := stream.Recv()
 		if err != nil {
 			return
 		}
-		watchdog.Stop() // waiting for the lock is not the node's fault
+		watchdog.disarm() // waiting for the lock is not the node's fault
 		l.take(s, report)
-		watchdog.Reset(silence)
+		watchdog.arm()
 	}
 }
 
