@@ -1,6 +1,7 @@
 package health
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -184,7 +185,17 @@ func (v *View) Unhealthy() (shards []*pb.Shard) {
 // leader for longer than an election takes, for whatever reason.
 func (v *View) Unavailable(s *pb.Shard) bool {
 	since := v.unserved[s.Id]
-	return v.Down(s) || !since.IsZero() && v.Now.Sub(since) > electionTime && !v.Serves(s)
+	return v.Down(s) || !since.IsZero() && v.Now.Sub(since) > electionTime && !v.Serves(s) && !v.ServedByLeft(s)
+}
+
+// ServedByLeft reports whether the shard that s is being merged into already serves its keys. The replicas of s have then stopped.
+func (v *View) ServedByLeft(s *pb.Shard) bool {
+	if !v.Absorbing(s) {
+		return false
+	}
+	left := v.Shard(s.Freeze.Left)
+	_, report := v.Leader(left)
+	return v.Serves(left) && bytes.Equal(report.GetEnd(), left.Absorb.End)
 }
 
 // StoredBytes returns the bytes of a node's replicas, without what a restore has yet to load.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -31,5 +32,35 @@ func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
 	v.nodes["b"].reports[s.Id].Leading = true
 	if v.Unavailable(s) {
 		t.Error("a shard with a leader counts as unavailable")
+	}
+}
+
+func TestAShardIsAvailableWhileTheOneThatAbsorbedItServes(t *testing.T) {
+	v := witnessedView()
+	v.command(&pb.Command{Kind: &pb.Command_ChangeTable{ChangeTable: &pb.ChangeTable{
+		Request: &api.ChangeTableRequest{Token: 1, Name: "t", Action: api.ChangeTableRequest_ACTION_CREATE},
+		Nodes:   []string{"a", "b", "c"},
+	}}})
+	left := v.Home()
+	right := &pb.Shard{
+		Id: left.Id + 1, State: pb.Shard_SEALED, Start: left.End, End: append(left.End, 1), Replicas: left.Replicas,
+		Freeze: &pb.Freeze{Left: left.Id},
+	}
+	left.State, left.Absorb = pb.Shard_SEALED, &pb.Absorb{Right: right.Id, End: right.End}
+	for _, r := range left.Replicas {
+		v.nodes[r.Node].reports[left.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_RUNNING}
+	}
+	leader := v.nodes["a"].reports[left.Id]
+	leader.Leading = true
+	v.noteService(right)
+	v.Now = v.Now.Add(2 * electionTime)
+	if !v.Unavailable(right) {
+		t.Error("a frozen shard with no leader counts as available")
+	}
+	if leader.End = right.End; v.Unavailable(right) {
+		t.Error("keys that the left shard serves count as unavailable")
+	}
+	if leader.Leading = false; !v.Unavailable(right) {
+		t.Error("they count as available although the left shard has no leader")
 	}
 }
