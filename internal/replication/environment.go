@@ -66,7 +66,7 @@ func (s *system) note(address string, request *wire.NoteRequest, done func(*wire
 		defer cancel()
 		reply, err := wire.NewRaftClient(h.config.Pool.Conn(address)).Note(ctx, request)
 		if err != nil {
-			h.config.Pool.DialOnce(address) // for the next call, a beat from now
+			h.config.Pool.DialOnce(address) // for the next call
 		}
 		done(reply, err)
 	}()
