@@ -143,6 +143,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`..` named another backup](bug-dotdot-names-another-folder.md)
 - [A restore just after a node was added could succeed with a shard doubled up](bug-doubled-up-after-a-node-was-added.md)
 - [`node drain` misjudged nodes that had no session](bug-drain-misjudges-absent-nodes.md)
+- [A drop stopped a shard's reads when `log/` was on a full volume](bug-drop-beside-full-log-volume.md)
 - [A drop did not free space on a full disk that had missed a put](bug-drop-misses-a-full-disk.md)
 - [Dropping tables during a backup filled every disk](bug-drops-fill-disks.md)
 - [An earlier `recover --catalog` won over a later one](bug-earlier-rebuild-beats-a-later-one.md)
@@ -154,6 +155,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a node whose certificate had expired, a restore neither ended nor paused](bug-expired-node-stalls-restore.md)
 - [A process whose certificate had expired went on leading](bug-expired-process-keeps-leading.md)
 - [Export read far past its budget when values were control characters](bug-export-of-control-characters.md)
+- [An export of tables with long names read too far ahead](bug-export-of-long-names.md)
 - [Export read far past its budget when values of up to 1 MiB were control characters](bug-export-of-smaller-control-values.md)
 - [An export read too far ahead when large values followed tiny tables](bug-export-reads-far-ahead-after-tiny-tables.md)
 - [`export` read four times its promised 128 MiB ahead](bug-export-reads-far-ahead.md)
@@ -175,6 +177,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stuck restore of over 1.5 million tables held every name](bug-huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](bug-hung-backup-folder.md)
 - [An import deleted an earlier backup](bug-import-sweeps-earlier-backup.md)
+- [An import succeeded onto the local disk if its share went away while it read](bug-import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](bug-import-without-listing.md)
 - [A member that needed a snapshot counted as running](bug-lagging-member-counted-as-running.md)
 - [A shard's size could miss its last write for good](bug-last-write-not-measured.md)
@@ -186,7 +189,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
 - [A restore that maintenance kept uneven blamed the disks](bug-maintenance-blamed-on-disks.md)
 - [`node maintain` waited for a repair that the maintenance blocked](bug-maintenance-blocks-its-repair.md)
-- [A shard stays unconfirmed beside a table that it merged across (open)](bug-merged-shard-after-a-missed-rebuild.md)
+- [A shard stayed unconfirmed beside a table that it had merged across](bug-merged-shard-after-a-missed-rebuild.md)
+- [A merge that was slow to settle was reported as an outage](bug-merged-shard-called-unavailable.md)
 - [A mistyped URL was taken for a folder, or for another prefix](bug-mistyped-url.md)
 - [An old `data/` folder, or another node's, was believed](bug-mixed-folders.md)
 - [A node whose data was on a separate volume could not set its disk aside](bug-mounted-folder-cannot-be-set-aside.md)
@@ -200,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a change of leading coordinator, status no longer named a broken path to the store](bug-new-leader-forgets-store-paths.md)
 - [A moment without file descriptors crashed a node, with no legible reason](bug-no-file-descriptor-crashes-a-node.md)
 - [Two disks with no free byte served no reads once their leader had crashed](bug-no-reads-without-an-election.md)
+- [The catalog from before a rebuild answered until a node reached it (partly open)](bug-old-catalog-answers-without-nodes.md)
 - [The catalog from before a rebuild led again, and nodes deleted the tables made since](bug-old-catalog-outlives-its-rebuild.md)
 - [The catalog from before a rebuild led again, if it had been rebuilt once itself](bug-old-catalog-outlives-second-rebuild.md)
 - [An old disk was proven by witnesses that a later run never reached](bug-old-disk-names-other-witnesses.md)
@@ -213,6 +218,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One outage of a disk made the next take longer to notice](bug-outage-hid-next-freeze.md)
 - [A table with a pair that no client could read was reported as restored](bug-oversize-pair-restored.md)
 - [One paused client with thousands of reads in flight could stop all requests to a node](bug-paused-client-holds-every-call.md)
+- [A leader that had been paused called live nodes away](bug-paused-leader-blames-nodes.md)
+- [Two paused readers made gets of one byte unavailable](bug-paused-readers-block-small-gets.md)
 - [One node's view failed a sound table while its peers could not reach the store](bug-peers-that-cannot-tell.md)
 - [A plan placed shards on two nodes that had just been called safe to stop](bug-plan-ignores-new-maintenance.md)
 - [A URL that one command printed was refused by another](bug-printed-url-is-refused.md)
@@ -242,12 +249,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Repair deleted a voter while another member had been called safe to stop](bug-repair-beside-maintenance.md)
 - [Beside a full disk, repair deleted a voter that the shard needed](bug-repair-deleted-a-needed-voter.md)
 - [Repair deleted a copy that it could not replace](bug-repair-deleted-good-copies.md)
-- [A table that had lost two disks was taken for dropped (open)](bug-replaced-disks-seem-dropped.md)
+- [A table that had lost two disks was taken for dropped](bug-replaced-disks-seem-dropped.md)
 - [A scan of a table that was dropped and restored again said "being restored"](bug-replaced-scan.md)
 - [A node that had been called safe to stop was given new replicas](bug-replicas-placed-on-maintained-nodes.md)
 - [A node that restarts while the catalog is down takes no part (open)](bug-restart-without-catalog.md)
 - [Starting a crashed leader again stopped the reads that its followers were serving](bug-restarted-leader-stops-follower-reads.md)
+- [A restarted witness was found late, so a crash 2 s after it could make shards wait for a lost zone](bug-restarted-witness-found-late.md)
 - [After a rebuild of the catalog, a running restore hung, or reported half a table](bug-restore-after-rebuild.md)
+- [A restore waited behind routine measurements](bug-restore-waits-for-routine-measurements.md)
 - [Restores were admitted far past a small data volume](bug-restores-overcommit-data-volume.md)
 - [A node that caught up filled its own disk to the last byte](bug-returning-node-fills-its-disk.md)
 - [Rot in a large value stalled its readers for minutes](bug-rot-in-a-large-value.md)
@@ -258,7 +267,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On four nodes, a second failure during a repair left a shard short of a copy](bug-second-failure-stalls-repair.md)
 - [A second rebuild deleted the tables of nodes that started late](bug-second-rebuild-deletes-late-tables.md)
 - [A second rebuild from the same saved coordinator reused ids and revisions](bug-second-rebuild-reuses-ids.md)
-- [A served table waits behind archived shards (open)](bug-served-table-waits-behind-archived-shards.md)
+- [A served table waited behind archived shards](bug-served-table-waits-behind-archived-shards.md)
 - [A replica that shares a damaged block cannot be copied back until its neighbours are replaced (open)](bug-shared-damage-blocks-a-refill.md)
 - [Clients with short deadlines never learned that a node had gone](bug-short-deadlines-never-learn.md)
 - [A put under 64 KiB was given up over a very slow uplink](bug-short-put-on-slow-uplink.md)
@@ -273,6 +282,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A last copy that had missed a split counted as no copy while its shard was splitting again](bug-splitting-shard-refuses-its-last-copy.md)
 - [`status` advised emptying the data folder of a node that had been replaced](bug-stale-advice-names-a-successor.md)
 - [A member that had missed its removal kept `recover --shard` out](bug-stale-member-blocks-recovery.md)
+- [A moment's silence hid why the store refused a restore](bug-stall-hid-denial.md)
 - [A stamp from before a repair disproved a sound disk](bug-stamp-outlives-repair.md)
 - [With a coordinator and three witnesses down, `status` did not name them](bug-status-hides-absent-witnesses.md)
 - [`status` said that nothing was wrong with a cluster that needed an operator](bug-status-missed-outcomes.md)
@@ -283,12 +293,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One silent address of a store's name stalled a restore](bug-store-first-address.md)
 - [Status forgot a broken path to the store if its node and the leader restarted together](bug-store-path-forgotten-by-both.md)
 - [A store that sent no Content-Length could not be read](bug-store-without-length.md)
+- [A leader whose data could not be written kept the lead, if its log could](bug-stuck-data-keeps-the-lead.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](bug-success-past-the-bounds.md)
 - [Followers can serve no reads if their disks stall without warning and the leader then fails (open)](bug-sudden-stall-stops-follower-reads.md)
 - [After `recover --shard`, a dropped or renamed table was served again](bug-survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](bug-survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](bug-survivor-missed-merges.md)
-- [Two kinds of table leave no trace for a rebuilt catalog (open)](bug-tables-without-a-trace.md)
+- [Two kinds of table left no trace for a rebuilt catalog](bug-tables-without-a-trace.md)
 - [A thawed table stayed hidden among thousands of archived ones](bug-thawed-table-waits.md)
 - [A crash or a full disk in mid-restore left a node that never started again](bug-torn-list-of-attached-files.md)
 - [A command's try could outlive the record of its answer](bug-try-outlives-its-answer.md)
@@ -300,7 +311,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` refused to start because a removed node's port was taken](bug-up-and-a-removed-nodes-port.md)
 - [`up` on a copy of a cluster's folder said "ready"](bug-up-on-a-copy.md)
 - [`up` started nothing on a full disk](bug-up-on-a-full-disk.md)
-- [A node that can read the store but not upload is not named, and can pause a backup (open)](bug-upload-path-not-named.md)
+- [At an upgrade, an unmounted `packs/` passed for damage](bug-upgrade-with-packs-unmounted.md)
+- [A node that could read the store but not upload was not named, and could pause a backup](bug-upload-path-not-named.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](bug-verify-silent-beside-an-unlisted-job.md)
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)
 - [A folder whose sync took over a minute never took a backup](bug-very-slow-store-counts-as-hung.md)

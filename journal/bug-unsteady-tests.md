@@ -49,6 +49,13 @@ The other two were wrong, and the first guess, that the machine alone had starve
 The pool then rightly replaced the connection, and the test, unlike the client, does not call again. The same burst made its neighbour's node miss the 1 s after which a look-up rightly goes to the leader.
 With six copies on two busy cores they failed 10 and 9 runs of 12. The first now begins its waits a hundred at a time, and checks that all have begun; the second lets the node take its time. Their demands are unchanged.
 
+## Tests that wanted more CPU than they had
+
+- `TestAFailedReadOfTheLogBreaksNoReplica` gave up once at a load of 150, while its replica was still catching up. It writes 12 MiB to disks in memory, which copy a whole file at each sync. It now has real folders, and the same demands.
+- The chaos package ran a cluster for every four cores, as if it had the machine to itself, and under the race detector each fills four. `frozen disk` [fails on fewer](bug-restore-waits-for-routine-measurements.md). The package now keeps to its quarter of the machine. No trial's limits, timing, workload or seed changed.
+
+CI's failures of `TestTrials/broken_path` and `TestADenialWithoutTheRightToListPausesTheJob` were bugs of the product: [a measurement that queued](bug-restore-waits-for-routine-measurements.md), and [a stall that hid a denial](bug-stall-hid-denial.md).
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |
