@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/decide"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -34,7 +35,7 @@ type leader struct {
 	planning sync.Mutex
 	listing  chan struct{} // holds a token for each stream that is reading file entries
 	// naming is held while a backup takes a cut or a restore checks its names, since a table change
-	// would void either. Changes share it. It also keeps two backups' pauses from running together.
+	// would void either. A round of changes shares it. It also keeps two backups' pauses from running together.
 	naming sync.RWMutex
 
 	// replaced says that a node has followed a rebuild which this catalog has missed.
@@ -42,7 +43,8 @@ type leader struct {
 	// followed says that most nodes follow this leader: see authoritative.
 	followed atomic.Bool
 
-	traces chan traceRequest
+	roundRequests chan roundRequest
+	roundEnded    parallel.Signal
 
 	network    network
 	storePaths storePaths
@@ -52,6 +54,7 @@ type leader struct {
 	// Guarded by mu.
 	view     *health.View
 	balancer *balance.Balancer
+	decider  *decide.Decider
 	sessions map[string]*session
 	runs     map[uint64]*restoreRun // by job
 	backups  map[uint64]*backupRun
@@ -78,7 +81,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l := &leader{
 		coordinator: c, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*restoreRun{}, probes: map[uint64]*survey{},
-		backups: map[uint64]*backupRun{}, traces: make(chan traceRequest),
+		backups: map[uint64]*backupRun{}, roundRequests: make(chan roundRequest), roundEnded: parallel.NewSignal(),
 	}
 	l.balancer.Yield = l.yield
 	l.ctx, l.resign = context.WithCancel(ctx)
@@ -94,6 +97,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l.clearSpools()
 	c.mu.Lock()
 	l.view = health.New(c.catalog, time.Now())
+	l.decider = &decide.Decider{View: l.view, Balancer: l.balancer, Clock: time.Now}
 	c.catalog.Watch(l)
 	for _, job := range c.catalog.Running() {
 		l.startRun(job.Number, nil)
@@ -107,7 +111,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l.tasks.Go(l.watchNetwork)
 	l.tasks.Go(l.watchStorePaths)
 	l.tasks.Go(l.watchJobs)
-	l.tasks.Go(l.orderTraces)
+	l.tasks.Go(l.runRounds)
 	l.loop()
 
 	c.leader.Store(nil)

@@ -22,7 +22,6 @@ const tick = decide.Tick
 // loop turns changes into catalog writes until the spell ends. Whatever
 // arrives during one write goes into the next, so writes batch by themselves.
 func (l *leader) loop() {
-	d := &decide.Decider{View: l.view, Balancer: l.balancer, Clock: time.Now}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -33,7 +32,7 @@ func (l *leader) loop() {
 			return
 		}
 		l.stepping.Lock()
-		commands, wait := l.decide(d)
+		commands, wait := l.decide(l.decider)
 		timer.Reset(wait)
 		for _, entry := range entries(commands) {
 			refusals, err := l.commit(entry)
@@ -68,6 +67,9 @@ func (l *leader) decide(d *decide.Decider) (commands []*pb.Command, wait time.Du
 	l.countFollowers()
 	l.updateOrders()
 	next := d.Next()
+	if next.RoundEnded {
+		l.roundEnded.Send()
+	}
 	if next.WaitsFor != nil {
 		for job, run := range l.runs {
 			run.notes.WaitsFor = next.WaitsFor[job]

@@ -50,9 +50,10 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 		case obstacle != nil && time.Since(began) > changePatience:
 			return l.giveUpChange(r, obstacle)
 		case len(commands) > 0:
-			l.naming.RLock()
-			busy = l.propose(commands...)
-			l.naming.RUnlock()
+			busy = l.proposeInRound(ctx, func() []*pb.Command {
+				commands, _, _ := l.nextChange(r) // a shard may have gone down meanwhile
+				return commands
+			})
 			switch {
 			case errors.Is(busy, catalog.ErrBusy), errors.Is(busy, catalog.ErrStale):
 				parallel.Sleep(ctx, 20*time.Millisecond)
@@ -64,11 +65,29 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 		default:
 			busy = nil
 			wait, cancel := context.WithTimeout(ctx, beat)
-			_ = l.await(wait, func() bool { return l.changeDone(r) }) // the next pass sees what happened
+			_ = l.awaitChange(wait, began, func() bool { return l.changeDone(r) }) // the next pass sees what happened
 			cancel()
 		}
 	}
 	return context.Canceled
+}
+
+// traceTable ends a create by waiting until the table would outlast the loss of the catalog.
+func (l *leader) traceTable(ctx context.Context, r *api.ChangeTableRequest) error {
+	id := l.answer(r.Token).GetTable()
+	trace := []*pb.Command{{Kind: &pb.Command_TraceTable{TraceTable: id}}}
+	if err := l.proposeInRound(l.ctx, func() []*pb.Command { return trace }); err != nil { // even if the caller has left
+		return err
+	}
+	wait, cancel := context.WithTimeout(ctx, changePatience)
+	defer cancel()
+	if l.awaitChange(wait, time.Now(), func() bool { return !l.view.Tracing(id) }) == nil {
+		return nil
+	}
+	if ctx.Err() != nil || l.ctx.Err() != nil {
+		return context.Canceled
+	}
+	return l.giveUpChange(r, fmt.Errorf("the shard of table %q cannot commit; `longshore shards` says why", r.Name))
 }
 
 // giveUpChange refuses a change that has not begun. One that has cannot be taken back, and says so.

@@ -35,6 +35,9 @@ type Decider struct {
 	moves, census periodicTask
 	stale         bool      // something has changed since the last census
 	lastIdle      time.Time // when there was last nothing more pressing than a census
+
+	round    *round    // of table changes; nil if none is under way
+	nextRest time.Time // from when a round is to wait for a step and a census again
 }
 
 // Decision is the result of one call of Next.
@@ -46,10 +49,19 @@ type Decision struct {
 	WaitsFor map[uint64]string
 	// Shards counts the shards that were looked at because they had changed.
 	Shards int
+	// RoundEnded says that the next round of table changes may begin.
+	RoundEnded bool
 }
 
 // Next returns what to do now. The caller commits the commands before it calls again.
-func (d *Decider) Next() (next Decision) {
+func (d *Decider) Next() Decision {
+	if d.round != nil {
+		return d.nextInRound()
+	}
+	return d.next()
+}
+
+func (d *Decider) next() (next Decision) {
 	v := d.View
 	// A large job may always have a next step, which must not keep a small one from ending.
 	if v.Now.Sub(d.lastIdle) > censusDelay && restore.NeedsCensus(v, false) {

@@ -198,6 +198,9 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 		return said
 	}
 	said.Leading, said.Term, said.End = true, 1, w.ends[s.Id]
+	if s.Id == w.deaf {
+		return said
+	}
 	if len(s.Fences) > 0 {
 		said.FencedGen = s.Gen
 	}

@@ -52,6 +52,7 @@ type world struct {
 	// weigh, if set, stands for a leader that measures its shard; see splits_test.go.
 	weigh      func(*pb.Shard) *pb.Sizes
 	ends       map[uint64][]byte // by shard, where it really ends, if not as the catalog says
+	deaf       uint64            // a shard that serves, but carries out no order
 	slowCopies bool              // a snapshot arrives at its node's speed
 }
 
