@@ -55,6 +55,7 @@ type Disk struct {
 
 	folders    []string  // that hold its files; the log folder comes last
 	mounted    []string  // those of them that are on other volumes
+	mountedOn  []*volume // the volume of each of those
 	volumes    []*volume // the data directory's own comes first
 	dataVolume *volume
 	logVolume  *volume
@@ -70,7 +71,7 @@ type Disk struct {
 	measureData func() int64 // nil if the disk stores no tables
 	dataBytes   atomic.Int64 // what it last returned
 
-	answers                        atomic.Int64 // counts the writes and syncs that have returned
+	awaited                        atomic.Pointer[volume] // the volume on which the probe is working
 	frozen, readOnly, unresponsive atomic.Bool
 	logSuspect                     atomic.Bool  // background work on the log database has met an I/O error
 	readFailures                   atomic.Int64 // counts the reads of a database's files that have failed or met damage
@@ -98,9 +99,10 @@ func OpenDisk(cfg Config) (*Disk, error) {
 
 func newDisk(cfg Config) *Disk {
 	d := &Disk{dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
-	d.fs = countingFS{cfg.FS, &d.answers}
+	d.fs = countingFS{cfg.FS, d}
 	d.dataVolume = &volume{dir: d.dir, bulk: true}
 	d.logVolume, d.volumes = d.dataVolume, []*volume{d.dataVolume}
+	d.awaited.Store(d.dataVolume)
 	d.fullWarnings.Interval = time.Minute
 	d.closeBroken = sync.OnceFunc(func() { close(d.broken) })
 	d.beginClose = sync.OnceFunc(func() { close(d.closing) })

@@ -150,6 +150,7 @@ func (d *Disk) reserveSize(usage space.Usage) int64 {
 // adjustReserve gives a volume's reserve up if it needs it, and takes it back once there is room to spare.
 func (d *Disk) adjustReserve() (failures error) {
 	for _, v := range d.volumes {
+		d.awaited.Store(v)
 		failures = errors.Join(failures, d.adjustReserveOf(v))
 	}
 	return failures

@@ -27,6 +27,7 @@ type volume struct {
 	dir      string       // the first of them, which also holds the volume's reserve and its probe
 	bulk     bool         // it holds tables, packs or checkpoints
 	reserved atomic.Int64 // the size of the reserve file, or 0 if this run has not made or has deleted it
+	answers  atomic.Int64 // counts its writes and syncs that have returned
 	trying   sync.Mutex   // held while its trialFile exists
 }
 
@@ -59,10 +60,20 @@ func (d *Disk) findVolumes() error {
 			d.packVolume = v
 		}
 		if v != d.volumes[0] {
-			d.mounted = append(d.mounted, name)
+			d.mounted, d.mountedOn = append(d.mounted, name), append(d.mountedOn, v)
 		}
 	}
 	return nil
+}
+
+// volumeOf returns the volume of a file in the data directory.
+func (d *Disk) volumeOf(path string) *volume {
+	for i, name := range d.mounted {
+		if strings.HasPrefix(path, d.path(name)+"/") {
+			return d.mountedOn[i]
+		}
+	}
+	return d.volumes[0]
 }
 
 // checkMounted fails if a folder may be the bare mount point of its volume. That would pass for a lost or

@@ -15,14 +15,14 @@ const (
 	// Watch counts ticks and reads no clock, so that a paused process does not blame its disk.
 	watchTick   = time.Second
 	probeTicks  = 5  // between test writes
-	frozenTicks = 20 // without one finished write or sync, while a test write waits
+	frozenTicks = 20 // without one finished write or sync on a volume, while its test write waits
 )
 
-// Frozen reports whether the disk has stopped answering. A disk that is slow or busy is not
-// frozen for as long as any write or sync finishes now and then. It needs Watch.
+// Frozen reports whether one of the disk's volumes has stopped answering. One that is slow or busy is not
+// frozen for as long as any write or sync on it finishes now and then. It needs Watch.
 func (d *Disk) Frozen() bool { return d.frozen.Load() }
 
-// Unresponsive reports whether a test write is waiting, and no write or sync has finished for a
+// Unresponsive reports whether a test write is waiting, and no write or sync has finished on its volume for a
 // second. A disk that stays unresponsive becomes frozen. It needs Watch.
 func (d *Disk) Unresponsive() bool { return d.unresponsive.Load() }
 
@@ -38,6 +38,7 @@ func (d *Disk) Watch(ctx context.Context) {
 		probed := make(chan error, 1)
 		go func() {
 			if d.logSuspect.Swap(false) {
+				d.awaited.Store(d.logVolume)
 				_ = d.CheckLog(ctx, unpaced) // it reports what it proves
 			}
 			probed <- d.probe()
@@ -52,8 +53,10 @@ func (d *Disk) Watch(ctx context.Context) {
 	}
 }
 
+// awaitProbe judges the volume for which the probe waits by that volume's answers alone, since another's say nothing about it.
 func (d *Disk) awaitProbe(probed <-chan error, ticks <-chan time.Time) {
-	for seen, quiet := d.answers.Load(), 0; ; {
+	v := d.awaited.Load()
+	for seen, quiet := v.answers.Load(), 0; ; {
 		select {
 		case err := <-probed:
 			d.unresponsive.Store(false)
@@ -61,8 +64,8 @@ func (d *Disk) awaitProbe(probed <-chan error, ticks <-chan time.Time) {
 			d.setFault(&d.readOnly, errors.Is(err, syscall.EROFS), "read-only")
 			return
 		case <-ticks:
-			if answers := d.answers.Load(); answers != seen {
-				seen, quiet = answers, 0
+			if now := d.awaited.Load(); now != v || now.answers.Load() != seen {
+				v, seen, quiet = now, now.answers.Load(), 0
 			} else {
 				quiet++
 			}
@@ -84,6 +87,7 @@ func (d *Disk) setFault(flag *atomic.Bool, present bool, fault string) {
 // probe adjusts the reserve, and tests the disk.
 func (d *Disk) probe() error {
 	if d.measureData != nil {
+		d.awaited.Store(d.dataVolume)
 		d.dataBytes.Store(d.measureData())
 	}
 	if err := d.adjustReserve(); err != nil {
@@ -95,6 +99,7 @@ func (d *Disk) probe() error {
 // testWrite overwrites one byte on each volume, which takes no more space, and syncs it.
 func (d *Disk) testWrite() (failures error) {
 	for _, v := range d.volumes {
+		d.awaited.Store(v)
 		failures = errors.Join(failures, d.testWriteTo(v))
 	}
 	return failures
@@ -111,31 +116,31 @@ func (d *Disk) testWriteTo(v *volume) error {
 	return errors.Join(err, file.Close())
 }
 
-// countingFS counts the writes and syncs that have returned.
+// countingFS counts the writes and syncs that have returned, for each volume.
 type countingFS struct {
 	vfs.FS
-	answers *atomic.Int64
+	disk *Disk
 }
 
 func (f countingFS) Unwrap() vfs.FS { return f.FS }
 
 func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.count(f.FS.Create(name, category))
+	return f.disk.volumeOf(name).count(f.FS.Create(name, category))
 }
 
 func (f countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.count(f.FS.OpenReadWrite(name, category, options...))
+	return f.disk.volumeOf(name).count(f.FS.OpenReadWrite(name, category, options...))
 }
 
 func (f countingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.count(f.FS.ReuseForWrite(oldName, newName, category))
+	return f.disk.volumeOf(newName).count(f.FS.ReuseForWrite(oldName, newName, category))
 }
 
-func (f countingFS) count(file vfs.File, err error) (vfs.File, error) {
+func (v *volume) count(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return countingFile{file, f.answers}, nil
+	return countingFile{file, &v.answers}, nil
 }
 
 type countingFile struct {

@@ -55,6 +55,7 @@ func (p *Pack) writeBack(part *packPart, offset, length int64) {
 		p.flushing.Go(func() {
 			defer end()
 			part.file.writer.flush(part.base+start, length)
+			p.engine.packVolume.answers.Add(1)
 		})
 	}
 }
@@ -79,7 +80,7 @@ func (f *stagedFile) Write(p []byte) (int, error) {
 		end := f.engine.budget.Begin(f.engine.ctx, chunkSize)
 		err = flushRange(f.File, f.flushed, chunkSize)
 		end()
-		f.engine.answers.Add(1)
+		f.engine.dataVolume.answers.Add(1)
 	}
 	return n, err
 }
