@@ -288,6 +288,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` said that nothing was wrong with a cluster that needed an operator](bug-status-missed-outcomes.md)
 - [`status` listed shards that waited for witnesses as serving](bug-status-says-waiting-shards-serve.md)
 - [A steady flow of creates never returned](bug-steady-creates-never-return.md)
+- [A steady flow of table changes starved drops, renames, restores and backups](bug-steady-table-changes-starve.md)
 - [A stopping process kept a leadership that it won after it was asked to stop](bug-stopping-host-keeps-a-lead.md)
 - [Errors about a store or an input hid their cause](bug-store-errors-hide-cause.md)
 - [One silent address of a store's name stalled a restore](bug-store-first-address.md)

@@ -1,6 +1,6 @@
 # A steady flow of table changes starved drops, renames, restores and backups
 
-**Found by** an independent tester, on real processes with no fault.
+**Found by** an independent test of the clients, on real processes with no fault.
 
 **How it showed.** At 200 drops a second none was acknowledged, and the waiting calls then stalled the coordinator. While clients created tables, a small restore never ended. While they renamed tables, a backup took no cut.
 
@@ -12,4 +12,4 @@ Counting each fence by its own gen was rejected on paper: the shard would still 
 
 **Cost.** A change, a cut or the start of a restore may wait for one round: up to 5 s if a shard of that round serves but cannot carry out its order. At 200 drops a second the median drop took 29 ms, in one run on a busy machine.
 
-**Tests.** `simulation/steady_changes_test.go`. The backup was checked only with the tester's script.
+**Tests.** `simulation/steady_changes_test.go`, and `TestACutIsTakenWhileTablesAreBeingRenamed`.
