@@ -5,5 +5,5 @@
 - **Cause.** One loop both cut the logs and compacted them. Pebble runs its own compactions before one that is asked for, so under fast writes `Compact` waited and nothing was cut.
   Each shard then kept its 16 MiB. On the full volume Pebble's own compactions failed and began again, and the wait did not end.
 - **Fix.** Cutting has a loop of its own, which waits for no compaction (`replication/logspace.go`).
-- **Cost.** None. Puts are still not held back for compactions, so a burst [can still fill a small disk for a moment](bug-burst-outruns-compactions.md). On the 300 MB volume, logs now peak at 57 MB.
+- **Cost.** None. Puts are still not held back for compactions, so a burst [can still fill a small disk](bug-burst-outruns-compactions.md). On the 300 MB volume, logs now peak at 57 MB.
 - **Test.** `TestLogsAreCutWhileACompactionWaits`.

@@ -1,8 +1,21 @@
-# A burst of large puts can fill a small disk for a moment (open)
+# Large puts can still fill a very small volume (open)
+
+Nodes now [set room aside for large puts in flight](bug-large-puts-overflow-a-volume.md). Two gaps remain.
+
+## A follower takes a value that does not fit
+
+- **Found by** reading, during that fix. It has not been run on real processes.
+- **Cause.** A leader judges a value by its own volumes. A follower below 95% always takes one append, since nothing would tell the leader that it had stopped.
+  If its volume is much tighter than the leader's, with less free than four times the value (64 MB at most), the flush may not fit. The volume then stays full, and the node may not start until it is given space.
+- **Not tried.** Refusing the append. Two such followers would hold up every later delete and drop, so the leader has to know their room first, which changes the protocol.
+- **Test.** `TestAFollowerTakesNoValueThatOverflowsItsVolume` is expected to fail.
+
+## Puts outrun compactions
 
 - **Found by** the independent test that found [a log volume filled for good](bug-burst-fills-log-volume.md), and seen again after that fix.
-- **How it shows.** On 400 MB disks that were about 60% full, 24 clients overwrote values of 500 kB for 30 s. In two runs the logs reached 66 and 87 MB, against a share of 12 MB, and a disk 90% and 100%.
+- **How it showed**, before room was set aside. On 400 MB disks that were about 60% full, 24 clients overwrote values of 500 kB for 30 s. In two runs the logs reached 66 and 87 MB, against a share of 12 MB, and a disk 90% and 100%.
   When the puts ended, no disk was over 87%.
-- **Cause**, from reading. Deleted entries and overwritten values keep their room until a compaction, and nothing holds puts back before the disk is 95% full.
+- **Cause**, from reading. Deleted entries and overwritten values keep their room until a compaction. Large puts now slow down as the room shrinks, but nothing waits for a compaction, so a disk can still reach 95% and refuse puts for a while.
+  A leader sets no room aside for values up to 64 KiB.
 - **Not tried.** Holding puts back while the log database takes much more than its share. It changes what every write waits for, and there was no time to test that.
-- **Test.** `TestPutsWaitWhileDeletedEntriesCannotBeCompacted` is expected to fail. It shows only that nothing holds puts back: its database has Pebble's default memtables, which are larger than a node's on such a disk.
+- **Test.** `TestPutsWaitWhileDeletedEntriesCannotBeCompacted` is expected to fail. It shows only that a group holds no puts back: it has no node around it, and its database has Pebble's default memtables, which are larger than a node's on such a disk.

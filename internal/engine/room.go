@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +69,17 @@ func (d *Disk) usageWith(expected int64) (space.Usage, error) {
 		smallest.Used = max(smallest.Used, int64(math.Ceil(share*float64(smallest.Total))))
 	}
 	return smallest, nil
+}
+
+// DatabaseVolumes measures the volumes that a put writes to: the log database's and the data database's.
+// It leaves out one that cannot be measured, for which Usage reports the error.
+func (d *Disk) DatabaseVolumes() (usages []space.Usage) {
+	for _, v := range slices.Compact([]*volume{d.logVolume, d.dataVolume}) {
+		if usage, err := d.measure(v); err == nil && usage.Total > 0 {
+			usages = append(usages, usage)
+		}
+	}
+	return usages
 }
 
 // LogVolumeSize returns the size of the file system that holds the log database, or 0 if it cannot be measured.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -322,6 +323,18 @@ func TestACompactionNeedsRoomOnItsOwnVolume(t *testing.T) {
 		}
 		if errors.Is(err, ErrDiskFull) != (full == logDir) {
 			t.Errorf("with a full %s, compacting the log database gave %v", full, err)
+		}
+	}
+}
+
+func TestTheVolumeOfEachDatabaseIsMeasuredForPuts(t *testing.T) {
+	t.Parallel()
+	const used = 900 << 20
+	for _, folder := range nodeFolders {
+		e := open(t, testConfig(mountedFS{mountPoints(folder), folder, used}))
+		seen := slices.Contains(e.DatabaseVolumes(), space.Usage{Total: 1 << 30, Used: used})
+		if seen != (folder != packDir) {
+			t.Errorf("the volume of %s counts for puts: %v", folder, seen)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/rpc"
 	"github.com/longshore-db/longshore/internal/space"
 )
@@ -96,19 +95,4 @@ func (*replica) KeyOf(command []byte) (key []byte, single bool) {
 		return nil, err == nil && proto.Equal(c.GetOrder(), &pb.ShardOrder{Gen: c.GetOrder().GetGen()})
 	}
 	return nil, false
-}
-
-// putCopies counts a value in the write-ahead log and in a table of each database, where it is for a while all at once.
-const putCopies = 4
-
-// checkPut refuses a value so large that it would not fit in what a small disk keeps free above space.Writes.
-func (n *node) checkPut(value []byte) error {
-	const alwaysFits = 64 << 10
-	if len(value) <= alwaysFits {
-		return nil
-	}
-	if usage := n.usage(); usage.Total > 0 && putCopies*int64(len(value)) > max(usage.Free(), usage.Margin(space.Writes)) {
-		return &replication.DiskFullError{Nodes: []string{n.cfg.Name}}
-	}
-	return nil
 }

@@ -51,7 +51,7 @@ type node struct {
 	work        *workers
 	metrics     *metrics
 	scales      scales
-	backlog     backlog
+	putRoom     putRoom
 	inventory   inventory
 	remnants    remnants
 	rechecks    *rechecks

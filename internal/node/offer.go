@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
-	"time"
 
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -51,37 +49,4 @@ func allowance(offer replication.Offer, held int64, disk space.Usage) (most int6
 		most, least = held+disk.Room(space.CatchUp)+framing, 0
 	}
 	return min(most, disk.Free()/2), offer.Size+least <= most && offer.Size <= disk.Free()/2
-}
-
-// backlog counts the missed puts that a disk has been promised, and that its usage may not show yet.
-type backlog struct {
-	mu    sync.Mutex
-	bytes int64
-}
-
-// take counts more bytes, if the disk stays below space.CatchUp with all of them. A disk that is not
-// full always takes one part, since no leader would know that it had stopped for good.
-func (b *backlog) take(bytes int64, disk space.Usage) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if putCopies*(b.bytes+bytes) > disk.Room(space.CatchUp) && (b.bytes > 0 || disk.Above(space.Writes)) {
-		return false
-	}
-	b.bytes += bytes
-	return true
-}
-
-func (b *backlog) give(bytes int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.bytes -= bytes
-}
-
-// TakeRoom implements replication.SizedMachine.
-func (r *replica) TakeRoom(bytes int64) bool { return r.n.backlog.take(bytes, r.n.usage()) }
-
-// ReturnRoom implements replication.SizedMachine. It leaves the databases time to flush.
-func (r *replica) ReturnRoom(bytes int64) {
-	const shownAfter = time.Second
-	time.AfterFunc(shownAfter, func() { r.n.backlog.give(bytes) })
 }

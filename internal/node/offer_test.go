@@ -29,19 +29,3 @@ func TestWhichSnapshotsAFullDiskTakes(t *testing.T) {
 		}
 	}
 }
-
-func TestBacklogsThatArriveTogetherShareTheRoom(t *testing.T) {
-	const mb = 1_000_000
-	disk := func(percent int64) space.Usage { return space.Usage{Total: 1000 * mb, Used: percent * 10 * mb} }
-	var b backlog
-	taken := int64(0)
-	for taken < 1000 && b.take(mb, disk(18)) {
-		taken++
-	}
-	if want := int64(800 / putCopies); taken != want {
-		t.Errorf("a disk with room for 800 MB took %d MB at once, want %d", taken, want)
-	}
-	if b.give(taken * mb); b.take(20*mb, disk(96)) || !b.take(20*mb, disk(94)) || b.take(mb, disk(94)) {
-		t.Error("a part that is too large must be taken alone, and only by a disk that is not full")
-	}
-}

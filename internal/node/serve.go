@@ -111,9 +111,11 @@ func (t target) read(ctx context.Context, end []byte, f func(*shard.State, *engi
 }
 
 func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
-	if err := t.replica.n.checkPut(write.Value); err != nil {
+	release, err := t.replica.n.holdRoom(write.Value)
+	if err != nil {
 		return err
 	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	t.replica.gate.enter()

@@ -10,7 +10,7 @@ import (
 )
 
 func TestPutsWaitWhileDeletedEntriesCannotBeCompacted(t *testing.T) {
-	knownbug.Open(t, "A burst of large puts can fill a small disk for a moment")
+	knownbug.Open(t, "Large puts can still fill a very small volume")
 	const disk, value = 8 << 20, 64 << 10
 	c := three(t, 3, realDisk)
 	p := c.process("a")

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/space"
+)
+
+// This file keeps a burst of large puts from overflowing a small volume. A database deletes a write-ahead log only after it
+// has copied it to a table, so a volume that has room for the log and not for the table stays full.
+// A node therefore sets room aside, on the volume of each database, for the puts that it accepts as a leader or stores as a follower.
+
+const (
+	// putCopies counts a value in the write-ahead log and in a table of each database, where it is for a while all at once.
+	putCopies = 4
+	// smallValue is the size up to which a put needs no room set aside.
+	smallValue = 64 << 10
+	// flushTime is how long room stays set aside after its puts were applied, for the databases to flush them.
+	flushTime = time.Second
+)
+
+var (
+	errNoRoom    = errors.New("the value does not fit on the disk")
+	errRoomTaken = errors.New("other puts are using the disk's free space")
+)
+
+// putRoom counts the bytes of puts that have been promised room, and that the volumes' usage may not show yet.
+type putRoom struct {
+	mu    sync.Mutex
+	bytes int64
+}
+
+// take counts more bytes, if each volume stays below space.CatchUp with all of them. A volume that is not
+// full always takes one part, since no leader would know that it had stopped for good.
+func (p *putRoom) take(bytes int64, volumes ...space.Usage) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, v := range volumes {
+		if putCopies*(p.bytes+bytes) > v.Room(space.CatchUp) && (p.bytes > 0 || v.Above(space.Writes)) {
+			return false
+		}
+	}
+	p.bytes += bytes
+	return true
+}
+
+// admit is take for a client's put, which can still be refused for good. It returns the bytes that it has counted.
+func (p *putRoom) admit(bytes int64, volumes ...space.Usage) (int64, error) {
+	fits := !slices.ContainsFunc(volumes, func(v space.Usage) bool { return putCopies*bytes > max(v.Free(), v.Margin(space.Writes)) })
+	full := slices.ContainsFunc(volumes, func(v space.Usage) bool { return v.Above(space.Writes) })
+	switch {
+	case fits && full:
+		return 0, nil // its group refuses the put, and knows whether another leader could take it
+	case fits && p.take(bytes, volumes...):
+		return bytes, nil
+	case fits || !full && p.inUse():
+		return 0, errRoomTaken
+	}
+	return 0, errNoRoom
+}
+
+func (p *putRoom) inUse() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.bytes > 0
+}
+
+func (p *putRoom) give(bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bytes -= bytes
+}
+
+func (p *putRoom) giveOnceFlushed(bytes int64) { time.AfterFunc(flushTime, func() { p.give(bytes) }) }
+
+// holdRoom sets room aside for a client's value. The caller calls release once the put has ended.
+func (n *node) holdRoom(value []byte) (release func(), _ error) {
+	if len(value) <= smallValue {
+		return func() {}, nil
+	}
+	held, err := n.putRoom.admit(int64(len(value)), n.engine.DatabaseVolumes()...)
+	if errors.Is(err, errNoRoom) {
+		err = &replication.DiskFullError{Nodes: []string{n.cfg.Name}}
+	}
+	return func() { n.putRoom.giveOnceFlushed(held) }, err
+}
+
+// TakeRoom implements replication.SizedMachine.
+func (r *replica) TakeRoom(bytes int64) bool {
+	return r.n.putRoom.take(bytes, r.n.engine.DatabaseVolumes()...)
+}
+
+// ReturnRoom implements replication.SizedMachine.
+func (r *replica) ReturnRoom(bytes int64) { r.n.putRoom.giveOnceFlushed(bytes) }
