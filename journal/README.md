@@ -111,8 +111,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](bug-both-recoveries-refuse-copy-before-split.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](bug-broken-replica-blocks-election.md)
 - [A burst of puts filled a log volume for good](bug-burst-fills-log-volume.md)
-- [A burst of large puts can fill a small disk for a moment (open)](bug-burst-outruns-compactions.md)
+- [Large puts can still fill a very small volume (open)](bug-burst-outruns-compactions.md)
 - [A burst of large values took a node's memory far past its budget (open for writes)](bug-bursts-of-large-values.md)
+- [A busy volume hid a frozen one](bug-busy-volume-hides-frozen-one.md)
 - [With the coordinators down, cached routes did not always work](bug-cached-routes-need-the-catalog.md)
 - [A backup that was cancelled while its share was away left its objects](bug-cancel-without-the-mount.md)
 - [`recover --catalog --dry-run` accepted any folder](bug-catalog-dry-run-checks-nothing.md)
@@ -180,6 +181,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import succeeded onto the local disk if its share went away while it read](bug-import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](bug-import-without-listing.md)
 - [A member that needed a snapshot counted as running](bug-lagging-member-counted-as-running.md)
+- [Large puts filled a small volume for good](bug-large-puts-overflow-a-volume.md)
 - [A shard's size could miss its last write for good](bug-last-write-not-measured.md)
 - [A rebuilt catalog deleted tables on nodes that started late](bug-late-nodes-tables-lost.md)
 - [A start before a separate data volume was mounted set a sound disk aside](bug-late-volume.md)
@@ -313,7 +315,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` on a copy of a cluster's folder said "ready"](bug-up-on-a-copy.md)
 - [`up` started nothing on a full disk](bug-up-on-a-full-disk.md)
 - [At an upgrade, an unmounted `packs/` passed for damage](bug-upgrade-with-packs-unmounted.md)
-- [A node that could read the store but not upload was not named, and could pause a backup](bug-upload-path-not-named.md)
+- [A node that could read the store but not upload was not named, and could pause a backup (partly open)](bug-upload-path-not-named.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](bug-verify-silent-beside-an-unlisted-job.md)
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)
 - [A folder whose sync took over a minute never took a backup](bug-very-slow-store-counts-as-hung.md)

@@ -1,4 +1,4 @@
-# A node that could read the store but not upload was not named, and could pause a backup
+# A node that could read the store but not upload was not named, and could pause a backup (partly open)
 
 - **Found by** an independent test of the paths to the store.
 - **How it showed.** One node's uploads failed while its reads worked: its path lost full-size packets on the way out, or its credentials were read-only. `status` named no path.
@@ -9,5 +9,8 @@
 - **Rejected.** A real upload and a delete: paths are tested for an hour after the job, and an object could stay in a finished or cancelled backup. Judging by the copies alone
   cannot tell one bad path from a bad store when only one node has work, nor see a path mended.
 - **Cost.** One refused upload from each node for each cut, and more from a suspected node and one other. A store that ignores the header and forbids deleting keeps `data/probe`.
-  One that answers with neither `BadDigest` nor `InvalidDigest` fails the test on every node, so no path to it is named. Only the emulator and SeaweedFS were tried.
-- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` in `probe`; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.
+  Only the emulator and SeaweedFS were tried.
+- **A regression, found by an independent test of the fix.** At first only `BadDigest` and `InvalidDigest` passed. Behind a gateway with error pages of its own, or a store without the header, the trial failed on every node,
+  so the store counted as down and a silent path was never named. Now any 400 but `RequestTimeout` passes, and 501. A gateway that turns a 400 into another status would still hide a broken path.
+- **Still open.** A path that takes the trial but refuses large bodies, as one node's gateway with a limit on size does, is not named. A trial as large as a file would cost that much on every node for every cut.
+- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, where `TestAPathThatTakesOnlySmallUploadsFailsABackupsTest` is expected to fail; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.

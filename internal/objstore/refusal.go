@@ -74,8 +74,6 @@ func refusal(resp *http.Response, code string) error {
 	case "AccessDenied":
 		return fmt.Errorf("%w (%s): check this process's AWS credentials and the bucket's policy; "+
 			"without s3:ListBucket, S3 also says this of a missing object", ErrDenied, code)
-	case "BadDigest", "InvalidDigest":
-		return fmt.Errorf("%w (%s)", errBadDigest, code)
 	case "KeyTooLongError":
 		return fmt.Errorf("%w: the object's name passes the store's limit: use a shorter prefix", fs.ErrInvalid)
 	case "InvalidToken":
@@ -91,7 +89,7 @@ func refusal(resp *http.Response, code string) error {
 	case http.StatusPreconditionFailed:
 		return fs.ErrExist
 	case http.StatusNotImplemented:
-		return fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid)
+		return badRequestError{fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid)}
 	case http.StatusRequestedRangeNotSatisfiable:
 		return ErrOutOfRange
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
@@ -100,5 +98,14 @@ func refusal(resp *http.Response, code string) error {
 	if status/100 == 3 { // a gateway may redirect to its own page for a while, so this is no lasting refusal
 		return fmt.Errorf("the store redirects the request (%d %s): check the URL's endpoint and region", status, code)
 	}
-	return fmt.Errorf("the store answered %d %s", resp.StatusCode, code)
+	err := fmt.Errorf("the store answered %d %s", resp.StatusCode, code)
+	if status == http.StatusBadRequest && code != "RequestTimeout" { // S3's word for a body that did not arrive
+		return badRequestError{err}
+	}
+	return err
 }
+
+// badRequestError marks an answer that finds fault with what was asked, and not with the caller, the path or the store.
+type badRequestError struct{ error }
+
+func (e badRequestError) Unwrap() error { return e.error }

@@ -15,8 +15,6 @@ import (
 // trialBytes fills at least one packet, even a jumbo frame.
 const trialBytes = 10_000
 
-var errBadDigest = errors.New("the store found that the upload does not match its checksum")
-
 // TryUpload fails if this process could not store an object, and leaves nothing behind. S3 is sent a body with a wrong
 // Content-MD5, which it has to authorize and read whole before it refuses. A directory is only asked for its permissions.
 func (p PatientStore) TryUpload(ctx context.Context, name string) error {
@@ -36,7 +34,7 @@ func (s *s3Store) tryUpload(ctx context.Context, name string) error {
 	err := s.put(ctx, name, bytes.NewReader(make([]byte, trialBytes)), &s3.PutObjectInput{ContentMD5: &wrong})
 	if err == nil { // this store ignores the header
 		_ = Patient(s).Delete(context.WithoutCancel(ctx), name) // the path works, whatever becomes of this
-	} else if !errors.Is(err, errBadDigest) {
+	} else if !errors.As(err, new(badRequestError)) {
 		return err
 	}
 	return nil

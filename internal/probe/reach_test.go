@@ -2,8 +2,10 @@ package probe_test
 
 import (
 	"errors"
+	"net/http"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/objstore/objstoretest"
@@ -22,5 +24,33 @@ func TestAPathThatTakesNoUploadsFailsABackupsTest(t *testing.T) {
 	store.SetFaults(emulator.Faults{ReadOnly: true})
 	if err := probe.Reach(t.Context(), order, nil); !errors.Is(err, objstore.ErrDenied) {
 		t.Errorf("a path on which every upload is denied gives %v", err)
+	}
+}
+
+// reachThrough tests a backup's path through a gateway that answers the uploads that refuses picks with a page of its own.
+func reachThrough(t *testing.T, status int, refuses func(*http.Request) bool) error {
+	objstoretest.SetEnv(t)
+	url := objstoretest.Emulator(t, emulator.Config{}).Gateway(t, "b", func(r *http.Request) objstoretest.Answer {
+		if r.Method == http.MethodPut && refuses(r) {
+			return objstoretest.Page(status)
+		}
+		return nil
+	})
+	return probe.Reach(t.Context(), &pb.Probe{Url: url, PatienceMs: 30_000}, nil)
+}
+
+// If the trial failed on every node, the store would count as down, and no broken path would be named.
+func TestAPathPassesHoweverTheTrialIsCalledABadRequest(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusNotImplemented} {
+		if err := reachThrough(t, status, func(r *http.Request) bool { return r.Header.Get("Content-Md5") != "" }); err != nil {
+			t.Errorf("with the status %d, a sound path gives %v", status, err)
+		}
+	}
+}
+
+func TestAPathThatTakesOnlySmallUploadsFailsABackupsTest(t *testing.T) {
+	knownbug.Open(t, "A node whose path refuses only large uploads is not named, and can pause a backup")
+	if reachThrough(t, http.StatusRequestEntityTooLarge, func(r *http.Request) bool { return r.ContentLength > 64<<10 }) == nil {
+		t.Error("a path that takes no file of a backup passes")
 	}
 }
