@@ -68,6 +68,9 @@ type Server struct {
 	crowded  prometheus.Counter
 	slots    slots
 	serving  atomic.Int64 // KV calls in progress
+	// takingCalls counts the gRPC connections on which a new call may yet arrive. Drain waits hearLimit for them.
+	takingCalls atomic.Int64
+	hearLimit   time.Duration
 	// Requests that nodes forward have a budget of their own. In a shared one, forwarders could
 	// take all of it and wait for each other.
 	fromClients, fromNodes *budget
@@ -86,13 +89,14 @@ type Server struct {
 func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
 	s := &Server{tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.hearLimit = hearLimit
 	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()
 	s.fromClients, s.fromNodes = newBudget(s.slots.memory), newBudget(s.slots.memory)
 	// curl and Prometheus offer both protocols and want the handlers; gRPC clients offer only h2.
 	s.tls.NextProtos = []string{protocolOpening, protocolHTTP, protocolGRPC}
 
 	s.grpc = grpc.NewServer(
-		grpc.Creds(handshaken{}),
+		grpc.Creds(countingConns{takingCalls: &s.takingCalls}),
 		grpc.ForceServerCodecV2(newReplyCodec()),
 		grpc.UnaryInterceptor(s.guardCall),
 		grpc.StreamInterceptor(s.guardStream),
