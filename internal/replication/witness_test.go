@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -40,13 +42,27 @@ func (c *cluster) witnessAll() {
 	}
 }
 
-// relocateAll tells every node where the others are, since each boot listens at a new address.
+// relocateAll tells every node where the others now are, since each boot listens at a new address. A host tries
+// a claim only once, so this keeps repeating them, as a node does with each attempt to reach a coordinator.
 func (c *cluster) relocateAll() {
-	for _, p := range c.running() {
-		for _, other := range c.running() {
-			p.host.Relocate(other.node, other.addr)
+	running := c.running()
+	claim := func() {
+		for _, p := range running {
+			for _, other := range running {
+				if !p.off.Load() && !other.off.Load() {
+					p.host.Relocate(other.node, other.addr)
+				}
+			}
 		}
 	}
+	claim()
+	var claims sync.WaitGroup
+	c.t.Cleanup(claims.Wait)
+	claims.Go(func() {
+		for parallel.Sleep(c.t.Context(), callBeats*c.beat) {
+			claim()
+		}
+	})
 }
 
 func TestAGroupServesAfterAPowerCutWithoutOneMember(t *testing.T) {
