@@ -90,6 +90,35 @@ func TestTheCatalogFromBeforeARebuildAnswersNobodyWithoutItsNodes(t *testing.T) 
 	o.checkData(contents{"known": {}, "t": {"k": "v"}})
 }
 
+// The first coordinator is rebuilt before the third, so by their times its catalog would lose.
+func TestTheRebuildThatNodesFollowedLastWins(t *testing.T) {
+	for name, followed := range map[string][]string{
+		"the other was never followed":  {"coordinator-1"},
+		"the other was followed before": {"coordinator-3", "coordinator-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOperator(t)
+			o.up(3)
+			o.run("down", "--dir", o.dir)
+			for _, coordinator := range []string{"coordinator-1", "coordinator-3"} {
+				o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, coordinator))
+			}
+			for _, coordinator := range followed {
+				o.kill()
+				o.startOnly(append(nodeNames(3), coordinator)...)
+				o.eventually(func() error {
+					return unless(o.start("nodes", "--wait", "3").status() == 0, "the nodes have not joined")
+				})
+			}
+			o.run("table", "create", "t")
+			o.run("put", "t", "k", "v")
+			o.up(3)
+			o.awaitWhole()
+			o.checkData(contents{"t": {"k": "v"}})
+		})
+	}
+}
+
 // startOnly starts the named processes, and waits for nothing.
 func (o *operator) startOnly(names ...string) {
 	o.Helper()

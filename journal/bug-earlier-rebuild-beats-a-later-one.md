@@ -7,6 +7,6 @@
 - **Two more ways**, found by a review of that fix. Rebuilds on different machines were ordered by their clocks. And where the clock was behind the last gen, two rebuilds of one roster got the same gen, so neither gave way.
 - **Their fix.** Nodes follow only rising leaps, and a catalog leaps past any node that is ahead of it. Before it gives an order, its leader now raises the roster's gen to the time that its leap stands for,
   so the rebuild that nodes followed last wins. A gen that leaps adds the clock's low bits, and is also the rebuild's identity. If two groups reach one gen all the same, the later rebuild wins.
-- **Still so.** Clocks order two rebuilds that meet before a node has followed the second, which has then accepted nothing from a client unless all three coordinators had joined it.
+- **Still so.** Clocks order two rebuilds that meet before a node has followed either. For one that nodes have followed, see bug-unfollowed-rebuild-beats-a-working-one.md.
 - **Cost.** At most one more roster change for each leap.
-- **Tests.** `TestALaterRebuildWinsOverOneThatWasRepeated`, `TestARebuildThatOutranksAnotherWinsWhateverTheirClocksSaid`, `TestARebuildThatNodesFollowLaterRanksHigher` and `TestTwoRebuildsOfARosterThatIsAheadOfTheClockEndAsOneGroup`.
+- **Tests.** `TestALaterRebuildWinsOverOneThatWasRepeated`, `TestARebuildThatOutranksAnotherWinsWhateverTheirClocksSaid`, `TestARebuildThatNodesFollowLaterRanksHigher`, `TestTheRebuildThatNodesFollowedLastWins` and `TestTwoRebuildsOfARosterThatIsAheadOfTheClockEndAsOneGroup`.

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"context"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -63,4 +65,18 @@ func (l *leader) leapPastNode(h *pb.Hello) error {
 		return err
 	}
 	return l.notLeader()
+}
+
+// markFollowed fails unless nodes may follow the catalog's last rebuild, if there was one.
+func (l *leader) markFollowed(ctx context.Context) error {
+	unlock := l.rlock()
+	rebuild := l.view.LastRebuild()
+	unlock()
+	if rebuild == 0 {
+		return nil
+	}
+	if err := l.quorum.MarkFollowed(ctx, rebuild); err != nil {
+		return api.Errorf(api.Reason_REASON_NOT_LEADER, "unavailable: %v", err)
+	}
+	return nil
 }

@@ -76,6 +76,9 @@ func (l *leader) admit(ctx context.Context, h *pb.Hello) error {
 	if err == nil {
 		err = l.leapPastNode(h)
 	}
+	if err == nil {
+		err = l.markFollowed(ctx)
+	}
 	if err != nil || known {
 		return err
 	}

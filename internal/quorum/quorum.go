@@ -22,6 +22,7 @@
 //
 // A rebuild makes one coordinator a group of its own, and the others give way when they meet its roster: see rebuild.go.
 // Until then both groups can have a leader, so the owner must not rely on one alone unless it is Unanimous.
+// A rebuild that no node has followed does not displace one that nodes have: see rivals.go.
 //
 // # Twins
 //
@@ -78,6 +79,8 @@ type Quorum struct {
 	replica atomic.Pointer[replica] // nil if there is none; set only by Open and tend
 	changes signal                  // of the roster, the replica or its status
 	editing sync.Mutex              // held by a leader that is changing the roster
+
+	rivalSeen atomic.Pointer[time.Time] // when MarkFollowed first met a rival; nil until then
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

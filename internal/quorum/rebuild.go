@@ -72,14 +72,17 @@ func rebuildAt(clock time.Time, fs vfs.FS, data string, log *slog.Logger) (err e
 	if gen <= old.Gen {
 		gen = old.Gen + rebuildLeap + now%rebuildLeap // so two rebuilds of one roster still differ
 	}
-	if earlier, err := store.displaced(); err != nil {
-		return err
-	} else if earlier == nil {
-		if err := store.put(displacedKey, old); err != nil {
-			return err
-		}
+	displaced, err := store.displaced()
+	if err == nil && displaced == nil {
+		displaced, err = old, store.put(displacedKey, old)
 	}
-	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Rebuilt: gen, Founders: old.Founders, Removed: old.Removed}
+	if err != nil {
+		return err
+	}
+	roster := &quorumpb.Roster{
+		Group: old.Group, Gen: gen, Rebuilt: gen, Founders: old.Founders, Removed: old.Removed,
+		DisplacedGen: displaced.Gen, DisplacedRebuilt: displaced.Rebuilt,
+	}
 	member, err := replication.ForceSoleMember(disk.LogDB(), old.Group, roster.Gen)
 	if err != nil {
 		return fmt.Errorf("rebuild from %s: %w", data, err)

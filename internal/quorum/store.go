@@ -55,13 +55,13 @@ func (s *store) Roster() *quorumpb.Roster { return s.known.Load().Roster }
 // Gone returns the replicas that are known to be lost for good.
 func (s *store) Gone() []uint64 { return s.known.Load().Gone }
 
-// learn takes in a committed roster and its group's gone replicas, and ignores another group's.
+// learn takes in a committed roster and its group's gone replicas, and ignores another group's or a rival's.
 // Of two rosters with one gen, the later rebuild's is kept, or else the first: on every replica that is the first in the log.
 func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.known.Load()
-	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group {
+	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group || prevails(old.Roster, roster) || prevails(roster, old.Roster) {
 		return nil
 	}
 	gone = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Gone, gone))))
@@ -71,6 +71,16 @@ func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
 		}
 	}
 	return s.setKnown(&quorumpb.Greeting{Roster: roster, Gone: gone})
+}
+
+// giveWay takes a rival's roster, if that prevails over the present one, and reports whether it does.
+func (s *store) giveWay(rival *quorumpb.Roster) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !prevails(rival, s.Roster()) {
+		return false, nil
+	}
+	return true, s.setKnown(&quorumpb.Greeting{Roster: rival})
 }
 
 // changeGroup forgets all about the present group.

@@ -36,6 +36,9 @@ func (q *Quorum) tendForever() {
 // tend takes the next step towards having a sound replica in the newest roster, and returns
 // what stands in the way, if anything does.
 func (q *Quorum) tend() error {
+	if err := q.yieldToRival(); err != nil {
+		return err
+	}
 	roster, r := q.store.Roster(), q.replica.Load()
 	if roster == nil {
 		return q.found()

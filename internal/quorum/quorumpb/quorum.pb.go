@@ -132,9 +132,14 @@ type Roster struct {
 	// Members that an operator removed. Their disks are not admitted again.
 	Removed []*Seat `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"`
 	// The gen of the last roster that was made by a rebuild, or zero.
-	Rebuilt       uint64 `protobuf:"varint,7,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rebuilt uint64 `protobuf:"varint,7,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	// Set before the first node follows that rebuild.
+	Followed bool `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
+	// The gen and the last rebuild of the roster that it displaced. The gen is zero if that is not known.
+	DisplacedGen     uint64 `protobuf:"varint,9,opt,name=displaced_gen,json=displacedGen,proto3" json:"displaced_gen,omitempty"`
+	DisplacedRebuilt uint64 `protobuf:"varint,10,opt,name=displaced_rebuilt,json=displacedRebuilt,proto3" json:"displaced_rebuilt,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -212,6 +217,27 @@ func (x *Roster) GetRemoved() []*Seat {
 func (x *Roster) GetRebuilt() uint64 {
 	if x != nil {
 		return x.Rebuilt
+	}
+	return 0
+}
+
+func (x *Roster) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *Roster) GetDisplacedGen() uint64 {
+	if x != nil {
+		return x.DisplacedGen
+	}
+	return 0
+}
+
+func (x *Roster) GetDisplacedRebuilt() uint64 {
+	if x != nil {
+		return x.DisplacedRebuilt
 	}
 	return 0
 }
@@ -509,7 +535,7 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\x04disk\x18\x05 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"removed_by\x18\a \x01(\x06R\tremovedBy\"\xb8\x02\n" +
+	"removed_by\x18\a \x01(\x06R\tremovedBy\"\xa6\x03\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\x129\n" +
@@ -517,7 +543,11 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\aleaving\x18\x04 \x03(\v2\x1f.longshore.internal.quorum.SeatR\aleaving\x12;\n" +
 	"\bfounders\x18\x05 \x03(\v2\x1f.longshore.internal.quorum.SeatR\bfounders\x129\n" +
 	"\aremoved\x18\x06 \x03(\v2\x1f.longshore.internal.quorum.SeatR\aremoved\x12\x18\n" +
-	"\arebuilt\x18\a \x01(\x04R\arebuilt\"\x9e\x03\n" +
+	"\arebuilt\x18\a \x01(\x04R\arebuilt\x12\x1a\n" +
+	"\bfollowed\x18\b \x01(\bR\bfollowed\x12#\n" +
+	"\rdisplaced_gen\x18\t \x01(\x04R\fdisplacedGen\x12+\n" +
+	"\x11displaced_rebuilt\x18\n" +
+	" \x01(\x04R\x10displacedRebuilt\"\x9e\x03\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +

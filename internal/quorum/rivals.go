@@ -1,0 +1,75 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
+)
+
+// Two rebuilds are rivals if nodes have followed only one, and the other was made from a copy that had missed it.
+// Their gens then say nothing about which has the later changes, so neither takes the other's roster for its gen.
+// The followed one wins once it has a leader. Less will not do, since a coordinator can know of a group whose every copy
+// is lost. If it gets none, nodes follow the other, and gens decide again.
+
+// rivalPatience is how long nodes are kept from a rebuild while its rival answers but has no leader.
+const rivalPatience = 10 * time.Second
+
+var errRival = errors.New("nodes have followed another rebuild of the catalog, whose coordinators are answering")
+
+// prevails reports whether two rosters are rivals, of which nodes have followed a. Either may be nil.
+func prevails(a, b *quorumpb.Roster) bool {
+	return a.GetFollowed() && b.GetDisplacedGen() != 0 && !b.Followed && a.Group == b.Group &&
+		a.Rebuilt != b.Rebuilt && a.Rebuilt != b.DisplacedRebuilt && a.Gen > b.DisplacedGen
+}
+
+// yieldToRival makes this coordinator's rebuild void if the leader of a rival that prevails has answered the last greeting.
+func (q *Quorum) yieldToRival() error {
+	for _, address := range q.addresses() {
+		answer := q.peers.outcome(address).answer
+		if !answer.GetLeading() {
+			continue
+		}
+		if yielded, err := q.store.giveWay(answer.Roster); err != nil {
+			return err
+		} else if yielded {
+			q.log.Error("other coordinators are at work with the catalog, from another `longshore recover --catalog` that nodes have followed; "+
+				"this one gives up its copy and joins them", "leader", answer.Self.GetName())
+		}
+	}
+	return nil
+}
+
+// MarkFollowed, on the leader, must succeed before a node follows the given rebuild. It fails if that is no longer
+// the group's last, for a while if a rival answers, or as Propose does.
+func (q *Quorum) MarkFollowed(ctx context.Context, rebuild uint64) error {
+	for {
+		roster := q.store.Roster()
+		switch {
+		case roster.Rebuilt != rebuild:
+			return errRival
+		case roster.Followed:
+			return nil
+		case q.awaitsRival(ctx, roster):
+			return errRival
+		}
+		next := following(roster, "")
+		next.Followed = true
+		if err := q.replaceRoster(ctx, roster, next); !errors.Is(err, errRosterChanged) {
+			return err
+		}
+	}
+}
+
+// awaitsRival greets the others, and reports whether one is of a rival that prevails and still has time to elect a leader.
+func (q *Quorum) awaitsRival(ctx context.Context, roster *quorumpb.Roster) bool {
+	if !slices.ContainsFunc(q.addresses(), func(address string) bool {
+		return !q.peers.outcome(address).timedOut && prevails(q.greet(ctx, address).GetRoster(), roster)
+	}) {
+		return ctx.Err() != nil
+	}
+	q.rivalSeen.CompareAndSwap(nil, new(time.Now()))
+	return time.Since(*q.rivalSeen.Load()) < rivalPatience
+}
