@@ -124,6 +124,13 @@ func (q *Quorum) takeSeat(roster *quorumpb.Roster, seat *quorumpb.Seat) error {
 	if err := q.dropReplica(); err != nil {
 		return err
 	}
+	// A rebuilt group grows through two members, which commit only with the witnesses of both. This disk's
+	// may be lost, and giving them up takes a commit.
+	if roster.Rebuilt != 0 {
+		if err := q.host.ForgetWitnesses(q.ctx); err != nil {
+			return err
+		}
+	}
 	r := &replica{machine: q.newMachine(roster.Group, seat.Replica)}
 	var err error
 	if withReplica(roster.Founders, seat.Replica) == nil {

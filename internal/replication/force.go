@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -41,6 +43,30 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 			must(b.Delete([]byte(stampKey), nil)) // its witnesses may be lost too, so it chooses afresh
 		})
 	})
+}
+
+// ForgetWitnesses gives up the disk's witnesses without their consent, and returns once that is durable. The host then
+// chooses afresh, as on an empty disk. It must have no replica, and later ones must have new ids: a copy of the disk
+// from before the call can still be proven by the former witnesses, and so must hold no replica that counts.
+func (h *Host) ForgetWitnesses(ctx context.Context) error {
+	s := &h.stamps
+	var count uint64
+	s.update(func() {
+		s.witnesses, s.former, s.changed, count = nil, nil, true, s.begun+1
+		s.updateContactsLocked()
+	})
+	for !s.isStored(count) {
+		if !h.sleep(ctx, makeSurePoll) {
+			return cmp.Or(ctx.Err(), ErrClosed)
+		}
+	}
+	return nil
+}
+
+func (s *stamps) isStored(count uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return count <= s.stored
 }
 
 // whole reports whether the log belongs to a member that has data.
