@@ -5,9 +5,9 @@ Nodes now [set room aside for large puts in flight](bug-large-puts-overflow-a-vo
 ## A follower takes a value that does not fit
 
 - **Found by** reading, during that fix. It has not been run on real processes.
-- **Cause.** A leader judges a value by its own volumes. A follower below 95% always takes one append, since nothing would tell the leader that it had stopped.
-  If its volume is much tighter than the leader's, with less free than four times the value (64 MB at most), the flush may not fit. The volume then stays full, and the node may not start until it is given space.
-- **Not tried.** Refusing the append. Two such followers would hold up every later delete and drop, so the leader has to know their room first, which changes the protocol.
+- **Cause.** A leader judges a value by its own volumes. A follower below 95% takes every command that has yet to commit, from all its leaders at once.
+  If its volume has less free than four times those values, the flush may not fit. The volume then stays full, and the node may not start until it is given space.
+- **Tried, and undone.** [Refusing the append](bug-large-puts-overflow-a-volume.md). Two such followers hold up every later delete and drop, so the leader has to know their room first, which changes the protocol.
 - **Test.** `TestAFollowerTakesNoValueThatOverflowsItsVolume` is expected to fail.
 
 ## Puts outrun compactions

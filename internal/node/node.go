@@ -51,7 +51,8 @@ type node struct {
 	work        *workers
 	metrics     *metrics
 	scales      scales
-	putRoom     putRoom
+	putRoom     putRoom // for clients' puts
+	backlog     putRoom // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	inventory   inventory
 	remnants    remnants
 	rechecks    *rechecks

@@ -12,7 +12,7 @@ import (
 
 // This file keeps a burst of large puts from overflowing a small volume. A database deletes a write-ahead log only after it
 // has copied it to a table, so a volume that has room for the log and not for the table stays full.
-// A node therefore sets room aside, on the volume of each database, for the puts that it accepts as a leader or stores as a follower.
+// A node therefore sets room aside, on the volume of each database, for the puts that it accepts as a leader or has missed as a follower.
 
 const (
 	// putCopies counts a value in the write-ahead log and in a table of each database, where it is for a while all at once.
@@ -91,8 +91,8 @@ func (n *node) holdRoom(value []byte) (release func(), _ error) {
 
 // TakeRoom implements replication.SizedMachine.
 func (r *replica) TakeRoom(bytes int64) bool {
-	return r.n.putRoom.take(bytes, r.n.engine.DatabaseVolumes()...)
+	return r.n.backlog.take(bytes, r.n.engine.DatabaseVolumes()...)
 }
 
 // ReturnRoom implements replication.SizedMachine.
-func (r *replica) ReturnRoom(bytes int64) { r.n.putRoom.giveOnceFlushed(bytes) }
+func (r *replica) ReturnRoom(bytes int64) { r.n.backlog.giveOnceFlushed(bytes) }

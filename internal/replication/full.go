@@ -127,9 +127,9 @@ func (r *replica) resumeSkipped() {
 	}
 }
 
-// hasRoomToCatchUp reports whether a follower may store an append. A disk that is not full asks for room for every command,
-// since the appends of all its groups arrive at once. On a full one only a backlog of committed commands can be too much: a
+// hasRoomToCatchUp reports whether a follower may store an append. Only a backlog of committed commands can be too much: a
 // leader soon stops accepting those that grow, and what it had accepted by then would hold up all that free room.
+// The disk need not be full yet, since the backlogs of all its groups arrive at once.
 func (r *replica) hasRoomToCatchUp(m *raftpb.Message) bool {
 	machine, sized := r.machine.(SizedMachine)
 	if !sized {
@@ -138,7 +138,7 @@ func (r *replica) hasRoomToCatchUp(m *raftpb.Message) bool {
 	full := r.full(r.id)
 	var missed int64
 	for _, e := range m.Entries {
-		if r.log.hard.commit < e.GetIndex() && (!full || e.GetIndex() <= m.GetCommit() && r.grows(e)) {
+		if r.log.hard.commit < e.GetIndex() && e.GetIndex() <= m.GetCommit() && (!full || r.grows(e)) {
 			missed += int64(len(e.Data))
 		}
 	}

@@ -131,12 +131,12 @@ func TestAMemberThatIsNotYetFullTakesNoMoreOfABacklogThanFits(t *testing.T) {
 	c.eventually("c returns the room that it took", func() bool { return c.process("c").roomTaken.Load() == 0 })
 }
 
-func TestAMemberThatIsNotYetFullAsksForRoomBeforeACommandCommits(t *testing.T) {
+// A command that followers held back before it commits would hold up every later one, deletes included.
+func TestACommandCommitsThoughItsFollowersHaveNoRoomToSetAside(t *testing.T) {
 	c := three(t, 3)
-	c.process("c").cramped.Store(true)
+	for _, name := range []string{"a", "b", "c"} {
+		c.process(name).cramped.Store(true)
+	}
 	c.putLong(2, growing+strings.Repeat("x", 2*smallBacklog))
 	c.put(3, "later")
-	c.always("c does not store the command", func() bool { return c.status("c", 1).Leading || c.replica("c", 1).get(2) == "" })
-	c.process("c").cramped.Store(false)
-	c.awaitValue("c", 1, 3, "later")
 }

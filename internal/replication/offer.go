@@ -37,7 +37,7 @@ type SizedMachine interface {
 	Machine
 	// StageOffer is Stage for a snapshot that comes with an Offer.
 	StageOffer(ctx context.Context, state []byte, body io.Reader, offer Offer) (Staged, error)
-	// TakeRoom reports whether the disk can store so many more bytes of commands from its leader, and if so sets room aside.
+	// TakeRoom reports whether the disk can store so many more bytes of commands that it has missed, and if so sets room aside.
 	TakeRoom(bytes int64) bool
 	// ReturnRoom follows TakeRoom once those commands have been stored and applied, or thrown away.
 	ReturnRoom(bytes int64)
