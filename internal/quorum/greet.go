@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -17,6 +14,8 @@ const (
 	greetDelay   = 500 * time.Millisecond
 	retryDelay   = 50 * time.Millisecond // also between greetings while no leader is known
 	greetTimeout = 2 * time.Second
+	// The timeout is counted in greetSteps steps. A pause of this process is one step however long it is, so no peer is blamed for it.
+	greetSteps = 4
 )
 
 // addressOf returns where a coordinator is, or "". A disk may come back at a new address.
@@ -61,16 +60,23 @@ func (q *Quorum) greetForever() {
 
 // greet returns the answer from address, or nil.
 func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
-	limited, cancel := context.WithTimeout(ctx, greetTimeout)
+	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		defer cancel()
+		for range greetSteps {
+			parallel.Sleep(limited, greetTimeout/greetSteps)
+		}
+	}()
 	answer, err := quorumpb.NewQuorumClient(q.pool.Conn(address)).Greet(limited, q.greeting())
 	if ctx.Err() != nil {
 		return nil
 	}
+	timedOut := err != nil && limited.Err() != nil
 	if err != nil || q.hear(answer) != nil {
 		answer = nil
 	}
-	q.peers.setOutcome(address, outcome{answer, status.Code(err) == codes.DeadlineExceeded})
+	q.peers.setOutcome(address, outcome{answer, timedOut})
 	q.changes.raise()
 	return answer
 }

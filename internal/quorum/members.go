@@ -126,7 +126,8 @@ func (q *Quorum) Gone(name string) error {
 		if seat.Name != name {
 			continue
 		}
-		if q.checkOn(q.ctx, seat) != nil {
+		// This cannot be undone, so an earlier timeout is not enough.
+		if name == q.self.Name || q.greet(q.ctx, q.addressOf(name)).GetSelf().GetName() == name {
 			return fmt.Errorf("%w: %s is running; to retire it, use `longshore node remove`", ErrRefused, name)
 		}
 		gone = append(gone, seat.Replica)
