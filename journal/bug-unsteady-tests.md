@@ -56,6 +56,26 @@ With six copies on two busy cores they failed 10 and 9 runs of 12. The first now
 
 CI's failures of `TestTrials/broken_path` and `TestADenialWithoutTheRightToListPausesTheJob` were bugs of the product: [a measurement that queued](bug-restore-waits-for-routine-measurements.md), and [a stall that hid a denial](bug-stall-hid-denial.md).
 
+## Tests that were stopped for 3 s at random
+
+Most of `e2e`, and the packages that use real time, ran on four crowded cores while a script stopped the test's process, or all its processes, every 10 to 45 s.
+That found two bugs of the product, in [a clean stop](bug-clean-stop-cuts-off-a-late-write.md) and in [declaring a coordinator gone](bug-live-coordinator-declared-gone.md), and one wrong test.
+
+`TestAGroupServesAfterAPowerCutWithoutOneMember` waited for good. A host tries a witness's claimed address once, and a node repeats its claim with each attempt to reach a coordinator, but the tests claimed once.
+Cutting a host off during that try gave the same wait. The tests now repeat their claims, and their demands are unchanged.
+
+These failed too, while their process was starved of CPU, and were not changed. Their causes are by reading only.
+
+| Test | Why |
+|---|---|
+| `TestABrokenReplicaWithTheLongestLogBlocksNoElection` | It allows 10 s for an election, and failed about 10 runs of 24 beside busy tests. Run without them, 80 elections took 1.0 to 1.6 s |
+| `TestNoWriteIsAcknowledgedThatTheOriginalOfAClonedWitnessCouldLose` | It needs three witnesses' runs to be listed when it cuts them off. A false alarm may just have withdrawn one |
+| `TestLeadFollowsTheLeader` | It assumes that the lead does not change during its five writes |
+| `TestAFrozenShardServesAgainWhileTheCatalogIsDown` | It allows 10 s and needs about 5. It then passed 14 runs of 14, five of them with a stop |
+| `TestAFollowerLoadsALargeFileCold`, `TestNoSpoiledRequestBreaksABackup`, `TestABackupWhoseFolderIsGoneNamesAStepThatWorks` | They ran out of time |
+
+The single sample in `TestADenialWithoutTheRightToListPausesTheJob` was kept: polled through seven stops, its job always named the denial.
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |
