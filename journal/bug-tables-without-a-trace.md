@@ -19,7 +19,7 @@ After 3 s the table counts as unavailable instead, so that one shard holds up no
 
 **Cost.** A table opens one round trip and one sync later. While a restore runs, a listing can wait as long. If all three nodes of a shard are away when the leader changes, its table cannot be looked up until one returns or the shard is lost.
 
-**Still so.** A running job's count of finished tables can be that moment ahead, and after the 3 s includes a table that is listed as unavailable.
+That fix was incomplete, and bug-job-counts-a-table-not-yet-stored.md replaced it.
 
 ## An empty table of an earlier release
 
@@ -29,5 +29,5 @@ After 3 s the table counts as unavailable instead, so that one shard holds up no
 
 **Cost.** One order in each older shard, and an optional span in the catalog's header. It cannot help if the catalog is lost before that pass has reached the table.
 
-**Tests.** `TestATableIsReportedOnlyOnceMostOfItsReplicasHaveStoredThat`, `TestAShardThatDoesNotStoreItsPublishingHoldsUpNoListing` and `TestAnEmptyTableOfAnEarlierReleaseIsGivenATrace`.
+**Tests.** `coordinator/report_test.go` and `TestAnEmptyTableOfAnEarlierReleaseIsGivenATrace`.
 They replace two tests that expected the catalog to adopt an unpublished copy, and to order every fence as a leader began.

@@ -56,6 +56,8 @@ type Catalog struct {
 	shards *btree.BTreeG[*pb.Shard]       // by start key
 	// abandoned holds, by job, the tables that had failed when it was cancelled.
 	abandoned map[uint64][]*pb.TableRecord
+	// unreported is in the order of publishing. Its records never change.
+	unreported []*pb.Unreported
 
 	// Indexes, rebuilt from the records above.
 	nodeList   []*pb.NodeRecord // by name
@@ -174,6 +176,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.seal(k.Seal)
 	case *pb.Command_Exclude:
 		return c.exclude(k.Exclude)
+	case *pb.Command_ReportTables:
+		c.report(k.ReportTables)
+		return nil
 	case *pb.Command_Publish:
 		return c.publish(k.Publish)
 	case *pb.Command_Rebuild:

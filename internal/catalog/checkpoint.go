@@ -32,7 +32,7 @@ func (c *Catalog) Capture() func(io.Writer) error {
 	for _, job := range c.Jobs() {
 		records = append(records, &pb.Record{Kind: &pb.Record_Job{Job: proto.CloneOf(job)}})
 	}
-	abandoned := maps.Clone(c.abandoned)
+	abandoned, unreported := maps.Clone(c.abandoned), slices.Clone(c.unreported)
 	tables, shards := c.tables.Clone(), c.shards.Clone()
 
 	return func(to io.Writer) (err error) {
@@ -50,6 +50,9 @@ func (c *Catalog) Capture() func(io.Writer) error {
 			for _, t := range abandoned[job] {
 				write(&pb.Record{Kind: &pb.Record_AbandonedTable{AbandonedTable: t}})
 			}
+		}
+		for _, u := range unreported {
+			write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}})
 		}
 		tables.Ascend(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
 		shards.Ascend(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
@@ -79,6 +82,8 @@ func Read(from io.Reader) (*Catalog, error) {
 			c.addTable(k.Table)
 		case *pb.Record_AbandonedTable:
 			c.abandoned[k.AbandonedTable.Job] = append(c.abandoned[k.AbandonedTable.Job], k.AbandonedTable)
+		case *pb.Record_Unreported:
+			c.unreported = append(c.unreported, k.Unreported)
 		case *pb.Record_Shard:
 			c.putShard(k.Shard)
 		case *pb.Record_End:

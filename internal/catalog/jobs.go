@@ -145,8 +145,8 @@ func (c *Catalog) finishJob(cmd *pb.FinishJob) error {
 	if err != nil {
 		return err
 	}
-	if !Loaded(job) {
-		return fmt.Errorf("job %s has tables to load: %w", job.Id, ErrStale)
+	if !Loaded(job) || c.Reporting(job) {
+		return fmt.Errorf("job %s has tables to load or report: %w", job.Id, ErrStale)
 	}
 	job.Outcome = cmd.Outcome
 	if job.TablesFailed > 0 {
@@ -215,6 +215,7 @@ func (c *Catalog) cancel(job *pb.JobRecord) {
 			c.abandoned[t.Job] = append(c.abandoned[t.Job], t)
 		}
 	}
+	c.keepUnreported(job)
 	job.Claims = nil
 	for _, s := range shards {
 		c.unseal(job, s)

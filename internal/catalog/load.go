@@ -100,7 +100,7 @@ func (c *Catalog) unitTables(s *pb.Shard) []*pb.TableRecord {
 	return slices.Collect(c.TablesIn(s.UnitSpan()))
 }
 
-// publish is the report: from this record on, the unit's tables are readable.
+// publish makes a unit's tables ready. report.go has the step that tells clients.
 func (c *Catalog) publish(cmd *pb.Publish) error {
 	first, err := c.editAt(cmd.Shards[0])
 	if err != nil {
@@ -128,8 +128,15 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 		}
 		return nil
 	}
+	unreported := cmd.ReportLater && job != nil && len(tables) > 0
 	for _, t := range tables {
-		c.editTable(t, func(t *pb.TableRecord) { t.State, t.OpenedMs = pb.TableRecord_READY, c.now })
+		c.editTable(t, func(t *pb.TableRecord) { t.State, t.OpenedMs, t.Unreported = pb.TableRecord_READY, c.now, unreported })
+	}
+	if unreported {
+		c.unreported = append(c.unreported, &pb.Unreported{
+			Job: job.Number, FirstTable: tables[0].Id, LastTable: tables[len(tables)-1].Id,
+			Tables: int64(len(tables)), Groups: countGroups(job, tables), Verified: readBack,
+		})
 	}
 	for _, s := range unit {
 		s = proto.CloneOf(s)

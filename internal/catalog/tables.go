@@ -176,9 +176,11 @@ func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
 	t := c.Named(r.Name)
 	drop := r.Action == api.ChangeTableRequest_ACTION_DROP
-	switch state := t.GetState(); {
+	switch state := t.Shown(); {
 	case t == nil:
 		return 0, fmt.Errorf("%w %q", ErrNoTable, r.Name)
+	case state == pb.TableRecord_RESTORING && t.JobCancelled:
+		return 0, fmt.Errorf("table %q: %s: %w", r.Name, UnreportedNote, ErrBusy)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
 		return 0, fmt.Errorf("table %q is being restored; wait for job %s or cancel it", r.Name, c.jobs[t.Job].Id)
 	case state == pb.TableRecord_DROPPING && drop:

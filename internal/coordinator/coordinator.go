@@ -40,7 +40,7 @@ type coordinator struct {
 
 	mu      sync.RWMutex
 	catalog *catalog.Catalog
-	applied chan struct{} // closed and replaced whenever the catalog changes, or a shard ends its publishing
+	applied chan struct{} // closed and replaced whenever the catalog changes
 }
 
 // Run serves as a coordinator until ctx ends. If its disk is corrupt, it starts again with an empty
@@ -105,14 +105,9 @@ func (c *coordinator) Apply(index uint64, command []byte) any {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	errs := c.catalog.Apply(index, &batch)
-	c.wakeWaiters()
-	return errs
-}
-
-// wakeWaiters has every call of await look again. The caller holds the lock.
-func (c *coordinator) wakeWaiters() {
 	close(c.applied)
 	c.applied = make(chan struct{})
+	return errs
 }
 
 // Capture implements quorum.State.

@@ -34,35 +34,24 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 	if err != nil {
 		return nil, err
 	}
-	for {
-		unlock, err := l.rlockForClient(ctx)
-		if err != nil {
-			return nil, err
-		}
-		response, err := l.locate(r)
-		var publishing []uint64
-		if err == nil {
-			publishing = l.view.PublishingIn(keys.TableSpan(response.TableId))
-		}
-		if unlock(); len(publishing) == 0 {
-			return response, err
-		}
-		if all, err := l.awaitPublished(ctx, publishing); err != nil {
-			return nil, err
-		} else if !all {
-			return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q: %s", r.Table, publishingNote)
-		}
+	unlock, err := l.rlockForClient(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer unlock()
+	return l.locate(r)
 }
 
 // locate answers from the catalog. The caller holds the lock.
 func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 	t := l.view.Named(r.Table)
-	switch state := t.GetState(); {
+	switch state := t.Shown(); {
 	case t == nil && l.view.MayClaim(r.Table):
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a restore is claiming its table names, and %q may be one", r.Table)
 	case t == nil || state == pb.TableRecord_CREATING:
 		return nil, directory.NoSuchTable(r.Table)
+	case state == pb.TableRecord_RESTORING && t.JobCancelled:
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q: %s", r.Table, catalog.UnreportedNote)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
 		return nil, l.beingRestored(t)
 	case state != pb.TableRecord_READY:

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -54,8 +55,11 @@ func describeJobTable(job *pb.JobRecord, t *pb.TableRecord, clusterName string) 
 	if t.Version > 0 && t.RestoredName == "" { // renamed by the first release
 		table.Name, table.Reason = "", "renamed to "+t.Name+"; its name in the backup was not recorded"
 	}
-	if t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED {
-		table.State = strings.ToLower(t.State.String())
+	if state := t.Shown(); state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED {
+		table.State = strings.ToLower(state.String())
+	}
+	if t.Unreported {
+		table.OpenedUnixMs, table.Reason = 0, catalog.UnreportedNote
 	}
 	return table
 }

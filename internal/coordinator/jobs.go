@@ -20,7 +20,10 @@ import (
 	"github.com/longshore-db/longshore/internal/restore"
 )
 
-const maxJobID = 128
+const (
+	maxJobID       = 128
+	reportPatience = 2 * time.Second
+)
 
 func checkJobID(id string) error {
 	if len(id) > maxJobID || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
@@ -62,7 +65,7 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 		notes = run.notes
 	}
 	status := restore.Progress(l.view, job, notes)
-	status.Groups, status.GroupsDone, status.GroupsFailed, status.Ranks = job.Groups, job.GroupsDone, job.GroupsFailed, restore.Ranks(job)
+	status.Ranks = restore.Ranks(job)
 	if job.State == pb.JobRecord_FAILED && job.GroupsFailed > 0 {
 		status.Reason = fmt.Sprintf("%d of %d groups stay hidden, so %s", job.GroupsFailed, job.Groups, status.Reason)
 	}
@@ -103,13 +106,8 @@ func (c *coordinator) GetJob(ctx context.Context, r *api.GetJobRequest) (*api.Jo
 	if err := l.await(wait, func() bool { return job.State != pb.JobRecord_RUNNING }); err != nil && wait.Err() == nil {
 		return nil, err
 	}
-	unlock := l.rlock()
-	status := l.describe(job)
-	unlock()
-	if err := l.awaitJobPublished(ctx, job); err != nil {
-		return nil, err
-	}
-	return status, nil
+	defer l.rlock()()
+	return l.describe(job), nil
 }
 
 // ListJobs implements api.AdminServer.
@@ -171,6 +169,9 @@ func (l *leader) controlRestore(ctx context.Context, job *pb.JobRecord, r *api.C
 	if err == nil {
 		err = l.changeOnce(r, func() ([]*pb.Command, error) { return l.control(job, r) })
 	}
+	if err == nil && r.Action == api.ControlJobRequest_ACTION_CANCEL {
+		l.awaitReports(ctx, job)
+	}
 	defer l.lock()()
 	if job.State == pb.JobRecord_RUNNING {
 		l.startRun(job.Number, nil)
@@ -179,6 +180,13 @@ func (l *leader) controlRestore(ctx context.Context, job *pb.JobRecord, r *api.C
 		return nil, err
 	}
 	return l.describe(job), nil
+}
+
+// awaitReports gives the tables that a cancel has kept a moment to be reported, so that its answer counts them.
+func (l *leader) awaitReports(ctx context.Context, job *pb.JobRecord) {
+	ctx, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	_ = l.await(ctx, func() bool { return !l.view.Reporting(job) }) // the cancel stands either way
 }
 
 // awaitPlan waits until a job's shards exist, so that there is something to reorder.

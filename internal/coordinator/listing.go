@@ -52,11 +52,6 @@ func (o outage) equal(other outage) bool {
 func (l *leader) findOutages() map[uint64]outage {
 	defer l.rlock()()
 	v, outages := l.view, map[uint64]outage{}
-	for _, id := range v.PublishingShards() {
-		if _, overdue := v.Publishing(id); overdue {
-			outages[id] = outage{v.Shard(id).Span(), fmt.Sprintf("shard %d: %s", id, publishingNote)}
-		}
-	}
 	for _, s := range v.Unhealthy() {
 		if s.Published && (v.Unavailable(s) || v.AllUnreadable(s)) {
 			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
@@ -92,28 +87,11 @@ func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snap
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
-	return c.lister.next(ctx, l, previous)
-}
-
-// next returns the snapshot after previous, once no table that it shows as ready has a shard that is publishing.
-func (ls *lister) next(ctx context.Context, l *leader, previous *directory.Snapshot) (*directory.Snapshot, error) {
-	for {
-		changes, err := ls.changes(l, previous.Feed())
-		if err != nil {
-			return nil, err
-		}
-		previous = previous.Next(changes)
-		unlock := l.rlock()
-		publishing := slices.DeleteFunc(l.view.PublishingShards(), func(id uint64) bool { return ls.outages[id].reason != "" })
-		unlock()
-		if all, err := l.awaitPublished(ctx, publishing); err != nil {
-			ls.spell = nil // the changes are lost
-			return nil, err
-		} else if all {
-			return previous, nil
-		}
-		ls.outagesAfter = time.Time{}
+	changes, err := c.lister.changes(l, previous.Feed())
+	if err != nil {
+		return nil, err
 	}
+	return previous.Next(changes), nil
 }
 
 // changes returns what has changed since the last call, or the whole list if the caller's is of another feed.
@@ -204,9 +182,12 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	}
 	row := &api.Table{Id: t.Id, Name: t.Name, State: api.TableReady, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Job == 0}
 	listed := &pb.ListedTable{Table: row, FirstId: t.FirstId}
-	switch t.State {
+	switch t.Shown() {
 	case pb.TableRecord_RESTORING:
 		row.State, row.Reason, listed.Job = api.TableRestoring, t.Reason, jobs[t.Job]
+		if t.JobCancelled {
+			row.State, row.Reason, listed.Job = api.TableUnavailable, catalog.UnreportedNote, ""
+		}
 	case pb.TableRecord_FAILED:
 		row.State, row.Reason, listed.Job = api.TableFailed, t.Reason, jobs[t.Job]
 	case pb.TableRecord_DROPPING:

@@ -203,10 +203,7 @@ func (l *leader) take(s *session, report *pb.Report) {
 	if l.sessions[s.node] != s || l.ctx.Err() != nil {
 		return
 	}
-	publishing := l.view.PublishingCount()
-	if l.view.Take(s.node, report); l.view.PublishingCount() < publishing {
-		l.wakeWaiters()
-	}
+	l.view.Take(s.node, report)
 	if !l.followed.Load() {
 		l.countFollowers()
 	}

@@ -51,7 +51,7 @@ func newVerification(layout *catalog.Catalog, patterns []string) (*verification,
 	var names []string
 	for tables := range selectTables(layout, "", func(name string) bool { return len(patterns) == 0 || globs.Match(name) }) {
 		for _, t := range tables {
-			switch t.State {
+			switch t.Shown() {
 			case pb.TableRecord_READY, pb.TableRecord_RENAMING: // sums go by id, whatever the name
 				v.records, names = append(v.records, t), append(names, t.Name)
 			case pb.TableRecord_RESTORING, pb.TableRecord_FAILED:

@@ -74,9 +74,9 @@ func NewPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, error) {
 		switch {
 		case t.State == pb.TableRecord_RENAMING && (match(t.Name) || match(t.NewName)):
 			return nil, fmt.Errorf("table %q is being renamed", t.Name)
-		case t.State == pb.TableRecord_READY && match(t.Name):
+		case t.Shown() == pb.TableRecord_READY && match(t.Name):
 			p.Tables, names = append(p.Tables, t), append(names, t.Name)
-		case (t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && match(t.Name):
+		case (t.Shown() == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && match(t.Name):
 			notRestored = append(notRestored, t.Name)
 		}
 	}

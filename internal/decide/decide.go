@@ -66,12 +66,13 @@ func (d *Decider) next() (next Decision) {
 	// A large job may always have a next step, which must not keep a small one from ending.
 	if v.Now.Sub(d.lastIdle) > censusDelay && restore.NeedsCensus(v, false) {
 		next.Commands, next.WaitsFor = d.takeCensus()
+		next.Commands = append(restore.Report(v), next.Commands...) // which the job's end waits for
 		return next
 	}
 
 	shards, more := v.Touched(StepShards)
 	slices.SortFunc(shards, func(a, b *pb.Shard) int { return cmp.Compare(a.Id, b.Id) })
-	next.Shards, next.Commands = len(shards), restore.Step(v, shards)
+	next.Shards, next.Commands = len(shards), append(restore.Report(v), restore.Step(v, shards)...)
 	for _, shard := range shards {
 		if command := d.Balancer.Step(v, shard); command != nil {
 			next.Commands = append(next.Commands, command)

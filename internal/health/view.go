@@ -44,8 +44,6 @@ type View struct {
 
 	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
 
-	publishing map[uint64]time.Time // by shard that is publishing: since when
-
 	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
 }
 
@@ -96,7 +94,7 @@ func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
 		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
-		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{}, publishing: map[uint64]time.Time{},
+		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{},
 	}
 	for _, job := range c.Jobs() {
 		v.inheritTraffic(job)
@@ -106,7 +104,6 @@ func New(c *catalog.Catalog, now time.Time) *View {
 	}
 	for s := range c.ShardsFrom(nil) {
 		v.ShardChanged(nil, s)
-		v.inheritPublishing(s)
 	}
 	return v
 }
@@ -129,7 +126,6 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 		v.flow(after.Job).Sealed = v.Now
 	}
 	v.indexZones(before, after)
-	v.followPublishing(before, after)
 	if after != nil {
 		v.Touch(after.Id)
 	} else {
@@ -188,7 +184,6 @@ func (v *View) Take(node string, report *pb.Report) {
 		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
 			v.noteProgress(n, v.Shard(r.Shard), n.reports[r.Shard], r)
 			v.setReport(n, r.Shard, r)
-			v.notePublished(v.Shard(r.Shard))
 			v.Touch(r.Shard)
 		}
 	}

@@ -69,7 +69,7 @@ func (x NodeRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeRecord_State.Descriptor instead.
 func (NodeRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type TableRecord_State int32
@@ -127,7 +127,7 @@ func (x TableRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableRecord_State.Descriptor instead.
 func (TableRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type JobRecord_State int32
@@ -179,7 +179,7 @@ func (x JobRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobRecord_State.Descriptor instead.
 func (JobRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Record is one entry of a catalog checkpoint. The header comes first, and
@@ -195,6 +195,7 @@ type Record struct {
 	//	*Record_Shard
 	//	*Record_End
 	//	*Record_AbandonedTable
+	//	*Record_Unreported
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -300,6 +301,15 @@ func (x *Record) GetAbandonedTable() *TableRecord {
 	return nil
 }
 
+func (x *Record) GetUnreported() *Unreported {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Unreported); ok {
+			return x.Unreported
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -333,6 +343,10 @@ type Record_AbandonedTable struct {
 	AbandonedTable *TableRecord `protobuf:"bytes,10,opt,name=abandoned_table,json=abandonedTable,proto3,oneof"`
 }
 
+type Record_Unreported struct {
+	Unreported *Unreported `protobuf:"bytes,11,opt,name=unreported,proto3,oneof"`
+}
+
 func (*Record_Header) isRecord_Kind() {}
 
 func (*Record_Node) isRecord_Kind() {}
@@ -346,6 +360,8 @@ func (*Record_Shard) isRecord_Kind() {}
 func (*Record_End) isRecord_Kind() {}
 
 func (*Record_AbandonedTable) isRecord_Kind() {}
+
+func (*Record_Unreported) isRecord_Kind() {}
 
 type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -578,6 +594,93 @@ func (x *Header) GetUntraced() *KeySpan {
 	return nil
 }
 
+// Tables that were published together, and that clients are told of once their replicas have stored that.
+type Unreported struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The range of their ids, which may also have tables that were set aside.
+	FirstTable uint64 `protobuf:"varint,2,opt,name=first_table,json=firstTable,proto3" json:"first_table,omitempty"`
+	LastTable  uint64 `protobuf:"varint,3,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
+	// What they add to the job's counts.
+	Tables        int64   `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
+	Groups        int64   `protobuf:"varint,5,opt,name=groups,proto3" json:"groups,omitempty"`
+	Verified      *Totals `protobuf:"bytes,6,opt,name=verified,proto3" json:"verified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unreported) Reset() {
+	*x = Unreported{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unreported) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unreported) ProtoMessage() {}
+
+func (x *Unreported) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unreported.ProtoReflect.Descriptor instead.
+func (*Unreported) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Unreported) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Unreported) GetFirstTable() uint64 {
+	if x != nil {
+		return x.FirstTable
+	}
+	return 0
+}
+
+func (x *Unreported) GetLastTable() uint64 {
+	if x != nil {
+		return x.LastTable
+	}
+	return 0
+}
+
+func (x *Unreported) GetTables() int64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+func (x *Unreported) GetGroups() int64 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *Unreported) GetVerified() *Totals {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
 // A Dismissed shard gets no new record from a copy that has only the members that the old record knew.
 type Dismissed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +693,7 @@ type Dismissed struct {
 
 func (x *Dismissed) Reset() {
 	*x = Dismissed{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	mi := &file_internal_pb_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +705,7 @@ func (x *Dismissed) String() string {
 func (*Dismissed) ProtoMessage() {}
 
 func (x *Dismissed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[2]
+	mi := &file_internal_pb_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +718,7 @@ func (x *Dismissed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissed.ProtoReflect.Descriptor instead.
 func (*Dismissed) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Dismissed) GetShard() uint64 {
@@ -647,7 +750,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	mi := &file_internal_pb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +762,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[3]
+	mi := &file_internal_pb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +775,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetToken() uint64 {
@@ -713,7 +816,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[4]
+	mi := &file_internal_pb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +828,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[4]
+	mi := &file_internal_pb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +841,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetReason() api.Reason {
@@ -775,7 +878,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[5]
+	mi := &file_internal_pb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +890,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[5]
+	mi := &file_internal_pb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +903,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -895,14 +998,18 @@ type TableRecord struct {
 	// While restoring: the store refuses one of its files, or of its group's, so its shard goes on without it.
 	Deferred bool `protobuf:"varint,22,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// The id that it had before it was deferred and given a new one, or zero. Waiters know it by that.
-	FirstId       uint64 `protobuf:"varint,23,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	FirstId uint64 `protobuf:"varint,23,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// While ready: an Unreported record covers it, so clients may not use it yet.
+	Unreported bool `protobuf:"varint,24,opt,name=unreported,proto3" json:"unreported,omitempty"`
+	// While unreported: its job has been cancelled, which keeps it.
+	JobCancelled  bool `protobuf:"varint,25,opt,name=job_cancelled,json=jobCancelled,proto3" json:"job_cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[6]
+	mi := &file_internal_pb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1021,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[6]
+	mi := &file_internal_pb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1034,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableRecord) GetId() uint64 {
@@ -1063,6 +1170,20 @@ func (x *TableRecord) GetFirstId() uint64 {
 	return 0
 }
 
+func (x *TableRecord) GetUnreported() bool {
+	if x != nil {
+		return x.Unreported
+	}
+	return false
+}
+
+func (x *TableRecord) GetJobCancelled() bool {
+	if x != nil {
+		return x.JobCancelled
+	}
+	return false
+}
+
 // Once its tables are written, a JobRecord has a fixed size, whatever the size of the job.
 type JobRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1132,7 +1253,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[7]
+	mi := &file_internal_pb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1265,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[7]
+	mi := &file_internal_pb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1278,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JobRecord) GetNumber() uint64 {
@@ -1489,7 +1610,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[8]
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1622,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[8]
+	mi := &file_internal_pb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1635,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetTraffic() *api.Traffic {
@@ -1568,7 +1689,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1701,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[9]
+	mi := &file_internal_pb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1714,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetUnixMs() int64 {
@@ -1671,6 +1792,7 @@ type Command struct {
 	//	*Command_TraceTable
 	//	*Command_BeginTracing
 	//	*Command_TraceBefore
+	//	*Command_ReportTables
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -1680,7 +1802,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1814,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[10]
+	mi := &file_internal_pb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1827,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2102,6 +2224,15 @@ func (x *Command) GetTraceBefore() []byte {
 	return nil
 }
 
+func (x *Command) GetReportTables() *ReportTables {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReportTables); ok {
+			return x.ReportTables
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetOpenBackup() *JobRecord {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_OpenBackup); ok {
@@ -2306,6 +2437,10 @@ type Command_TraceBefore struct {
 	TraceBefore []byte `protobuf:"bytes,45,opt,name=trace_before,json=traceBefore,proto3,oneof"`
 }
 
+type Command_ReportTables struct {
+	ReportTables *ReportTables `protobuf:"bytes,90,opt,name=report_tables,json=reportTables,proto3,oneof"`
+}
+
 type Command_OpenBackup struct {
 	OpenBackup *JobRecord `protobuf:"bytes,50,opt,name=open_backup,json=openBackup,proto3,oneof"`
 }
@@ -2400,6 +2535,8 @@ func (*Command_BeginTracing) isCommand_Kind() {}
 
 func (*Command_TraceBefore) isCommand_Kind() {}
 
+func (*Command_ReportTables) isCommand_Kind() {}
+
 func (*Command_OpenBackup) isCommand_Kind() {}
 
 func (*Command_StepBackup) isCommand_Kind() {}
@@ -2415,7 +2552,7 @@ type ShardAt struct {
 
 func (x *ShardAt) Reset() {
 	*x = ShardAt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2564,7 @@ func (x *ShardAt) String() string {
 func (*ShardAt) ProtoMessage() {}
 
 func (x *ShardAt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[11]
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2577,7 @@ func (x *ShardAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAt.ProtoReflect.Descriptor instead.
 func (*ShardAt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardAt) GetShard() uint64 {
@@ -2470,7 +2607,7 @@ type BeginSurvey struct {
 
 func (x *BeginSurvey) Reset() {
 	*x = BeginSurvey{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2619,7 @@ func (x *BeginSurvey) String() string {
 func (*BeginSurvey) ProtoMessage() {}
 
 func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2632,7 @@ func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSurvey.ProtoReflect.Descriptor instead.
 func (*BeginSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BeginSurvey) GetRebuild() uint64 {
@@ -2527,7 +2664,7 @@ type FitSurvivor struct {
 
 func (x *FitSurvivor) Reset() {
 	*x = FitSurvivor{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2676,7 @@ func (x *FitSurvivor) String() string {
 func (*FitSurvivor) ProtoMessage() {}
 
 func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2689,7 @@ func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitSurvivor.ProtoReflect.Descriptor instead.
 func (*FitSurvivor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FitSurvivor) GetAt() *ShardAt {
@@ -2587,7 +2724,7 @@ type SetEnd struct {
 
 func (x *SetEnd) Reset() {
 	*x = SetEnd{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2736,7 @@ func (x *SetEnd) String() string {
 func (*SetEnd) ProtoMessage() {}
 
 func (x *SetEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2749,7 @@ func (x *SetEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEnd.ProtoReflect.Descriptor instead.
 func (*SetEnd) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetEnd) GetAt() *ShardAt {
@@ -2639,7 +2776,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2788,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2801,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -2691,7 +2828,7 @@ type Maintain struct {
 
 func (x *Maintain) Reset() {
 	*x = Maintain{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2840,7 @@ func (x *Maintain) String() string {
 func (*Maintain) ProtoMessage() {}
 
 func (x *Maintain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2853,7 @@ func (x *Maintain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintain.ProtoReflect.Descriptor instead.
 func (*Maintain) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Maintain) GetName() string {
@@ -2746,7 +2883,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2895,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2908,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -2806,7 +2943,7 @@ type StageClaims struct {
 
 func (x *StageClaims) Reset() {
 	*x = StageClaims{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2955,7 @@ func (x *StageClaims) String() string {
 func (*StageClaims) ProtoMessage() {}
 
 func (x *StageClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2968,7 @@ func (x *StageClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageClaims.ProtoReflect.Descriptor instead.
 func (*StageClaims) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StageClaims) GetPosition() int64 {
@@ -2860,7 +2997,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3009,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3022,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -2920,7 +3057,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3069,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3082,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -2984,7 +3121,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3133,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3146,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -3069,7 +3206,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3218,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3231,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -3145,7 +3282,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3294,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3307,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -3203,15 +3340,17 @@ func (x *Exclude) GetDefer() bool {
 
 // Publish reports the tables of one shared shard, or the one table of all these pieces.
 type Publish struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardAt             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardAt             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The tables stay unreported until ReportTables. In an earlier release's log, publishing was the report.
+	ReportLater   bool `protobuf:"varint,2,opt,name=report_later,json=reportLater,proto3" json:"report_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3362,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,12 +3375,64 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Publish) GetReportLater() bool {
+	if x != nil {
+		return x.ReportLater
+	}
+	return false
+}
+
+type ReportTables struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of Unreported records.
+	FirstTables   []uint64 `protobuf:"varint,1,rep,packed,name=first_tables,json=firstTables,proto3" json:"first_tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportTables) Reset() {
+	*x = ReportTables{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportTables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportTables) ProtoMessage() {}
+
+func (x *ReportTables) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportTables.ProtoReflect.Descriptor instead.
+func (*ReportTables) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReportTables) GetFirstTables() []uint64 {
+	if x != nil {
+		return x.FirstTables
 	}
 	return nil
 }
@@ -3257,7 +3448,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3460,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3473,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -3311,7 +3502,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3514,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3527,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -3372,7 +3563,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3575,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3588,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -3438,7 +3629,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3641,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3654,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -3490,7 +3681,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3693,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3706,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -3548,7 +3739,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3751,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3764,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -3623,7 +3814,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3826,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3839,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -3684,7 +3875,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3887,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3900,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -3739,7 +3930,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3942,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3955,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -3798,7 +3989,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +4001,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +4014,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -3852,7 +4043,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +4055,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +4068,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -3914,7 +4105,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4117,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4130,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -3982,7 +4173,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4185,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4198,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -4042,7 +4233,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4245,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4258,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -4088,7 +4279,7 @@ var File_internal_pb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\fapi/kv.proto\x1a\x18internal/pb/backup.proto\x1a\x17internal/pb/shard.proto\"\xfb\x02\n" +
+	"\x19internal/pb/catalog.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\fapi/kv.proto\x1a\x18internal/pb/backup.proto\x1a\x17internal/pb/shard.proto\"\xbd\x03\n" +
 	"\x06Record\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.longshore.internal.HeaderH\x00R\x06header\x124\n" +
 	"\x04node\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\x04node\x121\n" +
@@ -4097,7 +4288,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\x19.longshore.internal.ShardH\x00R\x05shard\x12\x12\n" +
 	"\x03end\x18\x06 \x01(\bH\x00R\x03end\x12J\n" +
 	"\x0fabandoned_table\x18\n" +
-	" \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x0eabandonedTableB\x06\n" +
+	" \x01(\v2\x1f.longshore.internal.TableRecordH\x00R\x0eabandonedTable\x12@\n" +
+	"\n" +
+	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
+	"unreportedB\x06\n" +
 	"\x04kind\"\xc5\x06\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
@@ -4126,7 +4320,17 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\tdismissed\x18Q \x03(\v2\x1d.longshore.internal.DismissedR\tdismissed\x12'\n" +
 	"\x0funknown_growths\x18R \x01(\x04R\x0eunknownGrowths\x12)\n" +
 	"\x10earlier_rebuilds\x18S \x03(\x04R\x0fearlierRebuilds\x127\n" +
-	"\buntraced\x18T \x01(\v2\x1b.longshore.internal.KeySpanR\buntraced\"H\n" +
+	"\buntraced\x18T \x01(\v2\x1b.longshore.internal.KeySpanR\buntraced\"\xc6\x01\n" +
+	"\n" +
+	"Unreported\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1f\n" +
+	"\vfirst_table\x18\x02 \x01(\x04R\n" +
+	"firstTable\x12\x1d\n" +
+	"\n" +
+	"last_table\x18\x03 \x01(\x04R\tlastTable\x12\x16\n" +
+	"\x06tables\x18\x04 \x01(\x03R\x06tables\x12\x16\n" +
+	"\x06groups\x18\x05 \x01(\x03R\x06groups\x126\n" +
+	"\bverified\x18\x06 \x01(\v2\x1a.longshore.internal.TotalsR\bverified\"H\n" +
 	"\tDismissed\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12%\n" +
 	"\x0enewest_replica\x18\x02 \x01(\x04R\rnewestReplica\"\x87\x01\n" +
@@ -4153,7 +4357,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\b\n" +
-	"\x04GONE\x10\x02\"\xf8\x04\n" +
+	"\x04GONE\x10\x02\"\xbd\x05\n" +
 	"\vTableRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12;\n" +
@@ -4175,7 +4379,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\topened_ms\x18\x14 \x01(\x03R\bopenedMs\x12#\n" +
 	"\rrestored_name\x18\x15 \x01(\tR\frestoredName\x12\x1a\n" +
 	"\bdeferred\x18\x16 \x01(\bR\bdeferred\x12\x19\n" +
-	"\bfirst_id\x18\x17 \x01(\x04R\afirstId\"W\n" +
+	"\bfirst_id\x18\x17 \x01(\x04R\afirstId\x12\x1e\n" +
+	"\n" +
+	"unreported\x18\x18 \x01(\bR\n" +
+	"unreported\x12#\n" +
+	"\rjob_cancelled\x18\x19 \x01(\bR\fjobCancelled\"W\n" +
 	"\x05State\x12\r\n" +
 	"\tRESTORING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
@@ -4259,7 +4467,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xfb\x13\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xc4\x14\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -4314,7 +4522,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\vtrace_table\x18+ \x01(\x04H\x00R\n" +
 	"traceTable\x12%\n" +
 	"\rbegin_tracing\x18, \x01(\bH\x00R\fbeginTracing\x12#\n" +
-	"\ftrace_before\x18- \x01(\fH\x00R\vtraceBefore\x12@\n" +
+	"\ftrace_before\x18- \x01(\fH\x00R\vtraceBefore\x12G\n" +
+	"\rreport_tables\x18Z \x01(\v2 .longshore.internal.ReportTablesH\x00R\freportTables\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
 	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
@@ -4377,9 +4586,12 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05defer\x18\x04 \x01(\bR\x05defer\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
 	"\aPublish\x123\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1b.longshore.internal.ShardAtR\x06shards\"L\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1b.longshore.internal.ShardAtR\x06shards\x12!\n" +
+	"\freport_later\x18\x02 \x01(\bR\vreportLater\"1\n" +
+	"\fReportTables\x12!\n" +
+	"\ffirst_tables\x18\x01 \x03(\x04R\vfirstTables\"L\n" +
 	"\aRebuild\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"G\n" +
@@ -4457,166 +4669,171 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
 	(JobRecord_State)(0),              // 2: longshore.internal.JobRecord.State
 	(*Record)(nil),                    // 3: longshore.internal.Record
 	(*Header)(nil),                    // 4: longshore.internal.Header
-	(*Dismissed)(nil),                 // 5: longshore.internal.Dismissed
-	(*Answer)(nil),                    // 6: longshore.internal.Answer
-	(*Refusal)(nil),                   // 7: longshore.internal.Refusal
-	(*NodeRecord)(nil),                // 8: longshore.internal.NodeRecord
-	(*TableRecord)(nil),               // 9: longshore.internal.TableRecord
-	(*JobRecord)(nil),                 // 10: longshore.internal.JobRecord
-	(*Outcome)(nil),                   // 11: longshore.internal.Outcome
-	(*Batch)(nil),                     // 12: longshore.internal.Batch
-	(*Command)(nil),                   // 13: longshore.internal.Command
-	(*ShardAt)(nil),                   // 14: longshore.internal.ShardAt
-	(*BeginSurvey)(nil),               // 15: longshore.internal.BeginSurvey
-	(*FitSurvivor)(nil),               // 16: longshore.internal.FitSurvivor
-	(*SetEnd)(nil),                    // 17: longshore.internal.SetEnd
-	(*SetNodeState)(nil),              // 18: longshore.internal.SetNodeState
-	(*Maintain)(nil),                  // 19: longshore.internal.Maintain
-	(*OpenJob)(nil),                   // 20: longshore.internal.OpenJob
-	(*StageClaims)(nil),               // 21: longshore.internal.StageClaims
-	(*AddTables)(nil),                 // 22: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 23: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 24: longshore.internal.NewShard
-	(*Seal)(nil),                      // 25: longshore.internal.Seal
-	(*Exclude)(nil),                   // 26: longshore.internal.Exclude
-	(*Publish)(nil),                   // 27: longshore.internal.Publish
-	(*Rebuild)(nil),                   // 28: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 29: longshore.internal.Retry
-	(*ControlJob)(nil),                // 30: longshore.internal.ControlJob
-	(*FinishJob)(nil),                 // 31: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 32: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 33: longshore.internal.Prioritize
-	(*Move)(nil),                      // 34: longshore.internal.Move
-	(*Abandon)(nil),                   // 35: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 36: longshore.internal.Salvage
-	(*Lead)(nil),                      // 37: longshore.internal.Lead
-	(*Settle)(nil),                    // 38: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 39: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 40: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 41: longshore.internal.ChangeTable
-	nil,                               // 42: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 43: longshore.internal.Shard
-	(*KeySpan)(nil),                   // 44: longshore.internal.KeySpan
-	(api.Reason)(0),                   // 45: longshore.v1.Reason
-	(api.Preference)(0),               // 46: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 47: longshore.v1.RestoreRequest
-	(*Totals)(nil),                    // 48: longshore.internal.Totals
-	(*api.Traffic)(nil),               // 49: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 50: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 51: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 52: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 53: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 54: longshore.v1.Balance
-	(*Copy)(nil),                      // 55: longshore.internal.Copy
-	(*StepBackup)(nil),                // 56: longshore.internal.StepBackup
-	(*Content)(nil),                   // 57: longshore.internal.Content
-	(*Replica)(nil),                   // 58: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 59: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 60: longshore.v1.ChangeTableRequest
+	(*Unreported)(nil),                // 5: longshore.internal.Unreported
+	(*Dismissed)(nil),                 // 6: longshore.internal.Dismissed
+	(*Answer)(nil),                    // 7: longshore.internal.Answer
+	(*Refusal)(nil),                   // 8: longshore.internal.Refusal
+	(*NodeRecord)(nil),                // 9: longshore.internal.NodeRecord
+	(*TableRecord)(nil),               // 10: longshore.internal.TableRecord
+	(*JobRecord)(nil),                 // 11: longshore.internal.JobRecord
+	(*Outcome)(nil),                   // 12: longshore.internal.Outcome
+	(*Batch)(nil),                     // 13: longshore.internal.Batch
+	(*Command)(nil),                   // 14: longshore.internal.Command
+	(*ShardAt)(nil),                   // 15: longshore.internal.ShardAt
+	(*BeginSurvey)(nil),               // 16: longshore.internal.BeginSurvey
+	(*FitSurvivor)(nil),               // 17: longshore.internal.FitSurvivor
+	(*SetEnd)(nil),                    // 18: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 19: longshore.internal.SetNodeState
+	(*Maintain)(nil),                  // 20: longshore.internal.Maintain
+	(*OpenJob)(nil),                   // 21: longshore.internal.OpenJob
+	(*StageClaims)(nil),               // 22: longshore.internal.StageClaims
+	(*AddTables)(nil),                 // 23: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 24: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 25: longshore.internal.NewShard
+	(*Seal)(nil),                      // 26: longshore.internal.Seal
+	(*Exclude)(nil),                   // 27: longshore.internal.Exclude
+	(*Publish)(nil),                   // 28: longshore.internal.Publish
+	(*ReportTables)(nil),              // 29: longshore.internal.ReportTables
+	(*Rebuild)(nil),                   // 30: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 31: longshore.internal.Retry
+	(*ControlJob)(nil),                // 32: longshore.internal.ControlJob
+	(*FinishJob)(nil),                 // 33: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 34: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 35: longshore.internal.Prioritize
+	(*Move)(nil),                      // 36: longshore.internal.Move
+	(*Abandon)(nil),                   // 37: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 38: longshore.internal.Salvage
+	(*Lead)(nil),                      // 39: longshore.internal.Lead
+	(*Settle)(nil),                    // 40: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 41: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 42: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 43: longshore.internal.ChangeTable
+	nil,                               // 44: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 45: longshore.internal.Shard
+	(*KeySpan)(nil),                   // 46: longshore.internal.KeySpan
+	(*Totals)(nil),                    // 47: longshore.internal.Totals
+	(api.Reason)(0),                   // 48: longshore.v1.Reason
+	(api.Preference)(0),               // 49: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 50: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 51: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 52: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 53: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 54: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 55: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 56: longshore.v1.Balance
+	(*Copy)(nil),                      // 57: longshore.internal.Copy
+	(*StepBackup)(nil),                // 58: longshore.internal.StepBackup
+	(*Content)(nil),                   // 59: longshore.internal.Content
+	(*Replica)(nil),                   // 60: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 61: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 62: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
-	8,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
-	10, // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
-	9,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	43, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
-	9,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
-	6,  // 6: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	44, // 7: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	5,  // 8: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	44, // 9: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	7,  // 10: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	45, // 11: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,  // 12: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	1,  // 13: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 14: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	46, // 15: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	47, // 16: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	48, // 17: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	49, // 18: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	11, // 19: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	50, // 20: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	51, // 21: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	52, // 22: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	53, // 23: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	49, // 24: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	54, // 25: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	13, // 26: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	8,  // 27: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	18, // 28: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15, // 29: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	55, // 30: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	39, // 31: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	21, // 32: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	20, // 33: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	22, // 34: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	23, // 35: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	25, // 36: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	26, // 37: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	27, // 38: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	28, // 39: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	29, // 40: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	30, // 41: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	31, // 42: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	32, // 43: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	33, // 44: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	19, // 45: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	14, // 46: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	34, // 47: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	37, // 48: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	38, // 49: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	39, // 50: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	40, // 51: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	14, // 52: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	14, // 53: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	14, // 54: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	14, // 55: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	35, // 56: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	17, // 57: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	36, // 58: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	16, // 59: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	41, // 60: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	7,  // 61: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	10, // 62: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	56, // 63: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	14, // 64: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	14, // 65: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	14, // 66: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 67: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	10, // 68: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	9,  // 69: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	24, // 70: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	57, // 71: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	58, // 72: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	48, // 73: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	49, // 74: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	42, // 75: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	14, // 76: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	14, // 77: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	59, // 78: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	46, // 79: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	11, // 80: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	51, // 81: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	14, // 82: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	14, // 83: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	14, // 84: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	14, // 85: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	14, // 86: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	14, // 87: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	14, // 88: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	60, // 89: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	9,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
+	11, // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
+	10, // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
+	45, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	10, // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
+	5,  // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
+	7,  // 7: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
+	46, // 8: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	6,  // 9: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	46, // 10: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	47, // 11: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	8,  // 12: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	48, // 13: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,  // 14: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	1,  // 15: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 16: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	49, // 17: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	50, // 18: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	47, // 19: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	51, // 20: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12, // 21: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	52, // 22: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	53, // 23: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	54, // 24: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	55, // 25: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	51, // 26: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	56, // 27: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14, // 28: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,  // 29: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	19, // 30: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16, // 31: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	57, // 32: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	41, // 33: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	22, // 34: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	21, // 35: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	23, // 36: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	24, // 37: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	26, // 38: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	27, // 39: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	28, // 40: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	30, // 41: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	31, // 42: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	32, // 43: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	33, // 44: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	34, // 45: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	35, // 46: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	20, // 47: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	15, // 48: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	36, // 49: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	39, // 50: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	40, // 51: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	41, // 52: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	42, // 53: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	15, // 54: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	15, // 55: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	15, // 56: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	15, // 57: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	37, // 58: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	18, // 59: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	38, // 60: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	17, // 61: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	43, // 62: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 63: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	29, // 64: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	11, // 65: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	58, // 66: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	15, // 67: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	15, // 68: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	15, // 69: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 70: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11, // 71: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10, // 72: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	25, // 73: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	59, // 74: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	60, // 75: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	47, // 76: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	51, // 77: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	44, // 78: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	15, // 79: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	15, // 80: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	61, // 81: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	49, // 82: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12, // 83: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	53, // 84: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	15, // 85: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	15, // 86: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	15, // 87: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	15, // 88: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	15, // 89: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	15, // 90: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	15, // 91: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	62, // 92: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -4634,8 +4851,9 @@ func file_internal_pb_catalog_proto_init() {
 		(*Record_Shard)(nil),
 		(*Record_End)(nil),
 		(*Record_AbandonedTable)(nil),
+		(*Record_Unreported)(nil),
 	}
-	file_internal_pb_catalog_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_pb_catalog_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_Found)(nil),
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
@@ -4679,6 +4897,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_TraceTable)(nil),
 		(*Command_BeginTracing)(nil),
 		(*Command_TraceBefore)(nil),
+		(*Command_ReportTables)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
 	}
@@ -4688,7 +4907,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -48,6 +49,14 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 
 // finish returns the command that ends a settling job, or else what the job waits for.
 func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command *pb.Command, waitsFor string) {
+	for _, u := range v.Unreported() {
+		if s := unaware(v, u); s != nil && u.Job == job.Number {
+			return nil, fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), catalog.UnreportedNote))
+		}
+	}
+	if v.Reporting(job) {
+		return nil, "its last tables are being reported"
+	}
 	var pastBounds string
 	if job.TablesFailed == 0 {
 		for s := range v.ShardsFrom(catalog.JobSpan(job).Start) {

@@ -24,7 +24,7 @@ type Notes struct {
 	Refused  string // why one of the deferred tables still is
 }
 
-// Progress describes a job. It costs time in nodes, never in shards or tables.
+// Progress describes a job. It costs time in nodes and in reports under way, never in all the shards or tables.
 func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	flow := v.Flow(job.Number)
 	end := cmp.Or(job.EndedMs, v.Now.UnixMilli())
@@ -40,6 +40,8 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		BackupLacks: job.BackupLacks, PastBounds: job.Outcome.GetPastBounds(),
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(), DoubledUp: job.Outcome.GetDoubledUp(),
 	}
+	p.Groups, p.GroupsDone, p.GroupsFailed = job.Groups, job.GroupsDone, job.GroupsFailed
+	omitUnreported(v, job, p)
 	if job.State == pb.JobRecord_SUCCEEDED {
 		p.ShardsDone = job.Shards // whichever release ran it
 	}

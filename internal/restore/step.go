@@ -70,7 +70,7 @@ func exclude(s *pb.Shard, damage []*pb.Damage) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}}
 }
 
-// publish reports the tables of s, once every shard of their unit serves with all its replicas.
+// publish publishes the tables of s, once every shard of their unit serves with all its replicas.
 func publish(v *health.View, s *pb.Shard) *pb.Command {
 	if !v.AllSealed(s) {
 		return nil
@@ -79,7 +79,7 @@ func publish(v *health.View, s *pb.Shard) *pb.Command {
 	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Healthy(s) }) {
 		return nil
 	}
-	publish := &pb.Publish{}
+	publish := &pb.Publish{ReportLater: true}
 	for _, s := range unit {
 		publish.Shards = append(publish.Shards, catalog.At(s))
 	}
