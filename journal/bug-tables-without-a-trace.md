@@ -25,7 +25,7 @@ That fix was incomplete, and bug-job-counts-a-table-not-yet-stored.md replaced i
 
 **Cause.** Its shard had no fence for it until a rename, a rebuild or `recover --shard`.
 
-**Fix** (`balance/traces.go`). After an upgrade the leader goes once through the shards, 16 at a time and only while no job runs, and orders the fences. It waits at a shard that is not healthy, so it unsettles none that is already in trouble.
+**Fix** (`balance/traces.go`). After an upgrade the leader goes once through the shards, 16 at a time, and orders the fences. It waits at a shard that is not healthy, so it unsettles none that is already in trouble.
 
 **Cost.** One order in each older shard, and an optional span in the catalog's header. It cannot help if the catalog is lost before that pass has reached the table.
 

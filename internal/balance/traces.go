@@ -9,10 +9,14 @@ import (
 const tracesAtOnce = 16
 
 // Trace takes the next step in having the shards of an earlier release store which tables they have, so that a rebuilt
-// catalog finds the empty ones. It goes in key order, while no job runs, and waits for a shard that is not healthy.
+// catalog finds the empty ones. It goes in key order, and waits for a shard that is not healthy.
+// It waits for no job, which may be paused for ever, but comes back to the shards that a job had yet to publish.
 func Trace(v *health.View) []*pb.Command {
+	if v.RetraceDue() {
+		return []*pb.Command{{Kind: &pb.Command_BeginTracing{BeginTracing: true}}}
+	}
 	untraced, left := v.Untraced()
-	if !left || len(v.Running()) > 0 {
+	if !left {
 		return nil
 	}
 	end, count := untraced.End, 0

@@ -34,10 +34,29 @@ func (c *Catalog) Untraced() (keys.Span, bool) {
 	return keys.Span{Start: untraced.GetStart(), End: untraced.GetEnd()}, bytes.Compare(untraced.GetStart(), untraced.GetEnd()) < 0
 }
 
+// awaitsPublishing reports whether a shard is past its seal, which is what traces a restored table, and can take no order yet.
+func awaitsPublishing(s *pb.Shard) bool { return s.State == pb.Shard_SEALED && !s.Published }
+
+// RetraceDue reports whether tracing has ended, but for shards that it passed over and that no longer await their publishing.
+func (c *Catalog) RetraceDue() bool {
+	if _, left := c.Untraced(); left || c.header.PassedOver == nil {
+		return false
+	}
+	for s := range c.ShardsIn(c.header.PassedOver.Span()) {
+		if awaitsPublishing(s) {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *Catalog) beginTracing() {
-	if h := c.header; h.Untraced == nil {
+	switch h := c.header; {
+	case h.Untraced == nil:
 		all := keys.TablesSpan(1, h.LastTable)
 		h.Untraced = &pb.KeySpan{Start: all.Start, End: all.End}
+	case c.RetraceDue():
+		h.Untraced, h.PassedOver = h.PassedOver, nil
 	}
 }
 
@@ -48,6 +67,12 @@ func (c *Catalog) traceBefore(end []byte) {
 		return
 	}
 	for _, s := range slices.Collect(c.ShardsIn(keys.Span{Start: untraced.Start, End: end})) {
+		if h := c.header; awaitsPublishing(s) {
+			if h.PassedOver == nil {
+				h.PassedOver = &pb.KeySpan{Start: s.Start}
+			}
+			h.PassedOver.End = s.End
+		}
 		if !s.Published || s.Lost || s.Unconfirmed != nil {
 			continue
 		}

@@ -122,7 +122,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	c.Log.Info("no longer leading the cluster")
 }
 
-// openingCommands returns a spell's first commands. Each changes the catalog only once.
+// openingCommands returns a spell's first commands. Repeating them does no harm.
 func openingCommands() []*pb.Command {
 	return []*pb.Command{{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}, {Kind: &pb.Command_BeginTracing{BeginTracing: true}}}
 }

@@ -405,7 +405,9 @@ type Header struct {
 	EarlierRebuilds []uint64 `protobuf:"varint,83,rep,packed,name=earlier_rebuilds,json=earlierRebuilds,proto3" json:"earlier_rebuilds,omitempty"`
 	// The keys of the tables that an earlier release may have made, and whose shards have yet to store that they exist.
 	// It is unset until a release that stores this has led, and empty once none is left.
-	Untraced      *KeySpan `protobuf:"bytes,84,opt,name=untraced,proto3" json:"untraced,omitempty"`
+	Untraced *KeySpan `protobuf:"bytes,84,opt,name=untraced,proto3" json:"untraced,omitempty"`
+	// Covers the shards that tracing has passed over, because they were sealed and not yet published. It is unset if none was.
+	PassedOver    *KeySpan `protobuf:"bytes,91,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,13 @@ func (x *Header) GetEarlierRebuilds() []uint64 {
 func (x *Header) GetUntraced() *KeySpan {
 	if x != nil {
 		return x.Untraced
+	}
+	return nil
+}
+
+func (x *Header) GetPassedOver() *KeySpan {
+	if x != nil {
+		return x.PassedOver
 	}
 	return nil
 }
@@ -2428,7 +2437,7 @@ type Command_TraceTable struct {
 }
 
 type Command_BeginTracing struct {
-	// Sets the header's `untraced`, unless it is set.
+	// Sets the header's `untraced`, unless it is set. If it is empty, it takes over `passed_over`.
 	BeginTracing bool `protobuf:"varint,44,opt,name=begin_tracing,json=beginTracing,proto3,oneof"`
 }
 
@@ -4292,7 +4301,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xc5\x06\n" +
+	"\x04kind\"\x83\a\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -4320,7 +4329,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\tdismissed\x18Q \x03(\v2\x1d.longshore.internal.DismissedR\tdismissed\x12'\n" +
 	"\x0funknown_growths\x18R \x01(\x04R\x0eunknownGrowths\x12)\n" +
 	"\x10earlier_rebuilds\x18S \x03(\x04R\x0fearlierRebuilds\x127\n" +
-	"\buntraced\x18T \x01(\v2\x1b.longshore.internal.KeySpanR\buntraced\"\xc6\x01\n" +
+	"\buntraced\x18T \x01(\v2\x1b.longshore.internal.KeySpanR\buntraced\x12<\n" +
+	"\vpassed_over\x18[ \x01(\v2\x1b.longshore.internal.KeySpanR\n" +
+	"passedOver\"\xc6\x01\n" +
 	"\n" +
 	"Unreported\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1f\n" +
@@ -4747,93 +4758,94 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	46, // 8: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
 	6,  // 9: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
 	46, // 10: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	47, // 11: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	8,  // 12: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	48, // 13: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,  // 14: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	1,  // 15: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 16: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	49, // 17: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	50, // 18: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	47, // 19: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	51, // 20: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12, // 21: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	52, // 22: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	53, // 23: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	54, // 24: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	55, // 25: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	51, // 26: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	56, // 27: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14, // 28: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,  // 29: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	19, // 30: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16, // 31: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	57, // 32: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	41, // 33: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	22, // 34: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	21, // 35: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	23, // 36: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	24, // 37: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	26, // 38: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	27, // 39: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	28, // 40: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	30, // 41: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	31, // 42: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	32, // 43: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	33, // 44: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	34, // 45: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	35, // 46: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	20, // 47: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	15, // 48: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	36, // 49: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	39, // 50: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	40, // 51: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	41, // 52: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	42, // 53: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	15, // 54: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	15, // 55: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	15, // 56: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	15, // 57: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	37, // 58: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	18, // 59: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	38, // 60: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	17, // 61: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	43, // 62: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 63: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	29, // 64: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	11, // 65: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	58, // 66: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	15, // 67: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	15, // 68: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	15, // 69: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 70: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11, // 71: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10, // 72: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	25, // 73: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	59, // 74: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	60, // 75: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	47, // 76: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	51, // 77: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	44, // 78: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	15, // 79: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	15, // 80: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	61, // 81: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	49, // 82: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12, // 83: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	53, // 84: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	15, // 85: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	15, // 86: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	15, // 87: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	15, // 88: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	15, // 89: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	15, // 90: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	15, // 91: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	62, // 92: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	46, // 11: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	47, // 12: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	8,  // 13: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	48, // 14: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,  // 15: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	1,  // 16: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 17: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	49, // 18: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	50, // 19: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	47, // 20: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	51, // 21: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12, // 22: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	52, // 23: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	53, // 24: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	54, // 25: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	55, // 26: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	51, // 27: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	56, // 28: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14, // 29: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,  // 30: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	19, // 31: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16, // 32: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	57, // 33: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	41, // 34: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	22, // 35: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	21, // 36: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	23, // 37: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	24, // 38: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	26, // 39: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	27, // 40: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	28, // 41: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	30, // 42: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	31, // 43: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	32, // 44: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	33, // 45: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	34, // 46: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	35, // 47: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	20, // 48: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	15, // 49: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	36, // 50: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	39, // 51: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	40, // 52: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	41, // 53: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	42, // 54: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	15, // 55: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	15, // 56: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	15, // 57: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	15, // 58: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	37, // 59: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	18, // 60: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	38, // 61: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	17, // 62: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	43, // 63: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 64: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	29, // 65: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	11, // 66: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	58, // 67: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	15, // 68: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	15, // 69: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	15, // 70: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 71: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11, // 72: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10, // 73: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	25, // 74: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	59, // 75: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	60, // 76: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	47, // 77: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	51, // 78: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	44, // 79: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	15, // 80: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	15, // 81: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	61, // 82: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	49, // 83: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12, // 84: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	53, // 85: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	15, // 86: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	15, // 87: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	15, // 88: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	15, // 89: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	15, // 90: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	15, // 91: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	15, // 92: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	62, // 93: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
