@@ -119,6 +119,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`recover --catalog --dry-run` accepted any folder](bug-catalog-dry-run-checks-nothing.md)
 - [A full disk filled itself to the last byte when another node crashed](bug-catching-up-fills-a-disk.md)
 - [`inspect --check` called a sound file damaged](bug-check-blames-sound-files.md)
+- [A clean stop cut off a write that arrived late](bug-clean-stop-cuts-off-a-late-write.md)
 - [Clean-up removed a link to a directory](bug-clean-up-removes-link.md)
 - [Clean-up deleted the files of a backup that had a root](bug-clean-up-without-proof.md)
 - [The original of a cloned witness could prove an old disk](bug-cloned-witness.md)
@@ -234,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A short outage of reads left sound copies marked as damaged](bug-read-outage-condemns-copies.md)
 - [An outage of reads made every node set its disk aside](bug-read-outage-empties-disks.md)
 - [An outage of reads during a merge broke all three replicas](bug-read-outage-in-a-merge.md)
+- [A rebuilt catalog stopped when a coordinator with lost witnesses joined it](bug-rebuild-beside-lost-witnesses.md)
 - [After a rebuild, the copies on a node that started late counted as lost](bug-rebuild-disowns-late-nodes-copies.md)
 - [A catalog rebuild stranded a table that had failed twice](bug-rebuild-strands-retried-tables.md)
 - [A rebuilt catalog deleted the tables that it had never heard of](bug-rebuilt-catalog-deletes-unknown-tables.md)
@@ -290,6 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` said that nothing was wrong with a cluster that needed an operator](bug-status-missed-outcomes.md)
 - [`status` listed shards that waited for witnesses as serving](bug-status-says-waiting-shards-serve.md)
 - [A steady flow of creates never returned](bug-steady-creates-never-return.md)
+- [A shard does not split while its tables are steadily dropped (open)](bug-steady-drops-starve-splits.md)
 - [A steady flow of table changes starved drops, renames, restores and backups](bug-steady-table-changes-starve.md)
 - [A stopping process kept a leadership that it won after it was asked to stop](bug-stopping-host-keeps-a-lead.md)
 - [Errors about a store or an input hid their cause](bug-store-errors-hide-cause.md)
@@ -309,6 +312,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A process and its clone both counted if a witness was rolled back while they ran](bug-twins-beside-a-rolled-back-witness.md)
 - [A shard that was stuck amid a change of members did not count as lost](bug-two-members-that-are-no-majority.md)
 - [A shard of ten times its size was not split if half of it compressed well](bug-uneven-compression-blocks-split.md)
+- [A rebuild that no node had followed replaced one that was at work](bug-unfollowed-rebuild-beats-a-working-one.md)
 - [The tables of a new restore were left out with no word](bug-unlisted-tables.md)
 - [Tests that failed now and then](bug-unsteady-tests.md)
 - [`up` refused to start because a removed node's port was taken](bug-up-and-a-removed-nodes-port.md)

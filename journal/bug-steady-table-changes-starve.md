@@ -10,6 +10,9 @@
 
 Counting each fence by its own gen was rejected on paper: the shard would still never be at rest for a merge.
 
+**A regression, found by an independent test of the fix.** A shard on two full disks serves but cannot commit its orders, so one create a second made every round, and so every rename elsewhere, last 5 s.
+A round no longer waits for a shard most of whose disks are in trouble (`TestAShardOnFullDisksDelaysNoRound`); a fast flow of changes can starve such a shard as before. Excusing any shard that had outlasted a round was rejected: one slow election would bring the starvation back for good.
+
 **Cost.** A change, a cut or the start of a restore may wait for one round: up to 5 s if a shard of that round serves but cannot carry out its order. At 200 drops a second the median drop took 29 ms, in one run on a busy machine.
 
 **Tests.** `simulation/steady_changes_test.go`, and `TestACutIsTakenWhileTablesAreBeingRenamed`.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -80,7 +81,17 @@ func (r *round) atRest(v *health.View) bool {
 // A copy to a new member may take minutes, and is not repeated.
 func finishing(v *health.View, s *pb.Shard) bool {
 	copying := slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return !v.Runs(s, r) })
-	return (len(s.Fences) > 0 || !s.Settled && !copying || aboutToAbsorb(v, s)) && v.Serves(s)
+	return (len(s.Fences) > 0 || !s.Settled && !copying || aboutToAbsorb(v, s)) && v.Serves(s) && soundDisks(v, s) > catalog.Copies/2
+}
+
+// soundDisks counts the replicas of s whose disks take writes. A shard on full ones serves reads, while its orders may wait for room.
+func soundDisks(v *health.View, s *pb.Shard) (count int) {
+	for _, r := range s.Replicas {
+		if v.DiskTrouble(r.Node) == pb.DiskReport_OK {
+			count++
+		}
+	}
+	return count
 }
 
 // aboutToAbsorb reports whether the shard after s is being frozen for s to absorb.

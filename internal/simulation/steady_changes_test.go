@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/decide"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -178,6 +179,37 @@ func TestAStuckShardDoesNotHoldUpOtherTablesChanges(t *testing.T) {
 	if f.finished(stuck) {
 		t.Error("a rename finished without one of its shards")
 	}
+}
+
+func TestAShardOnFullDisksDelaysNoRound(t *testing.T) {
+	w := newWorld(t, 2, 3, 1)
+	w.finish(w.submit("a", []int64{100 << 20}))
+	f := &flow{world: w}
+	for s := range w.catalog.ShardsIn(keys.TableSpan(w.catalog.Named("a/0000000").Id)) {
+		w.deaf = s.Id
+		for _, r := range s.Replicas[1:] {
+			w.nodes[r.Node].disk.state = pb.DiskReport_FULL
+		}
+	}
+	f.ask(rename, "a/0000000")
+	if f.step(); len(f.begun) != 1 || f.inRound != nil {
+		t.Errorf("%d changes have begun, and their round has ended: %v", len(f.begun), f.inRound == nil)
+	}
+}
+
+func TestAShardSplitsWhileItsTablesAreSteadilyDropped(t *testing.T) {
+	knownbug.Open(t, "A shard does not split while its tables are steadily dropped")
+	w := newWorld(t, 1, 6, 3)
+	f := newFlow(w, 400, drop)
+	f.step()
+	home, steps := w.catalog.Home(), map[uint64]int{}
+	w.weigh = func(s *pb.Shard) *pb.Sizes {
+		if steps[s.Gen]++; steps[s.Gen] < 8 { // each drop voids the measurement in progress
+			return nil
+		}
+		return &pb.Sizes{Stored: 2 * s.SplitSize, Logical: 2 * s.SplitSize, Middle: keys.TableSpan(w.catalog.Named("flow-399").Id).Start}
+	}
+	f.within(100, "the shard split", func() bool { return w.catalog.Shard(home.Id).Split != nil })
 }
 
 // Nodes and leaders fail for a while. The flow never stops.
