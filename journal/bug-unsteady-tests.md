@@ -68,7 +68,7 @@ These failed too, while their process was starved of CPU, and were not changed. 
 
 | Test | Why |
 |---|---|
-| `TestABrokenReplicaWithTheLongestLogBlocksNoElection` | It allows 10 s for an election, and failed about 10 runs of 24 beside busy tests. Run without them, 80 elections took 1.0 to 1.6 s |
+| `TestABrokenReplicaWithTheLongestLogBlocksNoElection` | It allowed 10 s for an election, from when it was expected to fail, and failed about 10 runs of 24 beside busy tests. Run without them, 80 elections took 1.0 to 1.6 s. Its bug is that none ever ends, so it now waits like any other test: it passed 10 of 10 on two crowded cores, and still fails with the bug put back |
 | `TestNoWriteIsAcknowledgedThatTheOriginalOfAClonedWitnessCouldLose` | It needs three witnesses' runs to be listed when it cuts them off. A false alarm may just have withdrawn one |
 | `TestLeadFollowsTheLeader` | It assumes that the lead does not change during its five writes |
 | `TestAFrozenShardServesAgainWhileTheCatalogIsDown` | It allows 10 s and needs about 5. It then passed 14 runs of 14, five of them with a stop |

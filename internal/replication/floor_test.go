@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"time"
 )
 
 // The coordinators are one such group. Theirs cannot replace a broken replica until it has a leader.
@@ -45,10 +44,6 @@ func TestABrokenReplicaWithTheLongestLogBlocksNoElection(t *testing.T) {
 	}
 	c.heal()
 
-	for end := time.Now().Add(10 * time.Second); c.noLeader("b", "c")(); time.Sleep(c.beat) {
-		if time.Now().After(end) {
-			t.Fatalf("two sound replicas on proven disks elect no leader%s", c.describe())
-		}
-	}
+	c.eventually("two sound replicas on proven disks elect a leader", func() bool { return !c.noLeader("b", "c")() })
 	c.expect(1, "second")
 }
