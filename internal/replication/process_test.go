@@ -25,6 +25,7 @@ import (
 type process struct {
 	full      atomic.Bool
 	cramped   atomic.Bool // it has no room for a backlog, though it is not full
+	frozen    atomic.Bool // by its owner's verdict
 	roomTaken atomic.Int64
 	cluster   *cluster
 	node      string
@@ -90,7 +91,7 @@ func (c *cluster) start(node string, fs *vfs.MemFS, lockID string) *process {
 			}
 			return c.resolve(other)
 		},
-		Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
+		Frozen: p.frozen.Load, Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
 		SyncData: func() error {
 			p.dataStall.RLock()
 			defer p.dataStall.RUnlock()

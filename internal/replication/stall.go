@@ -137,7 +137,7 @@ func (w *waits) longest(now int64) (beats int64) {
 // something else, so it counts only by way of a test write. The machines' data may be stuck on a volume
 // of its own, or in a flush that does not fit, while the log still takes writes.
 func (h *Host) judgeDisk(now int64) {
-	h.stalled.Store(h.writes.stalled(now))
+	h.stalled.Store(h.writes.stalled(now) || h.config.Frozen != nil && h.config.Frozen())
 	if waited := h.applies.longest(now); waited > probeAfter {
 		h.probe(waited > probeDataAfter)
 	}

@@ -176,3 +176,13 @@ func TestALeaderWhoseDataIsStuckIsReplaced(t *testing.T) {
 	c.put(1, "second")
 	c.expect(1, "second")
 }
+
+// The coordinator discards the reports of a node that says it is frozen, so its shards would have no known leader.
+func TestALeaderWhoseOwnerFindsTheDiskFrozenIsReplaced(t *testing.T) {
+	c := three(t, 3)
+	c.process("a").frozen.Store(true)
+	c.eventually("another member leads", func() bool { return !c.noLeader("b", "c")() })
+	c.put(1, "second")
+	c.process("a").frozen.Store(false)
+	c.awaitValue("a", 1, 1, "second")
+}
