@@ -321,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [At an upgrade, an unmounted `packs/` passed for damage](bug-upgrade-with-packs-unmounted.md)
 - [A node that could read the store but not upload was not named, and could pause a backup (partly open)](bug-upload-path-not-named.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](bug-verify-silent-beside-an-unlisted-job.md)
+- [`verify` waited 15 s for each shard that a drop had removed](bug-verify-waits-for-dropped-shards.md)
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)
 - [A folder whose sync took over a minute never took a backup](bug-very-slow-store-counts-as-hung.md)
 - [With the coordinators down, a client that had outlived a table's replacement could lose access to it](bug-void-signature-kept.md)

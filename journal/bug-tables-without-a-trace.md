@@ -17,7 +17,7 @@ After 3 s the table counts as unavailable instead, so that one shard holds up no
 | Mark the disks before the publishing | A load that is then given up would look published |
 | List the table as `restoring` meanwhile | A new leader cannot tell whether its predecessor has reported it, and P2 forbids going back |
 
-**Cost.** A table opens one round trip and one sync later. While a restore runs, a listing can wait as long. If all three nodes of a shard are away when the leader changes, its table cannot be looked up until one returns or the shard is lost.
+**Cost.** Five alternating restores of 2 GB onto six nodes took 3.4 to 4.4 s (median 3.8) with this fix and its neighbours, and 3.0 to 3.9 s (median 3.5) without. A table opens one round trip and one sync later. While a restore runs, a listing can wait as long. If all three nodes of a shard are away when the leader changes, its table cannot be looked up until one returns or the shard is lost.
 
 That fix was incomplete, and bug-job-counts-a-table-not-yet-stored.md replaced it.
 

@@ -181,7 +181,7 @@ type summed struct {
 	span     keys.Span
 	replicas []*pb.ReplicaSums
 	problem  string
-	// hopeless says that a replica's node has been away for all the patience already.
+	// hopeless says that the shard is gone, or that a replica's node has been away for all the patience already.
 	hopeless bool
 	// damage describes the damaged replicas that this try, or an earlier one, met.
 	damage []string
@@ -232,7 +232,7 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 	}
 	unlock()
 	if shard == nil {
-		return summed{span: span, problem: tableDropped}
+		return summed{span: span, problem: tableDropped, hopeless: true}
 	}
 	part := summed{span: span.Intersect(shard.Span()), hopeless: hopeless}
 	if shard.Unconfirmed != nil { // it would sum a table that it has dropped as empty

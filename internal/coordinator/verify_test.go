@@ -76,6 +76,19 @@ func TestATableDroppedWhileItIsVerifiedDoesNotPassAsEmpty(t *testing.T) {
 	}
 }
 
+func TestVerifyDoesNotWaitForAShardThatADropHasRemoved(t *testing.T) {
+	l, tries := newTestLeader(t), 0
+	part := persist(t.Context(), func() summed {
+		if tries++; tries > 1 {
+			t.Fatal("it tried again")
+		}
+		return l.sumFirst(t.Context(), keys.TableSpan(1<<50))
+	})
+	if part.problem != tableDropped {
+		t.Errorf("the problem is %q", part.problem)
+	}
+}
+
 func TestSlowTriesDoNotUseUpVerifysPatience(t *testing.T) {
 	for took, want := range map[time.Duration]bool{20 * time.Second: true, time.Millisecond: false} {
 		synctest.Test(t, func(t *testing.T) {
