@@ -181,6 +181,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import deleted an earlier backup](bug-import-sweeps-earlier-backup.md)
 - [An import succeeded onto the local disk if its share went away while it read](bug-import-under-an-unmounted-share.md)
 - [An import needed the right to list, and found out after its upload](bug-import-without-listing.md)
+- [A job called a table restored before its replicas had stored that, and a rebuild deleted it](bug-job-counts-a-table-not-yet-stored.md)
 - [A member that needed a snapshot counted as running](bug-lagging-member-counted-as-running.md)
 - [Large puts filled a small volume for good](bug-large-puts-overflow-a-volume.md)
 - [A shard's size could miss its last write for good](bug-last-write-not-measured.md)
@@ -188,6 +189,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A start before a separate data volume was mounted set a sound disk aside](bug-late-volume.md)
 - [Just after a restore succeeded, a node led more shards than the bound allows](bug-leaders-uneven-just-after-success.md)
 - [A truncated listing was taken for a whole one](bug-listing-without-token.md)
+- [After a pause, a live coordinator could be declared gone](bug-live-coordinator-declared-gone.md)
 - [A restore counted damaged and discarded shards as done](bug-lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
 - [A restore that maintenance kept uneven blamed the disks](bug-maintenance-blamed-on-disks.md)
@@ -221,6 +223,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One outage of a disk made the next take longer to notice](bug-outage-hid-next-freeze.md)
 - [A table with a pair that no client could read was reported as restored](bug-oversize-pair-restored.md)
 - [One paused client with thousands of reads in flight could stop all requests to a node](bug-paused-client-holds-every-call.md)
+- [While any job was unfinished, an earlier release's empty tables got no trace](bug-paused-job-leaves-tables-untraced.md)
 - [A leader that had been paused called live nodes away](bug-paused-leader-blames-nodes.md)
 - [Two paused readers made gets of one byte unavailable](bug-paused-readers-block-small-gets.md)
 - [One node's view failed a sound table while its peers could not reach the store](bug-peers-that-cannot-tell.md)
@@ -291,6 +294,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With a coordinator and three witnesses down, `status` did not name them](bug-status-hides-absent-witnesses.md)
 - [`status` said that nothing was wrong with a cluster that needed an operator](bug-status-missed-outcomes.md)
 - [`status` listed shards that waited for witnesses as serving](bug-status-says-waiting-shards-serve.md)
+- [No table could be looked up, and `status` did not say so](bug-status-silent-on-too-few-followers.md)
 - [A steady flow of creates never returned](bug-steady-creates-never-return.md)
 - [A shard does not split while its tables are steadily dropped (open)](bug-steady-drops-starve-splits.md)
 - [A steady flow of table changes starved drops, renames, restores and backups](bug-steady-table-changes-starve.md)
