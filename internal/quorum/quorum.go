@@ -80,7 +80,7 @@ type Quorum struct {
 	changes signal                  // of the roster, the replica or its status
 	editing sync.Mutex              // held by a leader that is changing the roster
 
-	rivalSeen atomic.Pointer[time.Time] // when MarkFollowed first met a rival; nil until then
+	firstAsked atomic.Pointer[time.Time] // when a node first asked to follow the rebuild; nil until then
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

@@ -14,10 +14,13 @@ import (
 // The followed one wins once it has a leader. Less will not do, since a coordinator can know of a group whose every copy
 // is lost. If it gets none, nodes follow the other, and gens decide again.
 
-// rivalPatience is how long nodes are kept from a rebuild while its rival answers but has no leader.
-const rivalPatience = 10 * time.Second
+// The first node is kept from a rebuild this long while a coordinator is silent, and while a rival answers but has no leader.
+const (
+	silentPatience = 3 * time.Second
+	rivalPatience  = 10 * time.Second
+)
 
-var errRival = errors.New("nodes have followed another rebuild of the catalog, whose coordinators are answering")
+var errRival = errors.New("the catalog was rebuilt, and other coordinators may hold one that nodes have followed since")
 
 // prevails reports whether two rosters are rivals, of which nodes have followed a. Either may be nil.
 func prevails(a, b *quorumpb.Roster) bool {
@@ -43,7 +46,7 @@ func (q *Quorum) yieldToRival() error {
 }
 
 // MarkFollowed, on the leader, must succeed before a node follows the given rebuild. It fails if that is no longer
-// the group's last, for a while if a rival answers, or as Propose does.
+// the group's last, for a while if a rival may be starting, or as Propose does.
 func (q *Quorum) MarkFollowed(ctx context.Context, rebuild uint64) error {
 	for {
 		roster := q.store.Roster()
@@ -52,7 +55,7 @@ func (q *Quorum) MarkFollowed(ctx context.Context, rebuild uint64) error {
 			return errRival
 		case roster.Followed:
 			return nil
-		case q.awaitsRival(ctx, roster):
+		case q.awaitsRival(roster):
 			return errRival
 		}
 		next := following(roster, "")
@@ -63,13 +66,17 @@ func (q *Quorum) MarkFollowed(ctx context.Context, rebuild uint64) error {
 	}
 }
 
-// awaitsRival greets the others, and reports whether one is of a rival that prevails and still has time to elect a leader.
-func (q *Quorum) awaitsRival(ctx context.Context, roster *quorumpb.Roster) bool {
-	if !slices.ContainsFunc(q.addresses(), func(address string) bool {
-		return !q.peers.outcome(address).timedOut && prevails(q.greet(ctx, address).GetRoster(), roster)
-	}) {
-		return ctx.Err() != nil
-	}
-	q.rivalSeen.CompareAndSwap(nil, new(time.Now()))
-	return time.Since(*q.rivalSeen.Load()) < rivalPatience
+// awaitsRival reports whether nodes must wait: for a silent coordinator, which may have been started together with them,
+// or for a rival that prevails to elect a leader.
+func (q *Quorum) awaitsRival(roster *quorumpb.Roster) bool {
+	q.firstAsked.CompareAndSwap(nil, new(time.Now()))
+	waited := time.Since(*q.firstAsked.Load())
+	return slices.ContainsFunc(q.addresses(), func(address string) bool {
+		answer := q.peers.outcome(address).answer
+		if answer == nil {
+			q.pool.DialOnce(address)
+			return waited < silentPatience
+		}
+		return prevails(answer.Roster, roster) && waited < rivalPatience
+	})
 }

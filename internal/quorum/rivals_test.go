@@ -45,12 +45,10 @@ func TestARebuildThatNoNodeFollowedGivesWayToOneThatStartsAfterIt(t *testing.T) 
 	c.start(unfollowed)
 	c.eventually("it leads", func() bool { return unfollowed.Read(t.Context()) == nil })
 	rebuild := unfollowed.LastRebuild()
-	c.start(c.all[0])
-	c.eventually("it has met its rival", func() bool { return unfollowed.greet(t.Context(), c.all[0].address) != nil })
 	if err := unfollowed.MarkFollowed(t.Context(), rebuild); !errors.Is(err, errRival) {
-		t.Fatalf("beside a rival that is starting, a node gets %v", err)
+		t.Fatalf("while the others may be starting, the first node gets %v", err)
 	}
-	c.start(c.all[1])
+	c.start(c.all[:2]...)
 	c.awaitOneGroup()
 	if err := unfollowed.MarkFollowed(t.Context(), rebuild); !errors.Is(err, errRival) {
 		t.Errorf("once the rebuild is void, a node gets %v", err)
