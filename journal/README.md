@@ -190,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Just after a restore succeeded, a node led more shards than the bound allows](bug-leaders-uneven-just-after-success.md)
 - [A truncated listing was taken for a whole one](bug-listing-without-token.md)
 - [After a pause, a live coordinator could be declared gone](bug-live-coordinator-declared-gone.md)
+- [A job counts a table whose shard was lost between its publishing and its report (open)](bug-lost-shard-counts-as-restored.md)
 - [A restore counted damaged and discarded shards as done](bug-lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
 - [A restore that maintenance kept uneven blamed the disks](bug-maintenance-blamed-on-disks.md)
@@ -240,6 +241,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An outage of reads during a merge broke all three replicas](bug-read-outage-in-a-merge.md)
 - [A rebuilt catalog stopped when a coordinator with lost witnesses joined it](bug-rebuild-beside-lost-witnesses.md)
 - [After a rebuild, the copies on a node that started late counted as lost](bug-rebuild-disowns-late-nodes-copies.md)
+- [A rebuilt catalog can open half of a group that was never reported (open)](bug-rebuild-opens-half-a-group.md)
 - [A catalog rebuild stranded a table that had failed twice](bug-rebuild-strands-retried-tables.md)
 - [A rebuilt catalog deleted the tables that it had never heard of](bug-rebuilt-catalog-deletes-unknown-tables.md)
 - [After a rebuild of the catalog, a backup held a dropped table as empty](bug-rebuilt-catalog-misses-fences.md)

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/decide"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -166,5 +167,16 @@ func TestALostShardHoldsUpNoReport(t *testing.T) {
 	l.join("node-1", 2)
 	if l.turn(); l.view.Named(groupTables[0]).Shown() != pb.TableRecord_READY {
 		t.Error("the table can be neither used nor dropped")
+	}
+}
+
+func TestAJobDoesNotCountATableThatNoReplicaOfALostShardKnowsAsPublished(t *testing.T) {
+	knownbug.Open(t, "A restore can count a table as restored whose shard was lost just as it was to open")
+	l := newTestLeader(t)
+	job, _ := l.publishGroup()
+	l.join("node-0", 2)
+	l.join("node-1", 2)
+	if l.turn(); l.describe(l.view.Job(job.Number)).TablesDone > 0 {
+		t.Error("the job counts tables that cannot be read, and that a rebuilt catalog would discard")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -70,6 +71,19 @@ func TestAnUnknownTableIsServedOnlyWithAllItsShards(t *testing.T) {
 	left.Leading = false
 	if l.survey(left); l.recovered(strangeTable) != nil || len(l.view.Unneeded("node-0")) != 1 {
 		t.Errorf("a copy that missed the drop has brought back %v", l.shards())
+	}
+}
+
+// The two tables are a group. Only the first one's nodes had heard that it was published.
+func TestAnUnknownGroupComesBackWholeOrNotAtAll(t *testing.T) {
+	knownbug.Open(t, "`recover --catalog` can bring back half of a group that was about to open")
+	l := newTestLeader(t)
+	first, second := l.stranger(50, keys.TableSpan(strangeTable)), l.stranger(51, keys.TableSpan(strangeTable+1))
+	second.Published, second.Tables = false, []uint64{strangeTable + 1}
+	known := leaderOf(l.shards()[0])
+	l.beginSurvey(someRebuild, 0)
+	if l.survey(known, first, second); (l.recovered(strangeTable) == nil) != (l.recovered(strangeTable+1) == nil) {
+		t.Errorf("the tables are %v and %v", l.recovered(strangeTable), l.recovered(strangeTable+1))
 	}
 }
 
