@@ -4,7 +4,7 @@ Nodes now [set room aside for large puts in flight](bug-large-puts-overflow-a-vo
 
 ## A follower takes a value that does not fit
 
-- **Found by** reading, during that fix. It has not been run on real processes.
+- **Found by** reading, during that fix, and shown by an independent test: 16 MB values to six shards left equal log volumes of 128 MiB at 96 to 98%, in 6 runs of 8. Gets and deletes went on, and a restart freed them.
 - **Cause.** A leader judges a value by its own volumes. A follower below 95% takes every command that has yet to commit, from all its leaders at once.
   If its volume has less free than four times those values, the flush may not fit. The volume then stays full, and the node may not start until it is given space.
 - **Tried, and undone.** [Refusing the append](bug-large-puts-overflow-a-volume.md). Two such followers hold up every later delete and drop, so the leader has to know their room first, which changes the protocol.

@@ -13,4 +13,5 @@
 - **A regression, found by an independent test of the fix.** At first only `BadDigest` and `InvalidDigest` passed. Behind a gateway with error pages of its own, or a store without the header, the trial failed on every node,
   so the store counted as down and a silent path was never named. Now any 400 but `RequestTimeout` passes, and 501. A gateway that turns a 400 into another status would still hide a broken path.
 - **Still open.** A path that takes the trial but refuses large bodies, as one node's gateway with a limit on size does, is not named. A trial as large as a file would cost that much on every node for every cut.
-- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, where `TestAPathThatTakesOnlySmallUploadsFailsABackupsTest` is expected to fail; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.
+  Nor, as a second independent test showed, is one that answers 400 or 501 to every upload, since those now pass. That is how it was before the trial, and milder than hiding every path. Comparing each node's answer with a sound node's would close it.
+- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, where `TestAPathThatRefusesRealUploadsFailsABackupsTest` is expected to fail; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.

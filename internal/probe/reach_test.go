@@ -48,9 +48,12 @@ func TestAPathPassesHoweverTheTrialIsCalledABadRequest(t *testing.T) {
 	}
 }
 
-func TestAPathThatTakesOnlySmallUploadsFailsABackupsTest(t *testing.T) {
-	knownbug.Open(t, "A node whose path refuses only large uploads is not named, and can pause a backup")
+func TestAPathThatRefusesRealUploadsFailsABackupsTest(t *testing.T) {
+	knownbug.Open(t, "A node whose gateway refuses its uploads may not be named, and can pause a backup")
 	if reachThrough(t, http.StatusRequestEntityTooLarge, func(r *http.Request) bool { return r.ContentLength > 64<<10 }) == nil {
-		t.Error("a path that takes no file of a backup passes")
+		t.Error("a path that takes only small uploads passes")
+	}
+	if reachThrough(t, http.StatusBadRequest, func(*http.Request) bool { return true }) == nil {
+		t.Error("a path that calls every upload a bad request passes")
 	}
 }
