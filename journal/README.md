@@ -284,6 +284,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One node's silent path to the store paused a backup, and `status` did not name it](bug-silent-path-to-the-store.md)
 - [A reboot within 10 s after a zone fell silent stopped shards until the zone returned](bug-silent-witnesses-listed-again.md)
 - [Requests were given up while their bytes were still moving](bug-slow-links.md)
+- [A restore beside a frozen disk can take over a minute to end (open)](bug-slow-settling-beside-frozen-disk.md)
 - [A node that missed a split deleted the right half's last copy](bug-snapshot-deletes-right-halfs-last-copy.md)
 - [A snapshot on a forgotten connection waited for ever](bug-snapshot-on-a-dead-connection.md)
 - [A shard that split at a restored file's last key could never be copied](bug-split-at-a-files-last-key.md)

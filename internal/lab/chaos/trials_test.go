@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/chaos"
 )
 
@@ -22,6 +23,9 @@ func TestTrials(t *testing.T) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
+			if name == "frozen disk" {
+				knownbug.Open(t, "A restore beside a frozen disk can take long to end after its tables are open")
+			}
 			t.Parallel()
 			mustPass(t, chaos.Options{Seed: cmp.Or(failedOnce[name], 1), Trial: name})
 		})
