@@ -83,7 +83,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	var broken error
 	select {
 	case <-asked:
-		config.BeforeStop(process.HandOverLimit, c.quorum.StepAside)
+		config.BeforeStop(c.quorum.StepAside, nil)
 	case <-ctx.Done():
 	case <-c.quorum.Broken():
 		broken = process.ErrLogCorrupt

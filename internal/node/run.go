@@ -27,8 +27,7 @@ func serve(ctx context.Context, cfg process.Config) error {
 	n.tasks.Go(func() { cfg.StepAsideOnceExpired(n.ctx, n.host.StepAside) })
 	select {
 	case <-ctx.Done():
-		cfg.BeforeStop(process.HandOverLimit, n.host.StepAside)
-		cfg.BeforeStop(process.DrainLimit, n.server.Drain)
+		cfg.BeforeStop(n.host.StepAside, n.server.Drain)
 		return nil
 	case <-n.engine.Broken():
 		return process.ErrLogCorrupt

@@ -6,15 +6,16 @@ import (
 	"time"
 )
 
-// These bound the steps of a clean stop. Together they stay under the ten seconds after which
-// `longshore down` and most container runtimes kill a process.
 const (
-	// HandOverLimit is for handing leaderships to other processes.
-	HandOverLimit = 5 * time.Second
-	// DrainLimit is for answering the requests in progress.
-	DrainLimit = 2 * time.Second
-	// StopLimit is for the whole stop.
-	StopLimit = HandOverLimit + DrainLimit
+	// StopLimit bounds a clean stop. It is under the ten seconds after which `longshore down` and most
+	// container runtimes kill a process.
+	StopLimit = 7 * time.Second
+	// handOverLimit is for handing leaderships to other processes.
+	handOverLimit = 5 * time.Second
+	// drainLimit is for answering the requests in progress.
+	drainLimit = 2 * time.Second
+	// closeMargin is kept back from those two steps, for closing connections and storage.
+	closeMargin = time.Second
 )
 
 // RunUntilStopped returns what run does, or an error once run has outlasted ctx by limit, as it may in a call
@@ -35,12 +36,21 @@ func RunUntilStopped(ctx context.Context, limit time.Duration, run func() error)
 	}
 }
 
-// BeforeStop runs one step of a clean stop, with a context that ends after limit.
-func (c Config) BeforeStop(limit time.Duration, step func(context.Context)) {
+// BeforeStop runs the steps of a clean stop that wait for other processes. Their contexts end in time
+// for this process to close within StopLimit, however slow the others are. drain may be nil.
+func (c Config) BeforeStop(handOver, drain func(context.Context)) {
 	if !c.CleanStop {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	both, cancel := context.WithTimeout(context.Background(), StopLimit-closeMargin)
 	defer cancel()
-	step(ctx)
+	run := func(step func(context.Context), limit time.Duration) {
+		ctx, cancel := context.WithTimeout(both, limit)
+		defer cancel()
+		step(ctx)
+	}
+	run(handOver, handOverLimit)
+	if drain != nil {
+		run(drain, drainLimit)
+	}
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// hearLimit is how long a drain waits for a caller, which may be paused or cut off, to confirm that it
-	// will send no more calls. It leaves a process time to close within its limit for a stop.
+	// will send no more calls.
 	hearLimit = 1500 * time.Millisecond
 	// drainQuiet is how long no KV call must have run before a drain ends. In that time the last calls
 	// to arrive reach their handlers, and the last replies leave.
