@@ -79,10 +79,8 @@ func rebuildAt(clock time.Time, fs vfs.FS, data string, log *slog.Logger) (err e
 	if err != nil {
 		return err
 	}
-	roster := &quorumpb.Roster{
-		Group: old.Group, Gen: gen, Rebuilt: gen, Founders: old.Founders, Removed: old.Removed,
-		DisplacedGen: displaced.Gen, DisplacedRebuilt: displaced.Rebuilt,
-	}
+	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Rebuilt: gen, Founders: old.Founders, Removed: old.Removed}
+	roster.DisplacedGen, roster.DisplacedRebuilt = lastUsed(displaced)
 	member, err := replication.ForceSoleMember(disk.LogDB(), old.Group, roster.Gen)
 	if err != nil {
 		return fmt.Errorf("rebuild from %s: %w", data, err)

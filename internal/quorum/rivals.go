@@ -28,6 +28,15 @@ func prevails(a, b *quorumpb.Roster) bool {
 		a.Rebuilt != b.Rebuilt && a.Rebuilt != b.DisplacedRebuilt && a.Gen > b.DisplacedGen
 }
 
+// lastUsed returns the gen and the last rebuild of the latest roster that nodes may have followed, as far as r knows.
+// A rebuild that none has followed knows no more than the roster that it displaced.
+func lastUsed(r *quorumpb.Roster) (gen, rebuilt uint64) {
+	if r.DisplacedGen != 0 && !r.Followed {
+		return r.DisplacedGen, r.DisplacedRebuilt
+	}
+	return r.Gen, r.Rebuilt
+}
+
 // yieldToRival makes this coordinator's rebuild void if the leader of a rival that prevails has answered the last greeting.
 func (q *Quorum) yieldToRival() error {
 	for _, address := range q.addresses() {

@@ -82,3 +82,17 @@ func TestARebuildWinsOverTheFollowedOneThatItWasMadeFrom(t *testing.T) {
 		t.Errorf("the rebuild of %d gave way to that of %d", want, other.LastRebuild())
 	}
 }
+
+func TestARebuildThatIsRepeatedAfterItRanWithoutNodesStillGivesWay(t *testing.T) {
+	c := rivalRebuilds(t)
+	unfollowed := c.all[2]
+	c.crash(c.running()...)
+	c.start(unfollowed)
+	c.eventually("it leads", func() bool { return unfollowed.Read(t.Context()) == nil })
+	c.crash(unfollowed)
+	check(t, rebuildAt(time.Now().Add(time.Hour), unfollowed.disk, dataDir, quiet))
+	c.start(c.all[:2]...)
+	c.settle()
+	c.start(unfollowed)
+	c.awaitOneGroup()
+}
