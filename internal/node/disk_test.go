@@ -2,12 +2,17 @@ package node_test
 
 import (
 	"net/http"
+	"path"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -46,4 +51,54 @@ func TestANodeWaitsOutAFullDisk(t *testing.T) {
 	c.awaitState(1, pb.ReplicaReport_RUNNING, "a")
 	c.expect("t1", want)
 	c.agree(1, 5)
+}
+
+func (c *cluster) putAt(name, table string, value []byte) error {
+	_, err := c.kv(name).Put(c.Context(), &api.PutRequest{Table: table, Key: []byte("k"), Value: value, Direct: true})
+	return err
+}
+
+// awaitLeader returns the first of the nodes that takes a put itself.
+func (c *cluster) awaitLeader(table string, names ...string) string {
+	c.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		for _, name := range names {
+			if c.putAt(name, table, nil) == nil {
+				return name
+			}
+		}
+	}
+	c.Fatalf("none of %v leads", names)
+	return ""
+}
+
+// The coordinator counts such a node as away and discards its reports, so a shard that it led would have no known leader.
+func TestALeaderWithOneReadOnlyVolumeIsReplaced(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	c := newCluster(t, names...)
+	c.cut(names...)
+	var readOnly atomic.Value
+	for _, name := range names {
+		c.machines[name].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if readOnly.Load() == name && path.Base(op.Path) == "PROBE" { // the log still takes writes
+				return syscall.EROFS
+			}
+			return nil
+		})
+		c.start(name)
+	}
+	c.serve(1, 1, 1)
+	leader := c.awaitLeader("t1", names...)
+	readOnly.Store(leader)
+	c.awaitLeader("t1", slices.DeleteFunc(names, func(name string) bool { return name == leader })...)
+}
+
+func TestAFollowerWithNoRoomForAPutSendsItsClientToTheLeader(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.serve(1, 1, 1)
+	c.machines["c"].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 20, UsedBytes: 1 << 20})
+	c.awaitLeader("t1", "a", "b")
+	if err := c.putAt("c", "t1", make([]byte, 1<<20)); api.ReasonOf(err) != api.Reason_REASON_NOT_LEADER {
+		t.Errorf("the follower answers %v", err)
+	}
 }

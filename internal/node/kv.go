@@ -62,6 +62,10 @@ func (s *kv) Put(ctx context.Context, request *api.PutRequest) (_ *api.PutRespon
 	}
 	defer s.observe("put", time.Now(), &err)
 	return &api.PutResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
+		// Before room is set aside, since a follower's free space does not decide a put.
+		if err := t.replica.group.Load().CheckLeader(); err != nil {
+			return err
+		}
 		return t.write(ctx, &pb.ShardWrite{Value: request.Value})
 	})
 }

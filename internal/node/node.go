@@ -97,7 +97,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DB: n.engine.LogDB(), LockID: n.engine.LockID(), Server: n.server, Pool: n.pool, Log: cfg.Log,
 		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: isPut,
-		Frozen:   n.engine.Frozen,
+		Frozen:   func() bool { return n.engine.Frozen() || n.engine.ReadOnly() }, // the coordinator counts both as away
 		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },
 	})
 	if err != nil {

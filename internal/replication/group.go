@@ -107,7 +107,7 @@ func (g *Group) submit(command []byte) (*proposal, error) {
 	if len(command) == 0 || len(command) > MaxCommand {
 		return nil, ErrBadCommand
 	}
-	if err := g.checkLeader(); err != nil {
+	if err := g.CheckLeader(); err != nil {
 		return nil, err
 	}
 	if g.host.stalled.Load() {
@@ -137,7 +137,7 @@ func (g *Group) Read(ctx context.Context) error {
 
 // joinRead returns the batch that a read starting now must wait for.
 func (g *Group) joinRead() (*read, error) {
-	if err := g.checkLeader(); err != nil {
+	if err := g.CheckLeader(); err != nil {
 		return nil, err
 	}
 	g.mu.Lock()
@@ -147,7 +147,8 @@ func (g *Group) joinRead() (*read, error) {
 	return batch, nil
 }
 
-func (g *Group) checkLeader() error {
+// CheckLeader fails with a NotLeaderError unless this replica takes itself for the leader.
+func (g *Group) CheckLeader() error {
 	if leader := g.Status().Leader; leader.ID != g.Replica() {
 		return &NotLeaderError{Leader: leader}
 	}

@@ -38,7 +38,7 @@ func (g *Group) ReadRange(ctx context.Context, start, end []byte) error {
 
 // joinReadOf is joinRead for a range of keys.
 func (g *Group) joinReadOf(start, end []byte) (*read, error) {
-	if err := g.checkLeader(); err != nil {
+	if err := g.CheckLeader(); err != nil {
 		if g.cannotElect() {
 			return g.joinLeaderlessRead(start, end)
 		}

@@ -52,7 +52,7 @@ func (c *simClients) start(key byte, write bool) {
 	for _, n := range w.machines() {
 		if n.process != nil {
 			for _, m := range n.process.machines {
-				if m.serves(key) && (c.anywhere && !write || m.handle.checkLeader() == nil) {
+				if m.serves(key) && (c.anywhere && !write || m.handle.CheckLeader() == nil) {
 					leaders = append(leaders, m)
 				}
 			}
@@ -73,7 +73,7 @@ func (c *simClients) start(key byte, write bool) {
 		if write {
 			op.value = string(bigEndian.AppendUint32(nil, uint32(op.call)))
 			op.proposal, err = op.m.handle.submit(append([]byte{simPut, key}, op.value...))
-		} else if c.anywhere && op.m.handle.checkLeader() != nil {
+		} else if c.anywhere && op.m.handle.CheckLeader() != nil {
 			op.leaderless = true
 			op.read, err = op.m.handle.joinLeaderlessRead([]byte{key}, []byte{key + 1})
 			op.m.handle.post(op.m.handle.replica.showTail) // for later reads
