@@ -119,6 +119,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`recover --catalog --dry-run` accepted any folder](bug-catalog-dry-run-checks-nothing.md)
 - [A full disk filled itself to the last byte when another node crashed](bug-catching-up-fills-a-disk.md)
 - [`inspect --check` called a sound file damaged](bug-check-blames-sound-files.md)
+- [A clean stop beside paused peers failed, and blamed the disk](bug-clean-stop-blames-the-disk.md)
 - [A clean stop cut off a write that arrived late](bug-clean-stop-cuts-off-a-late-write.md)
 - [Clean-up removed a link to a directory](bug-clean-up-removes-link.md)
 - [Clean-up deleted the files of a backup that had a root](bug-clean-up-without-proof.md)
@@ -176,6 +177,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore hung on a leading coordinator's frozen disk, and `status` said nothing](bug-frozen-leader-disk.md)
 - [One full disk and one crashed node could stop a shard's reads](bug-full-disk-and-crash-stop-reads.md)
 - [With one full disk, a merge that could not finish paused a shard again and again](bug-full-disk-repeats-a-freeze.md)
+- [A full follower refused a large put for good](bug-full-follower-refuses-a-put.md)
 - [A stuck restore of over 1.5 million tables held every name](bug-huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](bug-hung-backup-folder.md)
 - [An import deleted an earlier backup](bug-import-sweeps-earlier-backup.md)
@@ -236,6 +238,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore from `rclone serve s3` never ended](bug-range-with-status-200.md)
 - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](bug-ranges-of-another-table.md)
 - [`Ranges` gave a dropped table's id while the catalog was silent](bug-ranges-with-a-stale-id.md)
+- [A node with one read-only volume kept its leaderships](bug-read-only-volume-keeps-leading.md)
 - [A short outage of reads left sound copies marked as damaged](bug-read-outage-condemns-copies.md)
 - [An outage of reads made every node set its disk aside](bug-read-outage-empties-disks.md)
 - [An outage of reads during a merge broke all three replicas](bug-read-outage-in-a-merge.md)
@@ -258,6 +261,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Repair deleted a voter while another member had been called safe to stop](bug-repair-beside-maintenance.md)
 - [Beside a full disk, repair deleted a voter that the shard needed](bug-repair-deleted-a-needed-voter.md)
 - [Repair deleted a copy that it could not replace](bug-repair-deleted-good-copies.md)
+- [A rebuild that was repeated without nodes replaced one that was at work](bug-repeated-unfollowed-rebuild-wins.md)
 - [A table that had lost two disks was taken for dropped](bug-replaced-disks-seem-dropped.md)
 - [A scan of a table that was dropped and restored again said "being restored"](bug-replaced-scan.md)
 - [A node that had been called safe to stop was given new replicas](bug-replicas-placed-on-maintained-nodes.md)
