@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -47,6 +49,25 @@ func (c *Catalog) keepUnreported(job *pb.JobRecord) {
 	for _, u := range c.unreported {
 		if u.Job == job.Number {
 			c.editUnreported(u, func(t *pb.TableRecord) { t.JobCancelled = true })
+		}
+	}
+}
+
+// uncount takes a table that is being dropped out of its job's counts, if it was never reported.
+// The rest of its unit can still open, but no longer counts as whole groups.
+func (c *Catalog) uncount(t *pb.TableRecord) {
+	job := c.jobs[t.Job]
+	if !t.Unreported || job == nil {
+		return
+	}
+	for i, u := range c.unreported {
+		if u.FirstTable <= t.Id && t.Id <= u.LastTable {
+			job.TablesDone, job.GroupsDone = job.TablesDone-1, job.GroupsDone-u.Groups
+			job.Verified.Subtract(t.Totals())
+			u = proto.CloneOf(u) // a checkpoint may be reading it
+			u.Tables, u.Groups = u.Tables-1, 0
+			u.Verified.Subtract(t.Totals())
+			c.unreported[i] = u
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 	if r.Action == api.ChangeTableRequest_ACTION_CREATE {
 		id, err = c.createTable(r.Name, cmd.Nodes)
 	} else {
-		id, err = c.dropOrRename(r)
+		id, err = c.dropOrRename(cmd)
 	}
 	if err != nil {
 		return err
@@ -173,12 +173,15 @@ func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 
 // dropOrRename fences the table in each of its shards, since nodes cache what
 // a name means. countFences finishes the change.
-func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
+func (c *Catalog) dropOrRename(cmd *pb.ChangeTable) (uint64, error) {
+	r := cmd.Request
 	t := c.Named(r.Name)
 	drop := r.Action == api.ChangeTableRequest_ACTION_DROP
 	switch state := t.Shown(); {
 	case t == nil:
 		return 0, fmt.Errorf("%w %q", ErrNoTable, r.Name)
+	case state == pb.TableRecord_RESTORING && t.JobCancelled && drop && cmd.DropUnreported:
+		// Its shard may be lost for good, and then no report will come.
 	case state == pb.TableRecord_RESTORING && t.JobCancelled:
 		return 0, fmt.Errorf("table %q: %s: %w", r.Name, UnreportedNote, ErrBusy)
 	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
@@ -197,6 +200,7 @@ func (c *Catalog) dropOrRename(r *api.ChangeTableRequest) (uint64, error) {
 	}
 	t = proto.CloneOf(t)
 	if drop {
+		c.uncount(t)
 		t.State, t.Version = pb.TableRecord_DROPPING, pb.Tombstone
 	} else {
 		if err := c.checkFree(r.NewName); err != nil {

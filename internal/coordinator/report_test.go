@@ -2,6 +2,10 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,23 +14,40 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/cut"
 	"github.com/longshore-db/longshore/internal/decide"
+	"github.com/longshore-db/longshore/internal/directory"
 	"github.com/longshore-db/longshore/internal/health"
 	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 var groupTables = []string{"g-a", "g-b"}
 
+// groupTotals are those of each of the groupTables.
+var groupTotals = &pb.Totals{Keys: 7, Bytes: 70, Checksum: 700}
+
 // planGroup opens a restore of one group, whose two tables have a shard each.
 func (l testLeader) planGroup() (*pb.JobRecord, []*pb.Shard) {
 	l.t.Helper()
-	job := &pb.JobRecord{Id: "j", Tables: 2, Shards: 2, Groups: 1, Request: &api.RestoreRequest{GroupBy: "-"}}
+	return l.planTables(true)
+}
+
+// planTables opens a restore of the groupTables, as one group or each by itself.
+func (l testLeader) planTables(grouped bool) (*pb.JobRecord, []*pb.Shard) {
+	l.t.Helper()
+	job := &pb.JobRecord{Id: "j", Tables: 2, Shards: 2, Request: &api.RestoreRequest{}}
+	if grouped {
+		job.Groups, job.Request.GroupBy = 1, "-"
+	}
 	l.apply(&pb.Command{Kind: &pb.Command_OpenJob{OpenJob: &pb.OpenJob{Job: job, NamesRevision: l.view.NamesRevision()}}})
 	tables, shards := &pb.AddTables{Job: job.Number}, &pb.AddShards{Job: job.Number}
 	for i, name := range groupTables {
-		span, content := keys.TableSpan(job.FirstTable+uint64(i)), &pb.Content{Group: &pb.GroupSpan{FirstTable: job.FirstTable, Tables: 2}}
-		tables.Tables = append(tables.Tables, &pb.TableRecord{Name: name, State: pb.TableRecord_RESTORING})
+		span, content := keys.TableSpan(job.FirstTable+uint64(i)), &pb.Content{}
+		if grouped {
+			content.Group = &pb.GroupSpan{FirstTable: job.FirstTable, Tables: 2}
+		}
+		tables.Tables = append(tables.Tables, &pb.TableRecord{
+			Name: name, State: pb.TableRecord_RESTORING, Keys: groupTotals.Keys, Bytes: groupTotals.Bytes, Checksum: groupTotals.Checksum,
+		})
 		shards.Shards = append(shards.Shards, &pb.NewShard{Start: span.Start, End: span.End, Content: content, Nodes: []string{"node-0", "node-1", "node-2"}})
 	}
 	l.apply(&pb.Command{Kind: &pb.Command_AddTables{AddTables: tables}}, &pb.Command{Kind: &pb.Command_AddShards{AddShards: shards}})
@@ -36,7 +57,7 @@ func (l testLeader) planGroup() (*pb.JobRecord, []*pb.Shard) {
 // seal seals a restore's shard, whose replicas then run.
 func (l testLeader) seal(s *pb.Shard) {
 	l.t.Helper()
-	l.apply(&pb.Command{Kind: &pb.Command_Seal{Seal: &pb.Seal{Shard: s.Id, Replicas: s.Replicas, ReadBack: &pb.Totals{}}}})
+	l.apply(&pb.Command{Kind: &pb.Command_Seal{Seal: &pb.Seal{Shard: s.Id, Replicas: s.Replicas, ReadBack: groupTotals}}})
 	l.hearStored(s, 0)
 }
 
@@ -100,6 +121,9 @@ func (l testLeader) checkShown(when string, job *pb.JobRecord, listed string, lo
 	if (status.TablesDone == 2) != ready || (status.TablesDone == 0) == ready || (status.GroupsDone == 1) != ready {
 		l.t.Errorf("%s, %d tables and %d groups are done", when, status.TablesDone, status.GroupsDone)
 	}
+	if status.KeysVerified != uint64(status.TablesDone)*groupTotals.Keys || status.Checksum != uint64(status.TablesDone)*groupTotals.Checksum {
+		l.t.Errorf("%s, %d tables have %d keys and the checksum %d", when, status.TablesDone, status.KeysVerified, status.Checksum)
+	}
 	for i, name := range groupTables {
 		_, err := l.locate(&api.LocateRequest{Table: name})
 		if state := l.lister.describe(layout, nil, name).Table.State; state != listed || (err == nil) != ready || !ready && api.ReasonOf(err) != located {
@@ -149,7 +173,7 @@ func TestAGroupIsReportedOnlyOnceMostReplicasOfEachShardHaveStoredThat(t *testin
 func TestACancelKeepsAnUnreportedGroupUnavailableUntilItsReport(t *testing.T) {
 	l := newTestLeader(t)
 	job, shards := l.publishGroup()
-	l.apply(&pb.Command{Kind: &pb.Command_ControlJob{ControlJob: &pb.ControlJob{Job: job.Number, Action: api.ControlJobRequest_ACTION_CANCEL}}})
+	l.cancelJob(job)
 	l.failOver()
 	l.turn()
 	l.checkShown("after the cancel", job, api.TableUnavailable, api.Reason_REASON_UNAVAILABLE)
@@ -160,18 +184,27 @@ func TestACancelKeepsAnUnreportedGroupUnavailableUntilItsReport(t *testing.T) {
 	l.checkShown("when the replicas know", job, api.TableReady, 0)
 }
 
-func TestALostShardHoldsUpNoReport(t *testing.T) {
-	l := newTestLeader(t)
-	l.publishGroup()
-	l.join("node-0", 2)
-	l.join("node-1", 2)
-	if l.turn(); l.view.Named(groupTables[0]).Shown() != pb.TableRecord_READY {
-		t.Error("the table can be neither used nor dropped")
-	}
+// loseFirstShard breaks two replicas of a published group's first shard. Its other shard has stored the publishing.
+func (l testLeader) loseFirstShard(shards []*pb.Shard) {
+	l.hearStored(shards[1], catalog.Copies)
+	l.hear(shards[0], 0, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	l.hear(shards[0], 1, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	l.hear(shards[0], 2, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, CoversSpan: true, Unpublished: true})
+	l.turn()
+}
+
+func (l testLeader) cancelJob(job *pb.JobRecord) {
+	l.t.Helper()
+	l.apply(&pb.Command{Kind: &pb.Command_ControlJob{ControlJob: &pb.ControlJob{Job: job.Number, Action: api.ControlJobRequest_ACTION_CANCEL}}})
+}
+
+// tryDrop begins a drop as the leader does.
+func (l testLeader) tryDrop(name string) error {
+	commands, _, stuck := l.nextChange(l.request(drop, name, ""))
+	return cmp.Or(stuck, l.try(commands...))
 }
 
 func TestAJobDoesNotCountATableThatNoReplicaOfALostShardKnowsAsPublished(t *testing.T) {
-	knownbug.Open(t, "A restore can count a table as restored whose shard was lost just as it was to open")
 	l := newTestLeader(t)
 	job, _ := l.publishGroup()
 	l.join("node-0", 2)
@@ -179,4 +212,166 @@ func TestAJobDoesNotCountATableThatNoReplicaOfALostShardKnowsAsPublished(t *test
 	if l.turn(); l.describe(l.view.Job(job.Number)).TablesDone > 0 {
 		t.Error("the job counts tables that cannot be read, and that a rebuilt catalog would discard")
 	}
+}
+
+func TestAShardThatIsLostAfterItStoredItsPublishingIsNotReported(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.publishGroup()
+	for _, s := range shards {
+		l.hearStored(s, catalog.Copies)
+	}
+	for _, node := range []string{"node-0", "node-1"} {
+		l.view.Disconnect(node)
+		l.apply(nodeStateCommand(node, pb.NodeRecord_GONE))
+	}
+	l.turn()
+	l.checkShown("with two nodes given up", job, api.TableRestoring, api.Reason_REASON_BEING_RESTORED)
+}
+
+func TestAJobNamesALostShardAndGoesOnOnceThatIsRecovered(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.publishGroup()
+	l.loseFirstShard(shards)
+	l.checkShown("while the shard is lost", job, api.TableRestoring, api.Reason_REASON_BEING_RESTORED)
+	status := l.describe(l.view.Job(job.Number))
+	if status.State != api.JobPaused || !strings.Contains(status.Reason, "recover --shard") || !strings.Contains(status.Reason, "job cancel j") {
+		t.Errorf("the job is %s: %s", status.State, status.Reason)
+	}
+	if l.tryDrop(groupTables[0]) == nil {
+		t.Fatal("a table is dropped from a job that could then succeed without it")
+	}
+	l.salvageAll()
+	l.hear(l.view.Shard(shards[0].Id), 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, OnlyVoter: true})
+	l.turn()
+	l.checkShown("when its last copy serves", job, api.TableReady, 0)
+}
+
+func TestTheTablesOfALostShardCanBeDroppedAfterACancelAndAreNeverCounted(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.publishGroup()
+	l.loseFirstShard(shards)
+	l.cancelJob(job)
+	l.turn()
+	l.checkShown("after the cancel", job, api.TableUnavailable, api.Reason_REASON_UNAVAILABLE)
+	if err := l.change(l.request(drop, groupTables[0], "")); !errors.Is(err, catalog.ErrBusy) {
+		t.Fatalf("a drop in the log of an earlier release gives %v", err)
+	}
+	if err := l.tryDrop(groupTables[0]); err != nil || l.view.Named(groupTables[0]) != nil {
+		t.Fatalf("the drop gives %v, and leaves %v", err, l.view.Named(groupTables[0]))
+	}
+	check := func(when string, tables int64) {
+		t.Helper()
+		got := l.describe(l.view.Job(job.Number))
+		if got.TablesDone != tables || got.GroupsDone != 0 || got.KeysVerified != uint64(tables)*groupTotals.Keys || got.Checksum != uint64(tables)*groupTotals.Checksum {
+			t.Errorf("%s, the job is %v", when, got)
+		}
+	}
+	check("after the drop", 0)
+	l.failOver()
+	l.hearStored(shards[1], catalog.Copies)
+	l.turn()
+	check("after the report of the rest", 1)
+	if l.view.Reporting(job) || l.view.Named(groupTables[1]).Shown() != pb.TableRecord_READY {
+		t.Errorf("the other table is %v", l.view.Named(groupTables[1]))
+	}
+}
+
+func TestALostShardThatHasOnlyOtherTablesLeftHoldsUpNoReport(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.publishGroup()
+	now := func(i int) *pb.ShardAt { return catalog.At(l.shards()[i]) }
+	l.apply(&pb.Command{Kind: &pb.Command_BeginMerge{BeginMerge: &pb.BeginMerge{Left: now(0), Right: now(1)}}})
+	l.apply(&pb.Command{Kind: &pb.Command_CommitMerge{CommitMerge: now(1)}})
+	l.apply(&pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{At: now(0)}}})
+	l.loseFirstShard([]*pb.Shard{l.shards()[0], shards[1]})
+	l.cancelJob(job)
+	if err := l.tryDrop(groupTables[0]); err != nil {
+		t.Fatal(err)
+	}
+	if l.turn(); l.view.Reporting(job) {
+		t.Error("the other table of the group waits for a shard that has none of it")
+	}
+}
+
+func TestALostShardHoldsUpNoOtherUnit(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.planTables(false)
+	l.seal(shards[0])
+	l.turn()
+	l.hear(shards[0], 0, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	l.hear(shards[0], 1, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	if status := l.describe(l.view.Job(job.Number)); status.State != api.JobRunning || !strings.Contains(status.Reason, "lost its majority") {
+		t.Errorf("while it loads, the job is %s: %s", status.State, status.Reason)
+	}
+	l.seal(shards[1])
+	l.turn()
+	l.hearStored(shards[1], catalog.Copies)
+	l.turn()
+	if done := l.describe(l.view.Job(job.Number)).TablesDone; done != 1 || l.view.Named(groupTables[1]).Shown() != pb.TableRecord_READY {
+		t.Errorf("%d tables are done, and the sound one is %v", done, l.view.Named(groupTables[1]))
+	}
+}
+
+// A replica that has no data has no mark either, so it does not say that it is unpublished.
+func TestAReplicaWithoutDataDoesNotCountTowardsAReport(t *testing.T) {
+	for _, state := range []pb.ReplicaReport_State{pb.ReplicaReport_JOINING, pb.ReplicaReport_BROKEN} {
+		l := newTestLeader(t)
+		job, shards := l.publishGroup()
+		l.hearStored(shards[0], catalog.Copies)
+		l.hearStored(shards[1], 1)
+		l.hear(shards[1], 1, &pb.ReplicaReport{State: state})
+		l.turn()
+		l.checkShown("when the second replica is "+state.String(), job, api.TableRestoring, api.Reason_REASON_BEING_RESTORED)
+	}
+}
+
+// While a job settles, a slow leader may take a census in every turn.
+func TestACensusAndAStepEachReportAGroup(t *testing.T) {
+	for _, census := range []bool{true, false} {
+		l := newTestLeader(t)
+		_, shards := l.publishGroup()
+		d := &decide.Decider{View: l.view, Balancer: balance.New(), Clock: func() time.Time { return time.Now().Add(time.Hour) }}
+		if !census {
+			l.decide(d) // which takes the census that is due
+		}
+		for _, s := range shards {
+			l.hearStored(s, catalog.Copies)
+		}
+		if commands, _ := l.decide(d); !slices.ContainsFunc(commands, func(c *pb.Command) bool { return c.GetReportTables() != nil }) {
+			t.Errorf("a turn (census: %t) decides %v", census, commands)
+		}
+	}
+}
+
+// Nodes answer listings and waits from copies, which hear only of changes.
+func TestTheListingsFeedFollowsAGroupToItsReport(t *testing.T) {
+	l := newTestLeader(t)
+	var copied *directory.Snapshot
+	check := func(when, want string, whole bool) {
+		t.Helper()
+		changes, err := l.lister.changes(l.leader, copied.Feed())
+		if err != nil || changes.Whole != whole {
+			t.Fatalf("%s, the feed gives %v, %v", when, changes, err)
+		}
+		for _, name := range groupTables {
+			if i := slices.IndexFunc(changes.Tables, func(row *pb.ListedTable) bool { return row.Table.Name == name }); i < 0 || changes.Tables[i].Table.State != want {
+				t.Errorf("%s, %s is not %s in %v", when, name, want, changes.Tables)
+			}
+		}
+		copied = copied.Next(changes)
+	}
+	job, shards := l.planGroup()
+	check("while it loads", api.TableRestoring, true)
+	for _, s := range shards {
+		l.seal(s)
+	}
+	l.turn()
+	check("when it is published", api.TableRestoring, false)
+	l.cancelJob(job)
+	check("after a cancel", api.TableUnavailable, false)
+	for _, s := range shards {
+		l.hearStored(s, catalog.Copies)
+	}
+	l.turn()
+	check("when it is reported", api.TableReady, false)
 }

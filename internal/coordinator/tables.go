@@ -141,7 +141,7 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	}
 	// A drop or rename that began now would hide its table until the shard is back.
 	if !begun && (stuck == nil || r.Action == api.ChangeTableRequest_ACTION_CREATE) {
-		change := &pb.ChangeTable{Request: r}
+		change := &pb.ChangeTable{Request: r, DropUnreported: true}
 		if r.Action == api.ChangeTableRequest_ACTION_CREATE {
 			change.Nodes = balance.NewRound(v).Team(0)
 		}

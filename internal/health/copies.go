@@ -2,7 +2,9 @@ package health
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -179,6 +181,19 @@ func (v *View) Unhealthy() (shards []*pb.Shard) {
 		}
 	}
 	return shards
+}
+
+// LostShards returns, by id, those of the Unhealthy shards that are Lost.
+func (v *View) LostShards() (shards []*pb.Shard) {
+	for _, ids := range []iter.Seq[uint64]{maps.Keys(v.unserved), maps.Keys(v.dirty)} {
+		for id := range ids {
+			if s := v.Shard(id); s.GetState() == pb.Shard_SEALED && v.Lost(s) {
+				shards = append(shards, s)
+			}
+		}
+	}
+	slices.SortFunc(shards, func(a, b *pb.Shard) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.Compact(shards)
 }
 
 // Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a

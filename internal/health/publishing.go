@@ -6,6 +6,7 @@ import (
 )
 
 // StoredPublishing reports whether most of a published shard's replicas have said that their disks know it to be published.
+// One is enough if it is the only voter, as after `recover --shard`.
 func (v *View) StoredPublishing(s *pb.Shard) bool {
 	stored := 0
 	for _, r := range s.Members() {
@@ -14,5 +15,5 @@ func (v *View) StoredPublishing(s *pb.Shard) bool {
 			stored++
 		}
 	}
-	return stored > catalog.Copies/2
+	return stored > catalog.Copies/2 || stored > 0 && v.ledAlone(s)
 }

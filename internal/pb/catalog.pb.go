@@ -4235,9 +4235,11 @@ type ChangeTable struct {
 	state   protoimpl.MessageState  `protogen:"open.v1"`
 	Request *api.ChangeTableRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Where to put a new shard, if a created table needs one.
-	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// A drop may take a table that a cancel has left unreported. Earlier releases refused that, and their logs must replay so.
+	DropUnreported bool `protobuf:"varint,3,opt,name=drop_unreported,json=dropUnreported,proto3" json:"drop_unreported,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeTable) Reset() {
@@ -4282,6 +4284,13 @@ func (x *ChangeTable) GetNodes() []string {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *ChangeTable) GetDropUnreported() bool {
+	if x != nil {
+		return x.DropUnreported
+	}
+	return false
 }
 
 var File_internal_pb_catalog_proto protoreflect.FileDescriptor
@@ -4662,10 +4671,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04left\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x04left\x121\n" +
 	"\x05right\x18\x02 \x01(\v2\x1b.longshore.internal.ShardAtR\x05right\x12\x1d\n" +
 	"\n" +
-	"split_size\x18\x03 \x01(\x03R\tsplitSize\"_\n" +
+	"split_size\x18\x03 \x01(\x03R\tsplitSize\"\x88\x01\n" +
 	"\vChangeTable\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .longshore.v1.ChangeTableRequestR\arequest\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodesB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12'\n" +
+	"\x0fdrop_unreported\x18\x03 \x01(\bR\x0edropUnreportedB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_catalog_proto_rawDescOnce sync.Once

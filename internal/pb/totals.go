@@ -18,6 +18,13 @@ func (t *Totals) Add(o *Totals) {
 	t.Checksum += o.GetChecksum()
 }
 
+// Subtract undoes Add.
+func (t *Totals) Subtract(o *Totals) {
+	t.Keys -= o.GetKeys()
+	t.Bytes -= o.GetBytes()
+	t.Checksum -= o.GetChecksum()
+}
+
 // Equal reports whether t and o describe the same pairs. Nil describes none.
 func (t *Totals) Equal(o *Totals) bool { return t.Plain() == o.Plain() }
 

@@ -68,6 +68,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		p.Rate, p.SecondsLeft = rate/catalog.Copies, timeLeft(v, job)
 		p.Bottleneck, p.Yielded = bottleneck(v, job), yielded(v, job)
 	}
+	if p.Reason == "" {
+		p.Reason = lostReason(v, job)
+	}
 	if p.Reason == "" && len(job.Damage) > 0 {
 		p.Reason = "the backup is damaged, and the job will fail once the other tables are restored: " + job.Damage[0]
 	}
@@ -118,8 +121,11 @@ func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
 	if 2*len(troubled) > working || len(troubled) > 0 && len(usable)-len(troubled) < catalog.Copies {
 		return units.FirstTrouble(troubled)
 	}
-	if strings.HasPrefix(notes.WaitsFor, balance.Stuck) && Settling(v, job) {
-		return notes.WaitsFor
+	if !Settling(v, job) {
+		return ""
 	}
-	return ""
+	if lost := lostReason(v, job); lost != "" || !strings.HasPrefix(notes.WaitsFor, balance.Stuck) {
+		return lost
+	}
+	return notes.WaitsFor
 }

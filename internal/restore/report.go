@@ -1,6 +1,9 @@
 package restore
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/health"
@@ -21,15 +24,33 @@ func Report(v *health.View) []*pb.Command {
 	return []*pb.Command{{Kind: &pb.Command_ReportTables{ReportTables: report}}}
 }
 
-// unaware returns a shard of the unit whose replicas have yet to store its publishing, or nil.
-// A lost shard never will, and its tables must open before an operator can drop them.
+// holds reports whether s has any of a unit's tables, some of which may have been dropped.
+func holds(v *health.View, s *pb.Shard, u *pb.Unreported) bool {
+	span := catalog.UnreportedSpan(u)
+	return s.Published && s.Span().Overlaps(span) && v.HasTables(s.Span().Intersect(span))
+}
+
+// unaware returns a shard of the unit that is lost, or whose replicas have yet to store its publishing; or nil.
 func unaware(v *health.View, u *pb.Unreported) *pb.Shard {
 	for s := range v.ShardsIn(catalog.UnreportedSpan(u)) {
-		if s.Published && !v.StoredPublishing(s) && !v.Lost(s) {
+		if (!v.StoredPublishing(s) || v.Lost(s)) && holds(v, s, u) {
 			return s
 		}
 	}
 	return nil
+}
+
+// lostReason names a lost shard that keeps some of a job's tables from being reported, and the ways out; or is empty.
+func lostReason(v *health.View, job *pb.JobRecord) string {
+	if !v.Reporting(job) {
+		return ""
+	}
+	for _, s := range v.LostShards() {
+		if slices.ContainsFunc(v.Unreported(), func(u *pb.Unreported) bool { return u.Job == job.Number && holds(v, s, u) }) {
+			return fmt.Sprintf("some tables cannot open, and can be dropped only after `longshore job cancel %s`: shard %d %s", job.Id, s.Id, v.Note(s))
+		}
+	}
+	return ""
 }
 
 // omitUnreported takes the tables that are only published out of a job's counts.
