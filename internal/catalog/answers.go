@@ -58,6 +58,9 @@ func (c *Catalog) mayHaveForgotten(since uint64) bool { return since < c.header.
 func (c *Catalog) recordAnswer(answer *pb.Answer) {
 	h := c.header
 	answer.Revision = h.Revision
+	if f := c.followed[answer.Token]; f != nil {
+		f.answer = answer
+	}
 	if h.Answers = append(h.Answers, answer); len(h.Answers) > keptAnswers {
 		h.ForgottenRevision, h.Answers = h.Answers[0].Revision, h.Answers[1:]
 	}

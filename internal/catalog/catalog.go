@@ -74,6 +74,8 @@ type Catalog struct {
 
 	unlisted []unwritten // only in a layout
 
+	followed map[uint64]*followedCommand // by token
+
 	watcher      Watcher
 	tableWatcher func(name string)
 	now          int64 // the time of the batch being applied
@@ -102,6 +104,7 @@ func New() *Catalog {
 		unsealed:   map[uint64]int{},
 		unfinished: map[uint64]*pb.JobRecord{},
 		backups:    map[uint64]*pb.JobRecord{},
+		followed:   map[uint64]*followedCommand{},
 	}
 }
 

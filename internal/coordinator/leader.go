@@ -203,7 +203,14 @@ func (l *leader) propose(commands ...*pb.Command) error {
 // proposeOnce is propose for a try of an operator's command. It fails with catalog.ErrAnswered if
 // another try has been applied or refused, and with catalog.ErrForgotten if one may have been.
 func (l *leader) proposeOnce(r api.Command, commands ...*pb.Command) error {
-	return l.proposeBatch(&pb.Batch{Token: r.GetToken(), Since: r.GetSince(), Commands: commands})
+	for {
+		unlock := l.rlock()
+		batch := &pb.Batch{Token: r.GetToken(), Since: l.since(r), Commands: commands}
+		unlock()
+		if err := l.proposeBatch(batch); !l.overtaken(r, err) {
+			return err
+		}
+	}
 }
 
 func (l *leader) proposeBatch(batch *pb.Batch) error {

@@ -34,11 +34,7 @@ func tokenOrNew(token uint64) uint64 { return cmp.Or(token, rand.Uint64()|1) }
 func once[Reply any](ctx context.Context, l *leader, r api.Command, try func() (Reply, error)) (Reply, error) {
 	var none Reply
 	token := r.GetToken()
-	if r.GetSince() == 0 {
-		unlock := l.rlock()
-		api.SetSince(r, l.view.Revision())
-		unlock()
-	}
+	defer l.follow(r)()
 	answer := l.answer(token)
 	if answer == nil {
 		reply, err := try()
@@ -47,13 +43,13 @@ func once[Reply any](ctx context.Context, l *leader, r api.Command, try func() (
 		}
 		message := status.Convert(err).Message()
 		refuse := &pb.Refusal{Reason: api.ReasonOf(err), Message: sendable(message[:min(len(message), keptRefusalBytes)])}
-		switch skipped := l.proposeOnce(r, &pb.Command{Kind: &pb.Command_Refuse{Refuse: refuse}}); {
+		skipped := l.proposeOnce(r, &pb.Command{Kind: &pb.Command_Refuse{Refuse: refuse}})
+		switch answer = l.answer(token); {
 		case skipped == nil:
 			return none, err
-		case errors.Is(skipped, catalog.ErrForgotten):
+		case answer == nil && errors.Is(skipped, catalog.ErrForgotten):
 			return none, api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "%v", skipped)
-		}
-		if answer = l.answer(token); answer == nil {
+		case answer == nil:
 			return none, l.notLeader()
 		}
 	}
@@ -96,5 +92,33 @@ func (l *leader) explain(ctx context.Context, err error) error {
 // answer returns the catalog's answer to the command with this token, or nil.
 func (l *leader) answer(token uint64) *pb.Answer {
 	defer l.rlock()()
-	return l.view.Answer(token)
+	return l.view.Recall(token)
+}
+
+// follow keeps track of r's answer until end is called, however many other commands are answered meanwhile.
+func (l *leader) follow(r api.Command) (end func()) {
+	defer l.lock()()
+	if r.GetSince() == 0 {
+		api.SetSince(r, l.view.Revision())
+	}
+	unfollow := l.view.Follow(r.GetToken(), r.GetSince())
+	return func() {
+		defer l.lock()()
+		unfollow()
+	}
+}
+
+// since returns the latest revision up to which r is known to have had no answer. The caller holds the lock.
+func (l *leader) since(r api.Command) uint64 {
+	if l.view.Unanswered(r.GetToken()) {
+		return l.view.Revision()
+	}
+	return r.GetSince()
+}
+
+// overtaken reports whether a proposal of r failed with err only because so many others were applied
+// while it was on its way. Nothing has come of r, and it can be proposed again.
+func (l *leader) overtaken(r api.Command, err error) bool {
+	defer l.rlock()()
+	return errors.Is(err, catalog.ErrForgotten) && l.view.Unanswered(r.GetToken())
 }

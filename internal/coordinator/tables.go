@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/balance"
@@ -40,6 +42,7 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 // changeTable begins a change unless an earlier try has, and waits until it is complete.
 func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) error {
 	var busy error // why the catalog last put the change off
+	var progress changeProgress
 	for began := time.Now(); ctx.Err() == nil && l.ctx.Err() == nil; {
 		commands, done, stuck := l.nextChange(r)
 		switch obstacle := cmp.Or(stuck, busy); {
@@ -57,12 +60,17 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 			switch {
 			case errors.Is(busy, catalog.ErrBusy), errors.Is(busy, catalog.ErrStale):
 				parallel.Sleep(ctx, 20*time.Millisecond)
+			case l.overtaken(r, busy):
+				busy = nil
 			case errors.Is(busy, catalog.ErrForgotten):
 				return api.Errorf(api.Reason_REASON_OUTCOME_UNKNOWN, "%v", busy)
 			case busy != nil:
 				return busy
 			}
 		default:
+			if stall := l.stalled(r, &progress); stall != nil {
+				return l.giveUpChange(r, stall)
+			}
 			busy = nil
 			wait, cancel := context.WithTimeout(ctx, beat)
 			_ = l.awaitChange(wait, began, func() bool { return l.changeDone(r) }) // the next pass sees what happened
@@ -109,8 +117,14 @@ func checkChange(r *api.ChangeTableRequest) error {
 	return fmt.Errorf("unknown table action %v", r.Action)
 }
 
+// changed returns the table that r has been applied to, if it has. The caller holds the lock.
+func (l *leader) changed(r *api.ChangeTableRequest) (table uint64, begun bool) {
+	table = l.view.Recall(r.Token).GetTable()
+	return table, table != 0
+}
+
 func (l *leader) changeDone(r *api.ChangeTableRequest) bool {
-	id, begun := l.view.Changed(r.Token)
+	id, begun := l.changed(r)
 	t := l.view.Table(id)
 	return begun && (t == nil || t.State == pb.TableRecord_READY)
 }
@@ -122,7 +136,7 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	if l.changeDone(r) {
 		return nil, true, nil
 	}
-	id, begun := v.Changed(r.Token)
+	id, begun := l.changed(r)
 	if t := v.Named(r.Name); !begun && t != nil {
 		id = t.Id
 	}
@@ -141,7 +155,8 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	}
 	// A drop or rename that began now would hide its table until the shard is back.
 	if !begun && (stuck == nil || r.Action == api.ChangeTableRequest_ACTION_CREATE) {
-		change := &pb.ChangeTable{Request: r, DropUnreported: true}
+		change := &pb.ChangeTable{Request: proto.CloneOf(r), DropUnreported: true}
+		change.Request.Since = l.since(r)
 		if r.Action == api.ChangeTableRequest_ACTION_CREATE {
 			change.Nodes = balance.NewRound(v).Team(0)
 		}
