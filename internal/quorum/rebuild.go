@@ -101,6 +101,33 @@ func (q *Quorum) confirmRebuild() error {
 	if displaced == nil {
 		return err
 	}
+	if atWork(displaced, q.greetUnseen) {
+		return errRebuildVoid
+	}
+	return q.store.forgetDisplaced()
+}
+
+// atWork reports whether a roster's group has a leader. While one of its replicas runs it may be between
+// leaders, or its leader be paused, so it is asked again for as long as a rival rebuild would be waited for.
+func atWork(roster *quorumpb.Roster, greet func() []*quorumpb.Greeting) bool {
+	for began := time.Now(); ; time.Sleep(beat) {
+		running := false
+		for _, answer := range greet() {
+			if sameRebuild(answer.GetRoster(), roster) {
+				if answer.Leading && len(answer.MissingWitnesses) == 0 {
+					return true
+				}
+				running = running || answer.Running
+			}
+		}
+		if !running || time.Since(began) >= rivalPatience {
+			return false
+		}
+	}
+}
+
+// greetUnseen greets the other coordinators without showing a roster. The answer of one that is silent is nil.
+func (q *Quorum) greetUnseen() []*quorumpb.Greeting {
 	ctx, cancel := context.WithTimeout(q.ctx, greetTimeout)
 	defer cancel()
 	addresses := slices.DeleteFunc(slices.Clone(q.listed), func(address string) bool { return address == q.self.Address })
@@ -112,12 +139,7 @@ func (q *Quorum) confirmRebuild() error {
 		})
 	}
 	greetings.Wait()
-	for _, answer := range answers {
-		if answer.GetLeading() && len(answer.MissingWitnesses) == 0 && sameRebuild(answer.Roster, displaced) {
-			return errRebuildVoid
-		}
-	}
-	return q.store.forgetDisplaced()
+	return answers
 }
 
 // sameRebuild reports whether two rosters are of one group, with no rebuild between them.

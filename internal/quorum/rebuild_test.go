@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
 
@@ -108,6 +110,35 @@ func TestARebuildGivesWayToAGroupThatIsAtWork(t *testing.T) {
 	c.settle()
 	if rebuild := survivor.LastRebuild(); rebuild != 0 {
 		t.Errorf("the group has been rebuilt, as %d", rebuild)
+	}
+}
+
+func TestARebuildWaitsForTheLeaderOfAGroupThatRuns(t *testing.T) {
+	displaced := &quorumpb.Roster{Group: 1}
+	for name, c := range map[string]struct {
+		follower *quorumpb.Greeting
+		silence  time.Duration // of the leader
+		atWork   bool
+		wait     time.Duration
+	}{
+		"a paused leader":           {&quorumpb.Greeting{Roster: displaced, Running: true}, 3 * time.Second, true, 3 * time.Second},
+		"a lost leader":             {&quorumpb.Greeting{Roster: displaced, Running: true}, time.Hour, false, rivalPatience},
+		"a silent follower":         {nil, time.Hour, false, 0},
+		"a follower with no copy":   {&quorumpb.Greeting{Roster: displaced}, time.Hour, false, 0},
+		"another rebuild's replica": {&quorumpb.Greeting{Roster: &quorumpb.Roster{Group: 1, Rebuilt: 2}, Running: true}, time.Hour, false, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			got := atWork(displaced, func() []*quorumpb.Greeting {
+				if time.Since(began) < c.silence {
+					return []*quorumpb.Greeting{nil, c.follower}
+				}
+				return []*quorumpb.Greeting{{Roster: displaced, Running: true, Leading: true}, c.follower}
+			})
+			if waited := time.Since(began); got != c.atWork || waited < c.wait || waited > c.wait+beat {
+				t.Errorf("%s: at work: %t, after %v", name, got, waited)
+			}
+		})
 	}
 }
 
