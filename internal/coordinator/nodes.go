@@ -185,9 +185,12 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	if v.Status(name).Live {
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)
 	}
-	var waiting, frail, doomed, last int
+	var waiting, frail, doomed, last, lastWhole int
 	for id := range v.Holding(name).Shards {
 		s := v.Shard(id)
+		if s.Published && v.UnreadableWithout(s, name) && !v.AllUnreadable(s) {
+			lastWhole++
+		}
 		switch others := v.Voters(s, name); {
 		case !s.Published || v.Serves(s):
 		case others == 0:
@@ -211,6 +214,12 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	}
 	if last > 0 {
 		risks = append(risks, fmt.Sprintf("%s has the last copy of %d shards, whose data will be lost. If its disk can be read, start it and run `longshore recover --shard all` instead.", name, last))
+	}
+	if lastWhole > 0 {
+		risks = append(risks, fmt.Sprintf("%d shards have damage in every copy but that of %s. What cannot be read from those will be lost. If its disk can be read, start it instead.", lastWhole, name))
+	}
+	if v.MayHoldUnknownCopies(name) {
+		risks = append(risks, fmt.Sprintf("The catalog has been rebuilt, and %s may hold tables or last copies that it has not heard of. Those will be lost. If its disk can be read, start it instead.", name))
 	}
 	return risks, nil
 }

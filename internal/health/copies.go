@@ -73,9 +73,15 @@ func (v *View) Lags(s *pb.Shard) bool {
 func (v *View) whole(s *pb.Shard) bool { return v.Healthy(s) && !v.Lags(s) }
 
 // AllUnreadable reports whether every copy of a shard that is left has damage, so that none can fill a new one.
-func (v *View) AllUnreadable(s *pb.Shard) bool {
+func (v *View) AllUnreadable(s *pb.Shard) bool { return v.UnreadableWithout(s, "") }
+
+// UnreadableWithout reports whether a shard would be AllUnreadable without its copies on a node.
+func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 	damaged := false
 	for _, r := range s.Members() {
+		if r.Node == node {
+			continue
+		}
 		if v.Unreadable(s, r) {
 			damaged = true
 		} else if !v.Ruined(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
@@ -83,6 +89,12 @@ func (v *View) AllUnreadable(s *pb.Shard) bool {
 		}
 	}
 	return damaged
+}
+
+// MayHoldUnknownCopies reports whether a node may have copies that a rebuilt catalog has missed.
+func (v *View) MayHoldUnknownCopies(node string) bool {
+	inventory := v.nodes[node].inventory
+	return v.Rebuilt() && (inventory == nil || len(inventory.Copies) > 0)
 }
 
 // ledAlone reports whether a shard's leader is its only voter, and so needs no other to commit.

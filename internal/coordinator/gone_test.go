@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// checkRisk expects the risks of giving a node up to have some words, or that there are none.
+func (l testLeader) checkRisk(when, node, words string) {
+	l.t.Helper()
+	risks, err := l.risksWithout(node)
+	if err != nil || (len(risks) == 0) != (words == "") || !strings.Contains(strings.Join(risks, " "), words) {
+		l.t.Errorf("%s, the risks are %q, with error %v", when, risks, err)
+	}
+}
+
+func TestGivingUpTheLastWholeCopyIsARisk(t *testing.T) {
+	l := newTestLeader(t)
+	s := l.shards()[0]
+	away := s.Replicas[2].Node
+	l.view.Disconnect(away)
+	l.hear(s, 0, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Leading: true, Unreadable: "rot"})
+	l.hear(s, 1, wholeCopy())
+	l.checkRisk("beside a whole copy", away, "")
+	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Unreadable: "rot"})
+	l.checkRisk("beside two damaged copies", away, "damage in every copy but that of "+away)
+}
+
+func TestGivingUpANodeThatARebuiltCatalogHasNotSearchedIsARisk(t *testing.T) {
+	const node = "late"
+	l := newTestLeader(t)
+	l.join(node, 1)
+	l.view.Disconnect(node)
+	l.checkRisk("with no rebuild", node, "")
+	l.beginSurvey(someRebuild, 0)
+	l.checkRisk("before the node has listed its copies", node, "has not heard of")
+	l.view.Connect(node)
+	l.survey(leaderOf(l.shards()[0]))
+	l.view.Take(node, &pb.Report{Inventory: &pb.Inventory{Leap: l.view.Leap()}})
+	l.view.Disconnect(node)
+	l.checkRisk("once it has listed none", node, "")
+}
