@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,22 +74,23 @@ func rebuildAt(clock time.Time, fs vfs.FS, data string, log *slog.Logger) (err e
 		gen = old.Gen + rebuildLeap + now%rebuildLeap // so two rebuilds of one roster still differ
 	}
 	displaced, err := store.displaced()
-	if err == nil && displaced == nil {
-		displaced, err = old, store.put(displacedKey, old)
-	}
 	if err != nil {
 		return err
 	}
+	displaced = cmp.Or(displaced, old)
 	roster := &quorumpb.Roster{Group: old.Group, Gen: gen, Rebuilt: gen, Founders: old.Founders, Removed: old.Removed}
 	roster.DisplacedGen, roster.DisplacedRebuilt = lastUsed(displaced)
-	member, err := replication.ForceSoleMember(disk.LogDB(), old.Group, roster.Gen)
+	// One batch, since a sole member that did not know of its rebuild would have nodes delete what it has missed.
+	batch := disk.LogDB().NewBatch()
+	defer batch.Close()
+	member, err := replication.ForceSoleMember(disk.LogDB(), batch, old.Group, roster.Gen)
 	if err != nil {
 		return fmt.Errorf("rebuild from %s: %w", data, err)
 	}
 	roster.Members = []*quorumpb.Seat{{
 		Replica: member.ID, Name: seat.Name, Address: seat.Address, Zone: seat.Zone, Disk: seat.Disk,
 	}}
-	return store.learn(roster, nil)
+	return store.commitRebuild(batch, roster, displaced)
 }
 
 // LastRebuild identifies the group's last rebuild, and is zero if there was none. Every later member knows it.

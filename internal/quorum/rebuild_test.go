@@ -4,13 +4,19 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/quorum/quorumpb"
+	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/rpc"
 )
 
@@ -33,6 +39,36 @@ func TestALaterRebuildWinsOverOneThatWasRepeated(t *testing.T) {
 		t.Fatalf("the rebuild of %d gave way to that of %d", want, got)
 	}
 	c.awaitOneGroup()
+}
+
+// A coordinator that led alone under its old roster would have the nodes delete every shard that it has missed.
+func TestARebuildThatIsCutShortHasHappenedWhollyOrNotAtAll(t *testing.T) {
+	survivor := stoppedCluster(t).all[0]
+	var mu sync.Mutex
+	var images []*vfs.MemFS
+	check(t, Rebuild(errorfs.Wrap(survivor.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			mu.Lock()
+			defer mu.Unlock()
+			images = append(images, copyOf(survivor.disk))
+		}
+		return nil
+	})), dataDir, quiet))
+	for i, image := range append(images, copyOf(survivor.disk)) {
+		disk, err := engine.OpenDisk(engine.Config{FS: image, Dir: dataDir, Log: quiet})
+		check(t, err)
+		store, err := openStore(disk.LogDB(), image, dataDir, func() {})
+		check(t, err)
+		displaced, err := store.displaced()
+		check(t, err)
+		unused := disk.LogDB().NewBatch()
+		_, err = replication.ForceSoleMember(disk.LogDB(), unused, store.Roster().Group, rebuildLeap) // a rebuild's gen is higher
+		alone, rebuilt := err != nil, store.Roster().Rebuilt != 0
+		if alone != rebuilt || (displaced != nil) != rebuilt || i == len(images) && !rebuilt {
+			t.Errorf("cut at sync %d of %d, alone: %t, rebuilt: %t, displaced: %v", i, len(images), alone, rebuilt, displaced)
+		}
+		check(t, errors.Join(unused.Close(), disk.Close()))
+	}
 }
 
 var quiet = slog.New(slog.DiscardHandler)

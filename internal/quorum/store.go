@@ -90,6 +90,15 @@ func (s *store) changeGroup(roster *quorumpb.Roster) error {
 	return s.setKnown(&quorumpb.Greeting{Roster: roster})
 }
 
+// commitRebuild adds a rebuilt roster and the one that it displaces to b, and commits that. The store is not used afterwards.
+func (s *store) commitRebuild(b *pebble.Batch, roster, displaced *quorumpb.Roster) error {
+	known := &quorumpb.Greeting{Roster: roster, Gone: s.Gone()}
+	if err := errors.Join(putIn(b, knowledgeKey, known), putIn(b, displacedKey, displaced)); err != nil {
+		return err
+	}
+	return b.Commit(pebble.Sync)
+}
+
 // displaced returns the roster from before a rebuild of which no other process has heard yet, or nil.
 func (s *store) displaced() (*quorumpb.Roster, error) {
 	roster := &quorumpb.Roster{}
@@ -126,10 +135,12 @@ func (s *store) get(key string, message proto.Message) error {
 	return errors.Join(proto.Unmarshal(value, message), closer.Close())
 }
 
-func (s *store) put(key string, message proto.Message) error {
+func (s *store) put(key string, message proto.Message) error { return putIn(s.db, key, message) }
+
+func putIn(w pebble.Writer, key string, message proto.Message) error {
 	value, err := proto.Marshal(message)
 	if err != nil {
 		return err
 	}
-	return s.db.Set([]byte(key), value, pebble.Sync)
+	return w.Set([]byte(key), value, pebble.Sync)
 }

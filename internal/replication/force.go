@@ -19,7 +19,8 @@ const forcedTerms = 1 << 20
 // Gen, which must be above any that the group or its owner has used. Every entry in
 // its log becomes committed, and writes that it never received are lost. The other
 // members must never return: together they would be a second group.
-func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
+// The change is added to b, so that the owner can commit it at once with its own record of it.
+func ForceSoleMember(db *pebble.DB, b *pebble.Batch, group, gen uint64) (Member, error) {
 	logs, err := readLogs(pebbleDisk{db: db}, new(budget))
 	if err != nil {
 		return Member{}, fmt.Errorf("read the Raft logs: %w", err)
@@ -38,10 +39,8 @@ func ForceSoleMember(db *pebble.DB, group, gen uint64) (Member, error) {
 	}
 	self := best.makeSoleMember(gen)
 	return self, catch(func() {
-		commit(pebbleDisk{db: db}, pebble.Sync, func(b *pebble.Batch) {
-			best.putRecord(b)
-			must(b.Delete([]byte(stampKey), nil)) // its witnesses may be lost too, so it chooses afresh
-		})
+		best.putRecord(b)
+		must(b.Delete([]byte(stampKey), nil)) // its witnesses may be lost too, so it chooses afresh
 	})
 }
 

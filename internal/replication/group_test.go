@@ -331,14 +331,15 @@ func TestForceSoleMember(t *testing.T) {
 	c.powerOff("b")
 	p := &process{cluster: c, fs: c.powerOff("c")}
 	db := p.openDB("logs")
-	if _, err := ForceSoleMember(db, 7, 5); err == nil {
+	b := db.NewBatch()
+	if _, err := ForceSoleMember(db, b, 7, 5); err == nil {
 		t.Error("forced a group that is not there")
 	}
-	if _, err := ForceSoleMember(db, 1, 1); err == nil {
+	if _, err := ForceSoleMember(db, b, 1, 1); err == nil {
 		t.Error("forced a group at an old gen")
 	}
-	self, err := ForceSoleMember(db, 1, 5)
-	c.check(errors.Join(err, db.Close()))
+	self, err := ForceSoleMember(db, b, 1, 5)
+	c.check(errors.Join(err, b.Commit(nil), b.Close(), db.Close()))
 	c.edit(1, func(w *Want) { *w = Want{Gen: 6, Members: []Member{self, {50, "d"}}} })
 	c.boot("c", p.fs)
 	c.expect(1, "first")
