@@ -119,9 +119,9 @@ func newer(a, b *pb.Copy) *pb.Copy {
 	if compareCopies(a, b) <= 0 {
 		a, b = b, a
 	}
-	if b.Published && !a.Published || len(b.Tables) > 0 {
+	if b.Published && !a.Published || len(b.Tables) > 0 || b.PublishedWith != nil {
 		a = proto.CloneOf(a)
-		a.Published = a.Published || b.Published
+		a.Published, a.PublishedWith = a.Published || b.Published, cmp.Or(a.PublishedWith, b.PublishedWith)
 		a.Tables = slices.Compact(slices.Sorted(slices.Values(append(a.Tables, b.Tables...))))
 	}
 	return a

@@ -138,9 +138,10 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 			Tables: int64(len(tables)), Groups: countGroups(job, tables), Verified: readBack,
 		})
 	}
+	group := groupShards(unit)
 	for _, s := range unit {
 		s = proto.CloneOf(s)
-		s.Published, s.Content = true, &pb.Content{Epoch: s.Content.Epoch}
+		s.Published, s.Content = true, &pb.Content{Epoch: s.Content.Epoch, PublishedWith: group}
 		c.putShard(s)
 	}
 	if job != nil {

@@ -91,7 +91,7 @@ func (c *Catalog) adoptionOf(from *pb.Copy) (a adoption) {
 		}
 	}
 	// A copy that was never published may be of a load that was given up, and done again by a shard that is not in sight.
-	if own == nil && (!a.bounds || !from.Published) {
+	if own == nil && (!a.bounds || !c.wasPublished(from)) {
 		return adoption{}
 	}
 	a.tables = slices.ContainsFunc(from.Tables, c.isUnknown)
@@ -144,6 +144,9 @@ func (c *Catalog) adopt(from *pb.Copy) error {
 	}
 	c.putShard(proto.CloneOf(s))
 	c.learnTables(s, from.Tables)
+	if s.Content.GetPublishedWith() == nil { // or else this catalog has published the group itself
+		c.header.Published = c.header.Published.Union(from.PublishedWith)
+	}
 	if a.confirm {
 		c.learnFences(from.Fences)
 		c.learnUnknown(s.Span(), from.Unknown)

@@ -20,6 +20,31 @@ import (
 // If shards have merged across its keys by then, they give them up again: see Covering. Such a shard stores which keys
 // were unknown, and they stay so when it is confirmed after another rebuild.
 
+// The shards of a group hear of its publishing one by one. So each that hears also stores the ids of the others, and a copy
+// of any of those counts as published. Their keys would not do, as a load that was given up has the same keys.
+
+// mostGroupRuns bounds the runs of ids that each shard of a group carries. There is one, and two more for each stretch that was loaded again.
+const mostGroupRuns = 64
+
+// groupShards returns the ids of a unit's shards if they hold a group of tables, or else nil.
+func groupShards(unit []*pb.Shard) *pb.ShardSet {
+	if unit[0].Content.GetGroup() == nil {
+		return nil
+	}
+	var ids []uint64
+	for _, s := range unit {
+		ids = append(ids, s.Id)
+	}
+	set := pb.ShardSetOf(ids...)
+	set.Edges = set.Edges[:min(len(set.Edges), 2*mostGroupRuns)]
+	return set
+}
+
+// wasPublished reports whether a copy's own node, or that of another shard of its group, has heard of its publishing.
+func (c *Catalog) wasPublished(from *pb.Copy) bool {
+	return from.Published || c.header.Published.Has(from.Shard)
+}
+
 // RecoveredPrefix begins the name of a table that a rebuilt catalog has learnt from its shards.
 const RecoveredPrefix = "recovered-"
 
@@ -39,7 +64,7 @@ func (c *Catalog) UnknownIn(span keys.Span) bool {
 // Lacks reports whether a copy may hold unknown tables, and neither has a record nor can take the place of one.
 // It is adopted once no shard is Covering it.
 func (c *Catalog) Lacks(from *pb.Copy) bool {
-	if !from.Published || c.shardByID[from.Shard] != nil || !c.UnknownIn(from.Span()) || c.isDismissed(from) {
+	if !c.wasPublished(from) || c.shardByID[from.Shard] != nil || !c.UnknownIn(from.Span()) || c.isDismissed(from) {
 		return false
 	}
 	unrecorded, mergedAcross := true, false

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
@@ -74,15 +75,92 @@ func TestAnUnknownTableIsServedOnlyWithAllItsShards(t *testing.T) {
 	}
 }
 
-// The two tables are a group. Only the first one's nodes had heard that it was published.
-func TestAnUnknownGroupComesBackWholeOrNotAtAll(t *testing.T) {
-	knownbug.Open(t, "`recover --catalog` can bring back half of a group that was about to open")
-	l := newTestLeader(t)
-	first, second := l.stranger(50, keys.TableSpan(strangeTable)), l.stranger(51, keys.TableSpan(strangeTable+1))
-	second.Published, second.Tables = false, []uint64{strangeTable + 1}
+// halfPublishedGroup returns copies of the two shards of a group that another catalog has published, of which only the
+// first has heard, and one of an earlier load of the second. The leader's catalog is rebuilt, and has heard from its own shard.
+func (l testLeader) halfPublishedGroup() (heard, unaware, abandoned *pb.Copy) {
+	lost := newTestLeader(l.t)
+	job, shards := lost.planGroup()
+	lost.seal(shards[1])
+	lost.apply(&pb.Command{Kind: &pb.Command_Rebuild{Rebuild: &pb.Rebuild{At: catalog.At(lost.view.Shard(shards[1].Id)), Nodes: []string{"node-0", "node-1", "node-2"}}}})
+	again := slices.Collect(lost.view.ShardsIn(catalog.JobSpan(job)))[1]
+	lost.seal(shards[0])
+	lost.seal(again)
+	lost.turn()
+
+	copyOf := func(s *pb.Shard, table uint64) *pb.Copy {
+		found := l.stranger(s.Id, keys.TableSpan(table))
+		found.Published, found.AwaitsGroup, found.Tables = false, true, []uint64{table}
+		return found
+	}
+	heard, unaware, abandoned = copyOf(shards[0], strangeTable), copyOf(again, strangeTable+1), copyOf(shards[1], strangeTable+1)
+	heard.Published, heard.AwaitsGroup, heard.PublishedWith = true, false, lost.view.Shard(heard.Shard).Content.PublishedWith
 	known := leaderOf(l.shards()[0])
 	l.beginSurvey(someRebuild, 0)
-	if l.survey(known, first, second); (l.recovered(strangeTable) == nil) != (l.recovered(strangeTable+1) == nil) {
+	l.survey(known)
+	return heard, unaware, abandoned
+}
+
+func (l testLeader) checkGroupCameBack(heard, unaware *pb.Copy) {
+	l.t.Helper()
+	if l.recovered(strangeTable) == nil || l.recovered(strangeTable+1) == nil || l.catalog.Surveying() || l.view.Shard(heard.Shard) == nil || l.view.Shard(unaware.Shard) == nil {
+		l.t.Errorf("the tables are %v and %v, in %v", l.recovered(strangeTable), l.recovered(strangeTable+1), l.shards())
+	}
+}
+
+func TestAnUnknownGroupComesBackWholeOrNotAtAll(t *testing.T) {
+	t.Run("together", func(t *testing.T) {
+		l := newTestLeader(t)
+		heard, unaware, abandoned := l.halfPublishedGroup()
+		ahead := l.stranger(heard.Shard, heard.Span()) // it leads, and has not heard either
+		ahead.Published, heard.Leading = false, false
+		l.survey(heard, ahead, unaware, abandoned)
+		l.checkGroupCameBack(heard, unaware)
+	})
+	t.Run("the unaware shard comes last, after its abandoned load", func(t *testing.T) {
+		l := newTestLeader(t)
+		heard, unaware, abandoned := l.halfPublishedGroup()
+		if l.survey(heard, abandoned); l.view.Shard(abandoned.Shard) != nil {
+			t.Fatal("a load that was given up is adopted")
+		}
+		l.failOver()
+		l.survey(unaware)
+		l.checkGroupCameBack(heard, unaware)
+	})
+	t.Run("the unaware shard comes first", func(t *testing.T) {
+		l := newTestLeader(t)
+		heard, unaware, _ := l.halfPublishedGroup()
+		l.survey(unaware)
+		l.view.Disconnect("node-2")
+		l.view.Now = l.view.Now.Add(time.Hour)
+		if unneeded := l.view.Unneeded("node-0"); !l.view.Surveyed() || len(unneeded) > 0 {
+			t.Fatalf("while a node is away, %v may be deleted (surveyed: %t)", unneeded, l.view.Surveyed())
+		}
+		l.join("node-2", 1)
+		l.survey(unaware, heard)
+		l.checkGroupCameBack(heard, unaware)
+	})
+	t.Run("no shard has heard", func(t *testing.T) {
+		l := newTestLeader(t)
+		_, unaware, _ := l.halfPublishedGroup()
+		l.survey(unaware)
+		l.view.Disconnect("node-2")
+		l.apply(nodeStateCommand("node-2", pb.NodeRecord_GONE))
+		if l.recovered(strangeTable+1) != nil || len(l.view.Unneeded("node-0")) != 1 {
+			t.Errorf("the copy is kept; the shards are %v", l.shards())
+		}
+	})
+}
+
+// No node that the catalog knows is away, so it lets the unaware shard go before the other one's nodes start.
+func TestAGroupIsWholeThoughOnlyNodesThatTheSurvivorNeverKnewHeardOfItsPublishing(t *testing.T) {
+	knownbug.Open(t, "`recover --catalog` can bring back half of a group that was about to open")
+	l := newTestLeader(t)
+	heard, unaware, _ := l.halfPublishedGroup()
+	copies := []*pb.Copy{heard}
+	if l.survey(unaware); len(l.view.Unneeded("node-0")) == 0 {
+		copies = append(copies, unaware)
+	}
+	if l.survey(copies...); (l.recovered(strangeTable) == nil) != (l.recovered(strangeTable+1) == nil) {
 		t.Errorf("the tables are %v and %v", l.recovered(strangeTable), l.recovered(strangeTable+1))
 	}
 }

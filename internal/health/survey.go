@@ -98,7 +98,11 @@ func (v *View) Unneeded(node string) map[uint64]uint64 {
 		return false
 	})
 	gens := map[uint64]uint64{}
+	away := len(v.Unsurveyed()) > 0
 	for _, found := range copies {
+		if away && found.AwaitsGroup && v.UnknownIn(found.Span()) {
+			continue // a node that is away may know that its group was published
+		}
 		if !v.UnconfirmedIn(found.Span()) && (!v.UnknownIn(found.Span()) || !learning()) {
 			gens[found.Shard] = found.Gen
 		}

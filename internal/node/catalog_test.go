@@ -29,7 +29,8 @@ type fakeCatalog struct {
 	tables   map[string]*api.LocateResponse // nil while being restored
 	hellos   map[string]*pb.Hello
 	reports  map[string]map[uint64]*pb.ReplicaReport
-	probes   []*pb.Probe // for the next node to get orders
+	copies   map[string][]*pb.Copy // each node's latest inventory, if not nil
+	probes   []*pb.Probe           // for the next node to get orders
 	probed   []*pb.ProbeResult
 	removed  map[string]bool // these nodes are refused
 	down     bool            // no node gets orders
@@ -59,6 +60,9 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 			c.mu.Lock()
 			for _, r := range report.Replicas {
 				reports[r.Shard] = r
+			}
+			if report.Inventory != nil && c.copies != nil {
+				c.copies[hello.Name] = report.Inventory.Copies
 			}
 			c.probed = append(c.probed, report.Probes...)
 			c.mu.Unlock()

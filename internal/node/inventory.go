@@ -120,6 +120,7 @@ func (n *node) takeInventory() *pb.Inventory {
 		}
 		tables, searched := r.unknownTables(leap, growths, unknown)
 		found.Tables, found.Published, complete = tables, r.wasPublished(), complete && searched
+		found.AwaitsGroup, found.PublishedWith = r.awaitsGroup(), r.publishedWith()
 		for _, m := range slices.Concat(status.Voters, status.Learners) {
 			found.Members = append(found.Members, &pb.Replica{Id: m.ID, Node: m.Node})
 		}

@@ -273,6 +273,7 @@ func (n *node) retire(r *replica) (done bool) {
 		child.fail(errMissing)
 	}
 	r.deleteMark()
+	r.forget(groupPrefix)
 	n.remove(r)
 	n.log.Debug("deleted a replica", "shard", r.shard, "replica", r.id)
 	return true

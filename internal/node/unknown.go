@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
@@ -19,10 +20,27 @@ import (
 
 // unpublishedPrefix, with the ids of a shard and its replica, marks in the log database that the shard is not yet published.
 // A replica with no mark counts as published, so that any doubt keeps it, as does an earlier release's.
-const unpublishedPrefix = "nu"
+// The mark is empty, or groupMark in one of several shards that hold a group of tables.
+const (
+	unpublishedPrefix = "nu"
+	groupMark         = "g"
+)
 
-func (r *replica) unpublishedKey() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(unpublishedPrefix), r.shard), r.id)
+// groupPrefix, with the same ids, has the pb.ShardSet that the replica's group of tables was published with.
+const groupPrefix = "ng"
+
+func (r *replica) markKey(prefix string) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(prefix), r.shard), r.id)
+}
+
+// readMark returns the value of one of the replica's marks, and whether it could be read.
+func (r *replica) readMark(prefix string) (value []byte, found bool) {
+	value, closer, err := r.n.engine.LogDB().Get(r.markKey(prefix))
+	if err != nil {
+		return nil, false
+	}
+	value = slices.Clone(value)
+	return value, closer.Close() == nil
 }
 
 // hasHadOrder reports whether the replica has applied an order, which only a published shard gets.
@@ -34,20 +52,43 @@ func (r *replica) hasHadOrder() bool {
 // followPublishing marks the replica while its restore has not published it. Taking the mark away is
 // synced, as an idle node may not write to its log again.
 func (r *replica) followPublishing(record *pb.Shard) {
-	db := r.n.engine.LogDB()
 	switch {
 	case r.published:
 	case record.Published || record.Job == 0:
-		r.published = r.wasPublished() || db.Delete(r.unpublishedKey(), pebble.Sync) == nil
+		r.published = r.storePublishing(record.Content.GetPublishedWith()) == nil
 		r.marked = !r.published
 	case !r.marked:
-		r.marked = db.Set(r.unpublishedKey(), nil, pebble.NoSync) == nil
+		var mark []byte
+		if record.Content.GetGroup() != nil {
+			mark = []byte(groupMark)
+		}
+		r.marked = r.n.engine.LogDB().Set(r.markKey(unpublishedPrefix), mark, pebble.NoSync) == nil
 	}
 }
 
+// storePublishing takes the mark away, and in the same write stores the shards of the replica's group of tables, if any.
+func (r *replica) storePublishing(group *pb.ShardSet) error {
+	db := r.n.engine.LogDB()
+	if group == nil || r.publishedWith() != nil {
+		if r.wasPublished() {
+			return nil
+		}
+		return db.Delete(r.markKey(unpublishedPrefix), pebble.Sync)
+	}
+	value, err := proto.Marshal(group)
+	b := db.NewBatch()
+	if err = errors.Join(err, b.Set(r.markKey(groupPrefix), value, nil), b.Delete(r.markKey(unpublishedPrefix), nil)); err == nil {
+		err = b.Commit(pebble.Sync)
+	}
+	return errors.Join(err, b.Close())
+}
+
 // deleteMark is for a replica that is gone, or that a client has written to before the node heard of the publishing.
-func (r *replica) deleteMark() {
-	if err := r.n.engine.LogDB().Delete(r.unpublishedKey(), pebble.NoSync); err != nil {
+func (r *replica) deleteMark() { r.forget(unpublishedPrefix) }
+
+// forget deletes one of the replica's marks.
+func (r *replica) forget(prefix string) {
+	if err := r.n.engine.LogDB().Delete(r.markKey(prefix), pebble.NoSync); err != nil {
 		r.n.log.Debug("cannot delete a replica's mark", "shard", r.shard, "error", err)
 	}
 }
@@ -57,8 +98,23 @@ func (r *replica) wasPublished() bool {
 	if r.hasHadOrder() {
 		return true
 	}
-	_, closer, err := r.n.engine.LogDB().Get(r.unpublishedKey())
-	return err != nil || closer.Close() != nil
+	_, marked := r.readMark(unpublishedPrefix)
+	return !marked
+}
+
+// awaitsGroup reports whether the replica is marked as an unpublished part of a group of tables.
+func (r *replica) awaitsGroup() bool {
+	mark, _ := r.readMark(unpublishedPrefix)
+	return string(mark) == groupMark && !r.hasHadOrder()
+}
+
+// publishedWith returns what storePublishing has stored, or nil.
+func (r *replica) publishedWith() *pb.ShardSet {
+	group := &pb.ShardSet{}
+	if value, found := r.readMark(groupPrefix); !found || proto.Unmarshal(value, group) != nil {
+		return nil
+	}
+	return group
 }
 
 // A tableSearch is for one rebuild of the catalog, one growth of its unknown keys, and one value of replica.changes.

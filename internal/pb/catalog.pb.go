@@ -407,7 +407,9 @@ type Header struct {
 	// It is unset until a release that stores this has led, and empty once none is left.
 	Untraced *KeySpan `protobuf:"bytes,84,opt,name=untraced,proto3" json:"untraced,omitempty"`
 	// Covers the shards that tracing has passed over, because they were sealed and not yet published. It is unset if none was.
-	PassedOver    *KeySpan `protobuf:"bytes,91,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver *KeySpan `protobuf:"bytes,91,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// Shards that a lost catalog has published, as copies of other shards of their groups have said.
+	Published     *ShardSet `protobuf:"bytes,92,opt,name=published,proto3" json:"published,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,13 @@ func (x *Header) GetUntraced() *KeySpan {
 func (x *Header) GetPassedOver() *KeySpan {
 	if x != nil {
 		return x.PassedOver
+	}
+	return nil
+}
+
+func (x *Header) GetPublished() *ShardSet {
+	if x != nil {
+		return x.Published
 	}
 	return nil
 }
@@ -4310,7 +4319,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\x83\a\n" +
+	"\x04kind\"\xbf\a\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -4340,7 +4349,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x10earlier_rebuilds\x18S \x03(\x04R\x0fearlierRebuilds\x127\n" +
 	"\buntraced\x18T \x01(\v2\x1b.longshore.internal.KeySpanR\buntraced\x12<\n" +
 	"\vpassed_over\x18[ \x01(\v2\x1b.longshore.internal.KeySpanR\n" +
-	"passedOver\"\xc6\x01\n" +
+	"passedOver\x12:\n" +
+	"\tpublished\x18\\ \x01(\v2\x1c.longshore.internal.ShardSetR\tpublished\"\xc6\x01\n" +
 	"\n" +
 	"Unreported\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1f\n" +
@@ -4739,22 +4749,23 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	nil,                               // 44: longshore.internal.Exclude.ReasonsEntry
 	(*Shard)(nil),                     // 45: longshore.internal.Shard
 	(*KeySpan)(nil),                   // 46: longshore.internal.KeySpan
-	(*Totals)(nil),                    // 47: longshore.internal.Totals
-	(api.Reason)(0),                   // 48: longshore.v1.Reason
-	(api.Preference)(0),               // 49: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 50: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 51: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 52: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 53: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 54: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 55: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 56: longshore.v1.Balance
-	(*Copy)(nil),                      // 57: longshore.internal.Copy
-	(*StepBackup)(nil),                // 58: longshore.internal.StepBackup
-	(*Content)(nil),                   // 59: longshore.internal.Content
-	(*Replica)(nil),                   // 60: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 61: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 62: longshore.v1.ChangeTableRequest
+	(*ShardSet)(nil),                  // 47: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 48: longshore.internal.Totals
+	(api.Reason)(0),                   // 49: longshore.v1.Reason
+	(api.Preference)(0),               // 50: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 51: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 52: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 53: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 54: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 55: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 56: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 57: longshore.v1.Balance
+	(*Copy)(nil),                      // 58: longshore.internal.Copy
+	(*StepBackup)(nil),                // 59: longshore.internal.StepBackup
+	(*Content)(nil),                   // 60: longshore.internal.Content
+	(*Replica)(nil),                   // 61: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 62: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 63: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -4769,93 +4780,94 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	6,  // 9: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
 	46, // 10: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
 	46, // 11: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	47, // 12: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	8,  // 13: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	48, // 14: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,  // 15: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	1,  // 16: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 17: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	49, // 18: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	50, // 19: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	47, // 20: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	51, // 21: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12, // 22: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	52, // 23: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	53, // 24: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	54, // 25: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	55, // 26: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	51, // 27: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	56, // 28: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14, // 29: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,  // 30: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	19, // 31: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16, // 32: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	57, // 33: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	41, // 34: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	22, // 35: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	21, // 36: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	23, // 37: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	24, // 38: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	26, // 39: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	27, // 40: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	28, // 41: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	30, // 42: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	31, // 43: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	32, // 44: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	33, // 45: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	34, // 46: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	35, // 47: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	20, // 48: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	15, // 49: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	36, // 50: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	39, // 51: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	40, // 52: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	41, // 53: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	42, // 54: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	15, // 55: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	15, // 56: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	15, // 57: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	15, // 58: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	37, // 59: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	18, // 60: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	38, // 61: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	17, // 62: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	43, // 63: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 64: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	29, // 65: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	11, // 66: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	58, // 67: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	15, // 68: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	15, // 69: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	15, // 70: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 71: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11, // 72: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10, // 73: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	25, // 74: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	59, // 75: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	60, // 76: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	47, // 77: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	51, // 78: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	44, // 79: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	15, // 80: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	15, // 81: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	61, // 82: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	49, // 83: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12, // 84: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	53, // 85: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	15, // 86: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	15, // 87: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	15, // 88: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	15, // 89: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	15, // 90: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	15, // 91: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	15, // 92: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	62, // 93: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	47, // 12: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	48, // 13: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	8,  // 14: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	49, // 15: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,  // 16: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	1,  // 17: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 18: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	50, // 19: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	51, // 20: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	48, // 21: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	52, // 22: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12, // 23: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	53, // 24: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	54, // 25: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	55, // 26: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	56, // 27: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	52, // 28: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	57, // 29: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14, // 30: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,  // 31: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	19, // 32: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16, // 33: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	58, // 34: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	41, // 35: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	22, // 36: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	21, // 37: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	23, // 38: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	24, // 39: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	26, // 40: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	27, // 41: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	28, // 42: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	30, // 43: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	31, // 44: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	32, // 45: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	33, // 46: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	34, // 47: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	35, // 48: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	20, // 49: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	15, // 50: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	36, // 51: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	39, // 52: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	40, // 53: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	41, // 54: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	42, // 55: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	15, // 56: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	15, // 57: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	15, // 58: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	15, // 59: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	37, // 60: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	18, // 61: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	38, // 62: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	17, // 63: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	43, // 64: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 65: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	29, // 66: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	11, // 67: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	59, // 68: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	15, // 69: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	15, // 70: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	15, // 71: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 72: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11, // 73: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10, // 74: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	25, // 75: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	60, // 76: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	61, // 77: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	48, // 78: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	52, // 79: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	44, // 80: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	15, // 81: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	15, // 82: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	62, // 83: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	50, // 84: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12, // 85: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	54, // 86: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	15, // 87: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	15, // 88: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	15, // 89: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	15, // 90: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	15, // 91: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	15, // 92: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	15, // 93: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	63, // 94: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }

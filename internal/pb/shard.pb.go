@@ -407,7 +407,11 @@ type Copy struct {
 	// The ids of its tables that lie in the catalog's unknown keys.
 	Tables []uint64 `protobuf:"varint,12,rep,packed,name=tables,proto3" json:"tables,omitempty"`
 	// The keys whose tombstones are no drops, as their tables may be in another shard.
-	Unknown       []*KeySpan `protobuf:"bytes,13,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown []*KeySpan `protobuf:"bytes,13,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// It is not known to be published, and is one of several shards that hold a group of tables.
+	AwaitsGroup bool `protobuf:"varint,14,opt,name=awaits_group,json=awaitsGroup,proto3" json:"awaits_group,omitempty"`
+	// As in Content, if its node has stored that.
+	PublishedWith *ShardSet `protobuf:"bytes,15,opt,name=published_with,json=publishedWith,proto3" json:"published_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +537,66 @@ func (x *Copy) GetUnknown() []*KeySpan {
 	return nil
 }
 
+func (x *Copy) GetAwaitsGroup() bool {
+	if x != nil {
+		return x.AwaitsGroup
+	}
+	return false
+}
+
+func (x *Copy) GetPublishedWith() *ShardSet {
+	if x != nil {
+		return x.PublishedWith
+	}
+	return nil
+}
+
+// ShardSet is a set of shard ids.
+type ShardSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each run of consecutive ids, the first and the one after the last. They rise strictly.
+	Edges         []uint64 `protobuf:"varint,1,rep,packed,name=edges,proto3" json:"edges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSet) Reset() {
+	*x = ShardSet{}
+	mi := &file_internal_pb_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSet) ProtoMessage() {}
+
+func (x *ShardSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSet.ProtoReflect.Descriptor instead.
+func (*ShardSet) Descriptor() ([]byte, []int) {
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardSet) GetEdges() []uint64 {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
 // KeySpan is a span of cluster keys.
 type KeySpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -544,7 +608,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_internal_pb_shard_proto_msgTypes[3]
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +620,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[3]
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +633,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -604,7 +668,7 @@ type Survivor struct {
 
 func (x *Survivor) Reset() {
 	*x = Survivor{}
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +680,7 @@ func (x *Survivor) String() string {
 func (*Survivor) ProtoMessage() {}
 
 func (x *Survivor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +693,7 @@ func (x *Survivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
 func (*Survivor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Survivor) GetReplica() uint64 {
@@ -683,7 +747,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +759,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +772,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -773,14 +837,16 @@ type Content struct {
 	// Set if the shard is one of several that hold a single group of tables.
 	Group *GroupSpan `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
 	// From the seal on: a fence of version zero for each of its tables. The group begins with them.
-	Tables        []*Fence `protobuf:"bytes,12,rep,name=tables,proto3" json:"tables,omitempty"`
+	Tables []*Fence `protobuf:"bytes,12,rep,name=tables,proto3" json:"tables,omitempty"`
+	// From the publishing on, if `group` was set: the shards that the group was published with.
+	PublishedWith *ShardSet `protobuf:"bytes,13,opt,name=published_with,json=publishedWith,proto3" json:"published_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +858,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +871,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -871,6 +937,13 @@ func (x *Content) GetTables() []*Fence {
 	return nil
 }
 
+func (x *Content) GetPublishedWith() *ShardSet {
+	if x != nil {
+		return x.PublishedWith
+	}
+	return nil
+}
+
 // GroupSpan gives the ids of a group's tables, which open together.
 type GroupSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +955,7 @@ type GroupSpan struct {
 
 func (x *GroupSpan) Reset() {
 	*x = GroupSpan{}
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +967,7 @@ func (x *GroupSpan) String() string {
 func (*GroupSpan) ProtoMessage() {}
 
 func (x *GroupSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +980,7 @@ func (x *GroupSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSpan.ProtoReflect.Descriptor instead.
 func (*GroupSpan) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupSpan) GetFirstTable() uint64 {
@@ -935,7 +1008,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_pb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1020,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1033,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Totals) GetKeys() uint64 {
@@ -1002,7 +1075,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_pb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1087,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1100,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fence) GetTable() uint64 {
@@ -1069,7 +1142,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_pb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1154,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1167,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1121,7 +1194,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_pb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1206,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1219,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Freeze) GetLeft() uint64 {
@@ -1171,7 +1244,7 @@ type Absorb struct {
 
 func (x *Absorb) Reset() {
 	*x = Absorb{}
-	mi := &file_internal_pb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1256,7 @@ func (x *Absorb) String() string {
 func (*Absorb) ProtoMessage() {}
 
 func (x *Absorb) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1269,7 @@ func (x *Absorb) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absorb.ProtoReflect.Descriptor instead.
 func (*Absorb) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Absorb) GetRight() uint64 {
@@ -1260,7 +1333,7 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\aDAMAGED\x10\x02\"P\n" +
 	"\vUnconfirmed\x12\x10\n" +
 	"\x03gen\x18\x01 \x01(\x04R\x03gen\x12/\n" +
-	"\x05split\x18\x02 \x01(\v2\x19.longshore.internal.SplitR\x05split\"\xa1\x03\n" +
+	"\x05split\x18\x02 \x01(\v2\x19.longshore.internal.SplitR\x05split\"\x89\x04\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1277,7 +1350,11 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	" \x03(\v2\x19.longshore.internal.FenceR\x06fences\x12\x1c\n" +
 	"\tpublished\x18\v \x01(\bR\tpublished\x12\x16\n" +
 	"\x06tables\x18\f \x03(\x04R\x06tables\x125\n" +
-	"\aunknown\x18\r \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\"1\n" +
+	"\aunknown\x18\r \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12!\n" +
+	"\fawaits_group\x18\x0e \x01(\bR\vawaitsGroup\x12C\n" +
+	"\x0epublished_with\x18\x0f \x01(\v2\x1c.longshore.internal.ShardSetR\rpublishedWith\" \n" +
+	"\bShardSet\x12\x14\n" +
+	"\x05edges\x18\x01 \x03(\x04R\x05edges\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"r\n" +
@@ -1292,7 +1369,7 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06joiner\x18\x05 \x01(\bR\x06joiner\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\xbb\x02\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\x80\x03\n" +
 	"\aContent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\bR\x05piece\x12\x1d\n" +
@@ -1304,7 +1381,8 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x04rank\x18\n" +
 	" \x01(\rR\x04rank\x123\n" +
 	"\x05group\x18\v \x01(\v2\x1d.longshore.internal.GroupSpanR\x05group\x121\n" +
-	"\x06tables\x18\f \x03(\v2\x19.longshore.internal.FenceR\x06tables\"D\n" +
+	"\x06tables\x18\f \x03(\v2\x19.longshore.internal.FenceR\x06tables\x12C\n" +
+	"\x0epublished_with\x18\r \x01(\v2\x1c.longshore.internal.ShardSetR\rpublishedWith\"D\n" +
 	"\tGroupSpan\x12\x1f\n" +
 	"\vfirst_table\x18\x01 \x01(\x04R\n" +
 	"firstTable\x12\x16\n" +
@@ -1342,46 +1420,49 @@ func file_internal_pb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_pb_shard_proto_goTypes = []any{
 	(Shard_State)(0),    // 0: longshore.internal.Shard.State
 	(*Shard)(nil),       // 1: longshore.internal.Shard
 	(*Unconfirmed)(nil), // 2: longshore.internal.Unconfirmed
 	(*Copy)(nil),        // 3: longshore.internal.Copy
-	(*KeySpan)(nil),     // 4: longshore.internal.KeySpan
-	(*Survivor)(nil),    // 5: longshore.internal.Survivor
-	(*Replica)(nil),     // 6: longshore.internal.Replica
-	(*Content)(nil),     // 7: longshore.internal.Content
-	(*GroupSpan)(nil),   // 8: longshore.internal.GroupSpan
-	(*Totals)(nil),      // 9: longshore.internal.Totals
-	(*Fence)(nil),       // 10: longshore.internal.Fence
-	(*Split)(nil),       // 11: longshore.internal.Split
-	(*Freeze)(nil),      // 12: longshore.internal.Freeze
-	(*Absorb)(nil),      // 13: longshore.internal.Absorb
+	(*ShardSet)(nil),    // 4: longshore.internal.ShardSet
+	(*KeySpan)(nil),     // 5: longshore.internal.KeySpan
+	(*Survivor)(nil),    // 6: longshore.internal.Survivor
+	(*Replica)(nil),     // 7: longshore.internal.Replica
+	(*Content)(nil),     // 8: longshore.internal.Content
+	(*GroupSpan)(nil),   // 9: longshore.internal.GroupSpan
+	(*Totals)(nil),      // 10: longshore.internal.Totals
+	(*Fence)(nil),       // 11: longshore.internal.Fence
+	(*Split)(nil),       // 12: longshore.internal.Split
+	(*Freeze)(nil),      // 13: longshore.internal.Freeze
+	(*Absorb)(nil),      // 14: longshore.internal.Absorb
 }
 var file_internal_pb_shard_proto_depIdxs = []int32{
 	0,  // 0: longshore.internal.Shard.state:type_name -> longshore.internal.Shard.State
-	6,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
-	6,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
-	7,  // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
-	10, // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
-	11, // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
-	12, // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
-	13, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
-	5,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
+	7,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
+	7,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
+	8,  // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
+	11, // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
+	12, // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
+	13, // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
+	14, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
+	6,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
 	2,  // 9: longshore.internal.Shard.unconfirmed:type_name -> longshore.internal.Unconfirmed
-	11, // 10: longshore.internal.Unconfirmed.split:type_name -> longshore.internal.Split
-	6,  // 11: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
-	10, // 12: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
-	4,  // 13: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
-	9,  // 14: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
-	8,  // 15: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
-	10, // 16: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 10: longshore.internal.Unconfirmed.split:type_name -> longshore.internal.Split
+	7,  // 11: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
+	11, // 12: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
+	5,  // 13: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
+	4,  // 14: longshore.internal.Copy.published_with:type_name -> longshore.internal.ShardSet
+	10, // 15: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
+	9,  // 16: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
+	11, // 17: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
+	4,  // 18: longshore.internal.Content.published_with:type_name -> longshore.internal.ShardSet
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_shard_proto_init() }
@@ -1395,7 +1476,7 @@ func file_internal_pb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_shard_proto_rawDesc), len(file_internal_pb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
