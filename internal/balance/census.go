@@ -257,8 +257,11 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 // order adds the next merges and moves to the round, and says which of them a job must wait for.
 func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	r := c.Round
-	// Counts that lack a shard's leader or size prove nothing, so no job may end on them.
+	// Counts that lack a shard's leader or size prove nothing, so no job may end on them. Merges need no counts,
+	// and must go on: each leaves its right shard unheard of for a while, so they would otherwise take turns.
 	if c.unheard != nil && c.settling {
+		pairs, _ := c.pairSmall()
+		c.join(pairs, b.resting)
 		return fmt.Sprintf("waiting to hear how shard %d stands", c.unheard.Id)
 	}
 	even := c.within(replicas) && c.within(leading) && c.within(leads)

@@ -132,12 +132,15 @@ func (c *census) join(pairs []pair, resting map[uint64]time.Time) {
 			continue
 		}
 		if catalog.SharedNodes(left.Shard, right.Shard) == catalog.Copies {
+			if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return c.View.Unresponsive(r.Node) }) {
+				continue // it would pause the shard until it is called off
+			}
 			merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard)}
 			if p.small.surplus {
 				merge.SplitSize = 2 * (left.stored + right.stored) // or it might be split again at once
 			}
 			c.Add(&pb.Command{Kind: &pb.Command_BeginMerge{BeginMerge: merge}}, left.Shard, right.Shard)
-		} else if mover, from, to := c.approach(p.small, p.partner); mover != nil && to.Filling < maxFilling {
+		} else if mover, from, to := c.approach(p.small, p.partner); mover != nil && c.mayCopyTo(to, maxFilling) {
 			c.Move(mover.Shard, from, to)
 		}
 	}

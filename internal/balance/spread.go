@@ -45,7 +45,11 @@ func (c *census) shift(b bounds, allowed resort) (moved bool) {
 				if from.count-to.count < 2 || tries < 0 || to.Room <= 0 {
 					continue
 				}
-				if from.count <= b.most && !b.under(to, to.count) || to.Filling >= c.mostFilling || to.exempt && allowed < toExempt {
+				if from.count <= b.most && !b.under(to, to.count) || to.exempt && allowed < toExempt {
+					continue
+				}
+				if !c.mayCopyTo(to.Target, c.mostFilling) {
+					c.moving = c.moving || c.View.Unresponsive(to.Name) // so that no worse move is made instead
 					continue
 				}
 				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed); e != nil {

@@ -94,6 +94,12 @@ func (r *Round) Busy(s *pb.Shard) bool { return r.busy[s.Id] }
 // Full reports whether the round has as many commands as one batch should carry.
 func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
 
+// mayCopyTo reports whether a copy that can wait should be sent to t now, if up to most may be on their way there.
+// One to a disk that has stopped answering would tie its shard up until that counts as frozen, and then be made again.
+func (r *Round) mayCopyTo(t *Target, most int) bool {
+	return t.Filling < most && !r.View.Unresponsive(t.Name)
+}
+
 // Crowded reports whether one more replica would put t past P5.
 func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
 

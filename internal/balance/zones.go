@@ -30,7 +30,7 @@ func (c *census) spreadZones() (pending bool) {
 		}
 		chain := search.find(first, from)
 		pending = pending || chain != nil
-		if !slices.ContainsFunc(chain, func(h *hop) bool { return h.to.Filling >= maxFilling }) {
+		if !slices.ContainsFunc(chain, func(h *hop) bool { return !c.mayCopyTo(h.to.Target, maxFilling) }) {
 			for _, h := range chain {
 				c.transfer(h.shard, h.from, h.to)
 			}
@@ -146,7 +146,7 @@ func (b *Balancer) spreadZonesWhileLoading(r *Round) {
 				continue
 			}
 			to := r.BestOf(open, s, from, func(t *Target) float64 {
-				if r.Crowded(t) || t.Filling >= evenFilling || r.Harm(s, from, t) >= 0 {
+				if r.Crowded(t) || !r.mayCopyTo(t, evenFilling) || r.Harm(s, from, t) >= 0 {
 					return math.Inf(1)
 				}
 				return float64(t.Replicas)

@@ -15,16 +15,18 @@ func (v *View) takeDisk(node string, report *pb.DiskReport) {
 	}
 	n := v.nodes[node]
 	was := n.stuck()
+	if !was && !n.unresponsive {
+		n.stuckSince = v.Now // at the earliest
+	}
 	n.Disk, n.diskState = space.Usage{Total: report.Total, Used: report.Used}, report.State
 	n.unresponsive = report.Unresponsive
-	if n.stuck() == was {
-		return
+	if n.stuck() != was {
+		v.touchAll(node)
 	}
-	if !was {
-		n.stuckSince = v.Now
-	}
-	v.touchAll(node)
 }
+
+// Unresponsive reports whether a node's disk has stopped answering, if only for a moment so far.
+func (v *View) Unresponsive(node string) bool { return v.nodes[node].unresponsive }
 
 // stuck reports whether the node's disk takes no writes at all. Such a node counts as away,
 // although it keeps its session.

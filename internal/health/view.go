@@ -78,8 +78,8 @@ type Status struct {
 	expiresUnix int64    // when its certificate does; zero if it has not said
 
 	diskState    pb.DiskReport_State
-	unresponsive bool // its disk may be about to count as frozen
-	stuckSince   time.Time
+	unresponsive bool      // its disk may be about to count as frozen
+	stuckSince   time.Time // of a frozen disk, since it was first unresponsive
 
 	loads    map[uint64]*load // by job
 	partners map[string]int   // by node: the shards that the two share
