@@ -52,16 +52,45 @@ func NewRound(v *health.View) *Round {
 			Name: n.Name, Zone: n.Zone, Replicas: h.Replicas, Bytes: h.Bytes, Filling: Filling(v, n), Room: room(v, n.Name, space.Loads),
 		})
 	}
-	r.mean, r.most = meanReplicas(v, len(r.Targets)), MostReplicas(v)
+	r.boundFor(v.ShardCount())
 	return r
 }
 
-func meanReplicas(v *health.View, nodes int) float64 {
-	return float64(catalog.Copies*v.ShardCount()) / float64(max(1, nodes))
+// Follow counts the splits and merges that will have ended by the time the round's commands are applied,
+// given those that come before them in their batch.
+func (r *Round) Follow(earlier []*pb.Command) {
+	shards, gained := r.View.ShardCount(), map[string]int{}
+	for _, command := range earlier {
+		s, more := r.View.Shard(command.GetSettle().GetAt().GetShard()), 1
+		if s.GetSplit() == nil {
+			s, more = r.View.Shard(s.GetAbsorb().GetRight()), -1
+		}
+		if s != nil {
+			shards += more
+			for _, replica := range s.Replicas {
+				gained[replica.Node] += more
+			}
+		}
+	}
+	for _, t := range r.Targets {
+		t.Replicas += gained[t.Name]
+	}
+	r.boundFor(shards)
+}
+
+func (r *Round) boundFor(shards int) {
+	r.mean = meanReplicas(shards, len(r.Targets))
+	r.most = Most(r.mean, MaxSkew)
+}
+
+func meanReplicas(shards, nodes int) float64 {
+	return float64(catalog.Copies*shards) / float64(max(1, nodes))
 }
 
 // MostReplicas returns how many replicas MaxSkew allows one node.
-func MostReplicas(v *health.View) int { return Most(meanReplicas(v, len(v.Usable())), MaxSkew) }
+func MostReplicas(v *health.View) int {
+	return Most(meanReplicas(v.ShardCount(), len(v.Usable())), MaxSkew)
+}
 
 // exempt reports whether none of the jobs owes a node P5's minimum.
 func exempt(jobs []*pb.JobRecord, node string) bool {

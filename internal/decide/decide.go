@@ -80,6 +80,7 @@ func (d *Decider) next() (next Decision) {
 	}
 	d.moves.run(d.Clock, Tick/2, func() {
 		round := balance.NewRound(v)
+		round.Follow(next.Commands)
 		d.Balancer.Tick(v)
 		d.Balancer.Repair(round)
 		restore.Steal(round)

@@ -214,7 +214,7 @@ func TestAShardSplitsWhileItsTablesAreSteadilyDropped(t *testing.T) {
 
 // Nodes and leaders fail for a while. The flow never stops.
 func TestSteadyChangesThroughFaults(t *testing.T) {
-	for _, seed := range firstSeeds(*seeds) {
+	for _, seed := range append(firstSeeds(*seeds), 2294) { // that one once doubled a shard up as a merge made room
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, 4+int(seed%7), 1+int(seed%4))
