@@ -107,8 +107,10 @@ func (r *replica) applyOrder(order *pb.ShardOrder) (_ *replication.Effect, err e
 	}
 
 	effect := &replication.Effect{State: change.State.Marshal()}
-	if change.Reshapes() {
+	if change.Absorbed || change.Right != nil {
 		r.sizes.reshape()
+	} else if len(change.Drop) > 0 {
+		r.sizes.drop()
 	}
 	if change.Absorbed {
 		if err := r.absorb(right, change.State); err != nil {

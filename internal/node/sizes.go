@@ -44,6 +44,7 @@ type sizes struct {
 	mu        sync.Mutex
 	known     *pb.Sizes // the last measurement, or nil if the record's sizes are the latest
 	version   int       // rises when known is replaced or voided, which outdates the measurements in progress
+	drops     int       // rises with each drop
 	reshaped  bool      // there has been a drop, split or merge since the last measurement began
 	restarted bool      // the replica was reopened or filled, so earlier drift is unknown
 	written   int64     // bytes written since the last measurement began
@@ -64,6 +65,14 @@ func (s *sizes) wrote(bytes int) bool {
 	return before == 0 || before < s.quarter && s.written >= s.quarter
 }
 
+// drop outdates the sizes, and those of the measurements in progress. It is called before the new state is published.
+func (s *sizes) drop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.drops++
+	s.reshaped = true
+}
+
 // reshape voids the sizes. It is called before the new state is published.
 func (s *sizes) reshape() {
 	s.mu.Lock()
@@ -80,13 +89,18 @@ func (s *sizes) refill() {
 	s.known, s.restarted = nil, true
 }
 
-// weigh returns the sizes that a leader should report, or nil if none were
-// measured since the last drop, split or merge, and whether one of those has voided them.
-// It starts a measurement if one is due, or else says when one will be.
+// weigh returns the sizes that a leader should report, or nil if it has none, and whether a drop, split or merge
+// has outdated the last ones. It starts a measurement if one is due, or else says when one will be.
+//
+// Sizes that a drop has outdated are reported only if they have a middle, in a table that remains. Drops may come
+// faster than a middle can be found, and the shard must split all the same. At worst, a half is merged back.
 func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, void bool, retry time.Duration) {
 	s := &r.sizes
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.reshaped && (s.known.GetMiddle() == nil || r.state.Load().Buries(s.known.Middle)) {
+		s.known = nil
+	}
 	logical := record.LogicalBytes
 	if s.known != nil {
 		logical = s.known.Logical
@@ -94,7 +108,7 @@ func (n *node) weigh(r *replica, record *pb.Shard) (_ *pb.Sizes, void bool, retr
 	s.quarter = logical / 4
 
 	switch {
-	case s.known == nil && (s.reshaped || record.Split != nil || record.Absorb != nil):
+	case s.reshaped, s.known == nil && (record.Split != nil || record.Absorb != nil):
 		if !record.Reshaping() || r.state.Load().Gen >= record.Gen {
 			n.measure(r, record, n.scales.urgent)
 		}
@@ -159,7 +173,7 @@ func (r *replica) measure(record *pb.Shard) error {
 	r.mu.RLock()
 	lease := r.lease
 	s.mu.Lock()
-	version, written := s.version, s.written
+	version, drops, written := s.version, s.drops, s.written
 	s.mu.Unlock()
 	r.mu.RUnlock()
 	if lease == nil {
@@ -185,7 +199,7 @@ func (r *replica) measure(record *pb.Shard) error {
 	defer s.mu.Unlock()
 	if s.version == version {
 		s.version++
-		s.known, s.reshaped, s.restarted = known, false, false
+		s.known, s.reshaped, s.restarted = known, s.drops != drops, false
 		s.written, s.since = max(s.written-written, 0), time.Now()
 	}
 	return nil

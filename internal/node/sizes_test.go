@@ -184,6 +184,56 @@ func TestOnlyOneOfTwoOverlappingMeasurementsCounts(t *testing.T) {
 	}
 }
 
+// Clients may drop tables faster than a middle can be found.
+func TestAShardSplitsWhileItsTablesAreSteadilyDropped(t *testing.T) {
+	r, put := loneReplica(t)
+	put(30, 100<<10, 0)
+	n, record := r.n, &pb.Shard{SplitSize: 2 << 20}
+	n.rechecks = newRechecks()
+	r.state.Store(shard.First(keys.TablesSpan(1, 1<<20), nil))
+	drop := func(table uint64) {
+		order := &pb.ShardOrder{Gen: r.state.Load().Gen + 1, Fences: []*pb.Fence{{Table: table, Version: pb.Tombstone}}}
+		if _, err := r.applyOrder(order); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// With no scale to be had, the only measurements are the test's own.
+	ended, end := context.WithCancel(t.Context())
+	end()
+	weigh := func() (*pb.Sizes, bool) {
+		n.ctx = ended
+		defer n.tasks.Wait()
+		known, outdated, _ := n.weigh(r, record)
+		return known, outdated
+	}
+	scratch := uint64(1)
+	measureDuringDrop := func() {
+		scratch++
+		n.ctx = pollHook{t.Context(), sync.OnceFunc(func() { drop(scratch) })}
+		if err := r.measure(record); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	measureDuringDrop()
+	scratch++
+	drop(scratch)
+	if known, outdated := weigh(); known.GetMiddle() == nil || !outdated || !r.sizes.running[n.scales.urgent] {
+		t.Fatalf("the leader reports %v (outdated: %v), and should have a middle and measure again", known, outdated)
+	}
+	record.SplitSize = 1 << 30
+	measureDuringDrop()
+	if known, outdated := weigh(); known != nil || !outdated {
+		t.Errorf("with no split due, the leader reports %v from before a drop (outdated: %v)", known, outdated)
+	}
+	record.SplitSize = 2 << 20
+	measureDuringDrop()
+	drop(1)
+	if known, _ := weigh(); known != nil {
+		t.Errorf("the leader reports %v, of a table that is gone", known)
+	}
+}
+
 // A pollHook is a context that calls a function whenever it is asked whether it has ended.
 type pollHook struct {
 	context.Context

@@ -11,7 +11,6 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/decide"
 	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -197,14 +196,14 @@ func TestAShardOnFullDisksDelaysNoRound(t *testing.T) {
 	}
 }
 
+// A measurement takes longer than a round. That a drop leaves its middle standing is tested in package node.
 func TestAShardSplitsWhileItsTablesAreSteadilyDropped(t *testing.T) {
-	knownbug.Open(t, "A shard does not split while its tables are steadily dropped")
 	w := newWorld(t, 1, 6, 3)
 	f := newFlow(w, 400, drop)
 	f.step()
-	home, steps := w.catalog.Home(), map[uint64]int{}
+	home, steps := w.catalog.Home(), 0
 	w.weigh = func(s *pb.Shard) *pb.Sizes {
-		if steps[s.Gen]++; steps[s.Gen] < 8 { // each drop voids the measurement in progress
+		if steps++; steps < 8 {
 			return nil
 		}
 		return &pb.Sizes{Stored: 2 * s.SplitSize, Logical: 2 * s.SplitSize, Middle: keys.TableSpan(w.catalog.Named("flow-399").Id).Start}

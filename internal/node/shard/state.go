@@ -101,6 +101,12 @@ func (s *State) Dropped() (spans []keys.Span) {
 	return spans
 }
 
+// Buries reports whether key is of a table that has been dropped.
+func (s *State) Buries(key []byte) bool {
+	table, _ := keys.Decode(key)
+	return s.fences.at(table) == pb.Tombstone
+}
+
 // droppedOf returns the parts of spans that have tombstones.
 func (s *State) droppedOf(spans []*pb.KeySpan) (parts []*pb.KeySpan) {
 	for _, span := range spans {
