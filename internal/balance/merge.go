@@ -58,10 +58,10 @@ func (c *census) viable(e *entry) bool {
 	return c.View.Serves(e.Shard) && !c.View.Lags(e.Shard) && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
 }
 
-// mayJoin reports whether two shards can merge without burying any table that lies between them.
+// mayJoin reports whether two shards can merge without burying any table that lies between them, or what the right one knows of its group.
 func (c *census) mayJoin(left, right *pb.Shard) bool {
 	return c.View.Adjacent(left, right) && !c.View.MayHideTables(keys.Span{Start: left.End, End: right.Start}) &&
-		!c.View.AwaitsRecord(keys.Span{Start: left.Start, End: right.End})
+		!c.View.AwaitsRecord(keys.Span{Start: left.Start, End: right.End}) && !c.View.InUnreportedGroup(right)
 }
 
 // better reports whether a is a better partner than b for e. One that is not doubled up in a zone

@@ -79,3 +79,9 @@ func (c *Catalog) editUnreported(u *pb.Unreported, change func(*pb.TableRecord))
 		}
 	}
 }
+
+// InUnreportedGroup reports whether s is one of several shards of a group that is published and not yet reported.
+// It must not be absorbed, as its replicas may be the only ones to know that the others are published.
+func (c *Catalog) InUnreportedGroup(s *pb.Shard) bool {
+	return s.Content.GetPublishedWith() != nil && slices.ContainsFunc(c.unreported, func(u *pb.Unreported) bool { return UnreportedSpan(u).Overlaps(s.Span()) })
+}

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/restore"
 )
 
 // strangeTable is an id that only a lost catalog has given out.
@@ -149,6 +151,27 @@ func TestAnUnknownGroupComesBackWholeOrNotAtAll(t *testing.T) {
 			t.Errorf("the copy is kept; the shards are %v", l.shards())
 		}
 	})
+}
+
+// A replica that is absorbed is deleted, with what it has stored of its group.
+func TestNoShardOfAGroupIsAbsorbedBeforeItsReport(t *testing.T) {
+	l := newTestLeader(t)
+	_, shards := l.publishGroup()
+	merges := func() bool {
+		round := balance.NewRound(l.view)
+		balance.New().Even(round, nil)
+		return slices.ContainsFunc(round.Commands, func(c *pb.Command) bool { return c.GetBeginMerge() != nil })
+	}
+	l.hearStored(l.shards()[0], catalog.Copies)
+	l.hearStored(shards[0], catalog.Copies)
+	if merges() {
+		t.Error("a shard is absorbed while another of its group has yet to hear of the publishing")
+	}
+	l.hearStored(shards[1], catalog.Copies)
+	l.apply(restore.Report(l.view)...)
+	if !merges() {
+		t.Error("the small shards do not merge after the report")
+	}
 }
 
 // No node that the catalog knows is away, so it lets the unaware shard go before the other one's nodes start.
