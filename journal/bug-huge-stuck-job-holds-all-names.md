@@ -11,11 +11,15 @@ the hashes of 4.2 million tables would have made the checkpoint unreadable.
 
 **Rejected.** Refusing such a restore takes away something that works. Holding only the job's prefix does not help the many that have none.
 
-**What no fix can reach.** A job that the first release opened, and that is upgraded before it has written its tables, still holds every name while its manifest cannot
-be read. Only that manifest has its names, so any name that was given away might be one of them.
-The test of this open bug, `TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames`, asks for a name that such a job's record cannot tell from one of its own.
+**Jobs of the first release** have no hashes. One that was upgraded before it had written its tables held every name. That was long taken to last only while its manifest could not be read,
+and to have no safe fix. A trial with both programs showed that it lasted for good: the planner has changed since, so the job could never go on. The leader now cancels such a job, which has no
+shards yet, and its `reason` says to start it again. Nothing new is stored.
+
+**What no fix can reach.** The second release stored no hashes for a job of over 1.5 million tables, and has today's planner. If such a job is upgraded before it has written its tables, it holds
+every name while its manifest cannot be read. Only that manifest has its names, so any name that was given away might be one of them.
+The test of this open bug, `TestAHugeStuckJobOfTheSecondReleaseHoldsOnlyItsOwnNames`, asks for a name that such a job's record cannot tell from one of its own.
 Granting it and failing the job's table on a clash would let a reader of that name get `no such key` while the job is restoring it, which breaks P2.
-Freeing only the names outside the job's prefix is safe, but needs a new catalog command so that old logs replay as they did, and does nothing for a job with no prefix. It has not been built.
+Freeing only the names outside the job's prefix and patterns was built and dropped: it needs a new catalog command, makes replay depend on how patterns match, and does nothing for a job that restores everything.
 
 **Tests.** `TestAStuckJobOfMillionsOfTablesHoldsOnlyItsOwnNames` and `TestAJobDoesNotOpenWithAnothersStagedClaims` in `coordinator`. The first used to open a job with
-no hashes at all and ask for a free name, which no safe catalog can grant. It now opens one as the leader does.
+no hashes at all and ask for a free name, which no safe catalog can grant. It now opens one as the leader does. `TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames` and `TestAJobThatCanGoOnKeepsItsNames` cover jobs without hashes.

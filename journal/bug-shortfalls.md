@@ -7,7 +7,7 @@ Found by a review of the fixes against the promises and the earlier tests. Four 
 | Reboots without a clean stop wait beside a lost zone | [Such a reboot looks like a clone](bug-cloned-witness.md#why-something-must-wait) | `TestAMachineMayRebootAsAZoneIsLost`, `TestMachinesMayRebootInTurnAsAZoneIsLost`, `TestAProcessMayStopJustAfterARebootWhileAZoneIsAway`, `TestACleanStopMakesARebootedWitnessSure` |
 | Reads wait without a member and three witnesses | [They could be at work with a clone](bug-cloned-witness.md#two-more-waits-that-stay) | `TestReadsGoOnWithoutAMemberAndThreeWitnesses` |
 | Full disks stall a shard, or free nothing | [Backlogs](bug-full-disk-and-crash-stop-reads.md) and [rewrites](bug-deletes-free-no-space.md) need room | `TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit`, `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` |
-| An earlier release's stuck job holds every name | [It stored no hashes](bug-huge-stuck-job-holds-all-names.md) | `TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames` |
+| The second release's stuck job of over 1.5 million tables holds every name | [It stored no hashes](bug-huge-stuck-job-holds-all-names.md) | `TestAHugeStuckJobOfTheSecondReleaseHoldsOnlyItsOwnNames` |
 | Memory under bursts of large writes | [Mostly the storage engine's copies](bug-bursts-of-large-values.md) | `TestABurstOfLargeWritesStaysNearTheBudget` |
 
 ## Tests that had become easier

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -12,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/catalog"
 	"github.com/longshore-db/longshore/internal/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/replication"
 )
 
@@ -64,12 +66,40 @@ func TestAJobDoesNotOpenWithAnothersStagedClaims(t *testing.T) {
 	l.apply(second[1])
 }
 
-func TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames(t *testing.T) {
-	knownbug.Open(t, "A stuck restore that an earlier release began can hold every table name")
-	l := newTestLeader(t)
+// openWithoutHashes opens a job as earlier releases did, and lets the leader act.
+func (l testLeader) openWithoutHashes(planner uint32) *pb.JobRecord {
 	open := l.openRestore("old", "a")
-	open.GetOpenJob().Job.Claims = nil
+	job := open.GetOpenJob().Job
+	job.Claims, job.Planner = nil, planner
 	l.apply(open)
+	l.turn()
+	return job
+}
+
+func TestAStuckJobOfAnEarlierReleaseHoldsOnlyItsOwnNames(t *testing.T) {
+	const firstRelease = 3
+	l := newTestLeader(t)
+	job := l.openWithoutHashes(firstRelease)
+	if err := l.catalog.CheckUnclaimed("another"); err != nil {
+		t.Errorf("an unrelated name is refused: %v", err)
+	}
+	if status := l.describeRestore(job); job.State != pb.JobRecord_CANCELLED || !strings.Contains(status.Reason, "earlier release") {
+		t.Errorf("the job has freed its names, but shows as %v", status)
+	}
+}
+
+func TestAJobThatCanGoOnKeepsItsNames(t *testing.T) {
+	l := newTestLeader(t)
+	if job := l.openWithoutHashes(plan.Version); job.State != pb.JobRecord_RUNNING || l.catalog.CheckUnclaimed("a") == nil {
+		t.Errorf("the job is %v", job)
+	}
+}
+
+// The second release had this planner, and stored no hashes for so many tables.
+func TestAHugeStuckJobOfTheSecondReleaseHoldsOnlyItsOwnNames(t *testing.T) {
+	knownbug.Open(t, "A stuck restore of over 1.5 million tables that the second release began can hold every table name")
+	l := newTestLeader(t)
+	l.openWithoutHashes(plan.Version)
 	if err := l.catalog.CheckUnclaimed("another"); err != nil {
 		t.Errorf("an unrelated name is refused: %v", err)
 	}

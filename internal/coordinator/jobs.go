@@ -73,6 +73,9 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 		status.Reason = fmt.Sprintf("%d of %d tables had failed: %s; `longshore job tables %s --failed` lists them",
 			job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id)
 	}
+	if job.State == pb.JobRecord_CANCELLED && restore.Outdated(job) {
+		status.Reason = "an earlier release began its plan, which this one cannot finish; it restored nothing, so start the restore again"
+	}
 	return status
 }
 

@@ -75,7 +75,7 @@ func (l *leader) decide(d *decide.Decider) (commands []*pb.Command, wait time.Du
 			run.notes.WaitsFor = next.WaitsFor[job]
 		}
 	}
-	return next.Commands, next.Wait
+	return append(next.Commands, restore.CancelOutdated(l.view)...), next.Wait
 }
 
 // updateOrders tells the nodes at once when a job starts, stops or changes.

@@ -85,6 +85,23 @@ func CheckSplit(job *pb.JobRecord, split plan.Split) error {
 	return nil
 }
 
+// Outdated reports whether an earlier planner began a job, and did not write all its tables. [CheckSplit] will never let it
+// go on, and it has no shards. Until it ends it holds names that it will never restore: every name, if it has no hashes.
+func Outdated(job *pb.JobRecord) bool {
+	return job.Planner < plan.Version && job.TablesWritten < job.Tables
+}
+
+// CancelOutdated returns the commands that end the running jobs that are [Outdated].
+func CancelOutdated(v *health.View) (commands []*pb.Command) {
+	for _, job := range v.Running() {
+		if Outdated(job) {
+			cancel := &pb.ControlJob{Job: job.Number, Action: api.ControlJobRequest_ACTION_CANCEL}
+			commands = append(commands, &pb.Command{Kind: &pb.Command_ControlJob{ControlJob: cancel}})
+		}
+	}
+	return commands
+}
+
 // TableBatches yields the commands that write the rest of a job's tables.
 func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command] {
 	return func(yield func(*pb.Command) bool) {
