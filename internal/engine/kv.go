@@ -50,9 +50,12 @@ func (l *Lease) Put(key, value []byte) error {
 
 // Delete removes key, if it is there. It is durable after SyncData.
 func (l *Lease) Delete(key []byte) error {
-	old, found, _ := l.Get(key)  // only for its size, so a pair that cannot be read is deleted all the same
+	old, found, err := l.Get(key) // a pair that cannot be read is deleted all the same
+	if !found && err == nil {
+		return nil // a tombstone would take space, even on a full disk, and free none
+	}
 	l.engine.written.remove(key) // Pebble's Get goes on past a deletion
-	err := l.write(key, 0, func() error { return l.engine.data.Delete(key, pebble.NoSync) })
+	err = l.write(key, 0, func() error { return l.engine.data.Delete(key, pebble.NoSync) })
 	if found && err == nil {
 		end := successor(key)
 		l.noteDeleted(deleted{bytes: int64(len(key) + len(old)), span: keys.Span{Start: end[:len(key)], End: end}, recent: true})

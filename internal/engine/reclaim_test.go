@@ -141,3 +141,18 @@ func TestRewritesDoNotMakeADiskFull(t *testing.T) {
 		t.Errorf("the tables went from %d to %d bytes", before, after)
 	}
 }
+
+func TestDeletingAbsentKeysTakesNoSpace(t *testing.T) {
+	t.Parallel()
+	disk := newSizedFS(50)
+	e := openSwept(t, disk)
+	lease := load(t, e, keys.TableSpan(1), randomTables(1, 1, 1, 1, 1))
+	before := tableBytes(disk)
+	for i := range 100 {
+		check(t, lease.Delete(keys.Encode(1, userKey(i+1000))))
+	}
+	check(t, e.data.Flush())
+	if after := tableBytes(disk); after != before {
+		t.Errorf("the tables have grown from %d to %d bytes", before, after)
+	}
+}

@@ -82,6 +82,9 @@ func (d *Disk) DatabaseVolumes() (usages []space.Usage) {
 	return usages
 }
 
+// SmallestVolume returns the size that the smallest volume had when the disk was opened.
+func (d *Disk) SmallestVolume() int64 { return d.size }
+
 // LogVolumeSize returns the size of the file system that holds the log database, or 0 if it cannot be measured.
 func (d *Disk) LogVolumeSize() int64 {
 	usage, _ := d.measure(d.logVolume) // Usage reports the error

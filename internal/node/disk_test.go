@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -101,4 +102,20 @@ func TestAFollowerWithNoRoomForAPutSendsItsClientToTheLeader(t *testing.T) {
 	if err := c.putAt("c", "t1", make([]byte, 1<<20)); api.ReasonOf(err) != api.Reason_REASON_NOT_LEADER {
 		t.Errorf("the follower answers %v", err)
 	}
+}
+
+func TestDeletesKeepToAPaceThatASmallDiskCanFree(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	for name, m := range c.machines {
+		c.cut(name)
+		m.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 20}) // a key of 64 KiB each minute
+		c.start(name)
+	}
+	c.serve(1, 1, 1)
+	leader := c.awaitLeader("t1", "a", "b", "c")
+	request := &api.DeleteRequest{Table: "t1", Key: make([]byte, backup.MaxKey), Direct: true}
+	if _, err := c.kv(leader).Delete(t.Context(), request); err != nil {
+		t.Fatalf("a delete of the longest key: %v", err)
+	}
+	c.refused(second(c.kv(leader).Delete(t.Context(), request)), api.Reason_REASON_UNAVAILABLE, "deletes are arriving faster")
 }

@@ -79,6 +79,12 @@ func (s *kv) Delete(ctx context.Context, request *api.DeleteRequest) (_ *api.Del
 	}
 	defer s.observe("delete", time.Now(), &err)
 	return &api.DeleteResponse{}, s.n.serve(ctx, request.Table, request.Key, 0, func(t target) error {
+		if err := t.replica.group.Load().CheckLeader(); err != nil {
+			return err
+		}
+		if err := s.n.deletes.wait(ctx, request.Key); err != nil {
+			return err
+		}
 		return t.write(ctx, &pb.ShardWrite{Delete: true})
 	})
 }

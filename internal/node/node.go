@@ -51,6 +51,7 @@ type node struct {
 	work        *workers
 	metrics     *metrics
 	scales      scales
+	deletes     deletePace
 	putRoom     putRoom // for clients' puts
 	backlog     putRoom // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	inventory   inventory
@@ -91,6 +92,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged}); err != nil {
 		return nil, err
 	}
+	n.deletes = newDeletePace(n.engine.SmallestVolume())
 	if err := n.readBinding(); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+// A full disk refuses no delete, yet each takes room in the log until that has been cut and compacted, which takes seconds.
+// So a leader takes deletes no faster than would fit meanwhile in the space that a full disk keeps free. It does so however
+// full its own disk is, since its followers' may be fuller. That slows clients only on disks of a few gigabytes or less.
+
+const (
+	// diskPerDeletedByte sets the pace: each second, one byte of log for so many of the smallest volume.
+	diskPerDeletedByte = 1000
+	// deleteOverhead is about what a delete takes in the log besides its key.
+	deleteOverhead = 50
+	// deletePatience is short, so that a caller who gives up is told that nothing was changed.
+	deletePatience = time.Second
+)
+
+var errDeletesTooFast = errors.New("deletes are arriving faster than its disk could free their log entries")
+
+// deletePace spaces a node's deletes.
+type deletePace struct{ bytes *rate.Limiter }
+
+func newDeletePace(volume int64) deletePace {
+	perSecond := volume / diskPerDeletedByte
+	return deletePace{rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond, backup.MaxKey+deleteOverhead)))}
+}
+
+// wait returns when it is the turn of a key's delete. It fails at once if that would take too long.
+func (p deletePace) wait(ctx context.Context, key []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, deletePatience)
+	defer cancel()
+	if p.bytes.WaitN(ctx, len(key)+deleteOverhead) != nil {
+		return errDeletesTooFast
+	}
+	return nil
+}
