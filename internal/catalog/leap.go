@@ -21,12 +21,14 @@ const (
 // Rebuilt reports whether the catalog was ever rebuilt from one survivor.
 func (c *Catalog) Rebuilt() bool { return c.header.Leap > 0 }
 
-// Predates reports whether a node shows that this catalog was rebuilt without hearing of it.
+// Predates reports whether a node shows that this catalog has been superseded: it was rebuilt without hearing of it,
+// or it is an old copy of the very rebuild that the node has followed further.
 func (c *Catalog) Predates(node *pb.Hello) bool {
 	if !c.Rebuilt() {
 		return node.SeenGen >= leapSize
 	}
-	return slices.Contains(node.EarlierRebuilds, c.header.LastRebuild)
+	return slices.Contains(node.EarlierRebuilds, c.header.LastRebuild) ||
+		node.Rebuild != 0 && node.Rebuild == c.header.LastRebuild && node.SeenGen > c.header.Revision
 }
 
 // Rebuilds identifies the rebuilds that the catalog has leapt for, oldest first.

@@ -88,6 +88,20 @@ func TestARebuiltCatalogTellsItsSuccessorFromARebuildThatItMissed(t *testing.T) 
 	}
 }
 
+func TestARebuiltCatalogIsAnOldCopyIfANodeHasFollowedItsRebuildFurther(t *testing.T) {
+	l := newTestLeader(t)
+	l.beginSurvey(someRebuild, 0)
+	now := l.catalog.Revision()
+	for _, c := range []struct {
+		rebuild, seen uint64
+		old           bool
+	}{{someRebuild, now, false}, {someRebuild, now + 1, true}, {someRebuild - 1, now + 1, false}, {0, now + 1, false}} {
+		if l.view.Predates(&pb.Hello{Rebuild: c.rebuild, SeenGen: c.seen}) != c.old {
+			t.Errorf("at revision %d: %+v", now, c)
+		}
+	}
+}
+
 func TestASurvivorGetsTheFencesThatItMissed(t *testing.T) {
 	l := newTestLeader(t)
 	home := l.create("dropped")

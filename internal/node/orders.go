@@ -78,7 +78,7 @@ func (n *node) Hello() *pb.Hello {
 	return &pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone,
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
-		SeenGen: seen, EarlierRebuilds: n.binding.earlier,
+		SeenGen: seen, EarlierRebuilds: n.binding.earlier, Rebuild: n.binding.rebuild,
 		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
 	}
 }

@@ -146,4 +146,5 @@ func TestANodeRemembersWhichRebuildsWereFollowedByAnother(t *testing.T) {
 	c.cut("a")
 	c.start("a")
 	c.await("a names both", func() bool { return slices.Equal(c.hellos["a"].EarlierRebuilds, []uint64{10, 20}) })
+	c.await("a names the last", func() bool { return c.hellos["a"].Rebuild == 30 })
 }

@@ -221,6 +221,8 @@ type Hello struct {
 	SeenGen uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
 	// The rebuilds of the catalog that the node knows to have been followed by another.
 	EarlierRebuilds []uint64 `protobuf:"varint,101,rep,packed,name=earlier_rebuilds,json=earlierRebuilds,proto3" json:"earlier_rebuilds,omitempty"`
+	// The last rebuild of the catalog whose orders it has followed, or zero.
+	Rebuild uint64 `protobuf:"varint,102,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -332,6 +334,13 @@ func (x *Hello) GetEarlierRebuilds() []uint64 {
 		return x.EarlierRebuilds
 	}
 	return nil
+}
+
+func (x *Hello) GetRebuild() uint64 {
+	if x != nil {
+		return x.Rebuild
+	}
+	return 0
 }
 
 func (x *Hello) GetSuspectedStores() []*SuspectedStore {
@@ -2660,7 +2669,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\x92\x03\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xac\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2672,7 +2681,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x0erepaired_epoch\x18G \x01(\x06R\rrepairedEpoch\x12%\n" +
 	"\x0eearlier_epochs\x18H \x03(\x06R\rearlierEpochs\x12\x19\n" +
 	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12)\n" +
-	"\x10earlier_rebuilds\x18e \x03(\x04R\x0fearlierRebuilds\x12M\n" +
+	"\x10earlier_rebuilds\x18e \x03(\x04R\x0fearlierRebuilds\x12\x18\n" +
+	"\arebuild\x18f \x01(\x04R\arebuild\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\"v\n" +
 	"\x0eSuspectedStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +

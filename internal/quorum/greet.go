@@ -83,7 +83,7 @@ func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
 
 // hear takes in a greeting. The sender counts as met only once its roster is stored.
 func (q *Quorum) hear(greeting *quorumpb.Greeting) error {
-	if err := q.store.learn(greeting.Roster, greeting.Gone); err != nil {
+	if err := q.store.hear(greeting.Roster, greeting.Gone); err != nil {
 		return err
 	}
 	if !greeting.Waiting {

@@ -23,6 +23,7 @@
 // A rebuild makes one coordinator a group of its own, and the others give way when they meet its roster: see rebuild.go.
 // Until then both groups can have a leader, so the owner must not rely on one alone unless it is Unanimous.
 // A rebuild that no node has followed does not displace one that nodes have: see rivals.go.
+// Copies of the survivor's folder share its replica id, and only one may keep it: see fork.go.
 //
 // # Twins
 //

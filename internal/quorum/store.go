@@ -18,7 +18,7 @@ import (
 
 // This package's keys in the log database begin with 'q'.
 const (
-	knowledgeKey  = "q/knowledge" // a Greeting with only the roster and the gone replicas
+	knowledgeKey  = "q/knowledge" // a Greeting with only the roster, the gone replicas and the forked one
 	checkpointKey = "q/checkpoint"
 	displacedKey  = "q/displaced" // the Roster from before a rebuild, until the coordinator has started
 )
@@ -55,9 +55,17 @@ func (s *store) Roster() *quorumpb.Roster { return s.known.Load().Roster }
 // Gone returns the replicas that are known to be lost for good.
 func (s *store) Gone() []uint64 { return s.known.Load().Gone }
 
+// Forked returns the replica that this disk must not run although it is on the roster, or zero: see forkedSeat.
+func (s *store) Forked() uint64 { return s.known.Load().Forked }
+
 // learn takes in a committed roster and its group's gone replicas, and ignores another group's or a rival's.
 // Of two rosters with one gen, the later rebuild's is kept, or else the first: on every replica that is the first in the log.
-func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
+func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error { return s.take(roster, gone, false) }
+
+// hear is learn for a roster that has come from another coordinator, and not from the log.
+func (s *store) hear(roster *quorumpb.Roster, gone []uint64) error { return s.take(roster, gone, true) }
+
+func (s *store) take(roster *quorumpb.Roster, gone []uint64, heard bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.known.Load()
@@ -70,7 +78,11 @@ func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
 			return nil
 		}
 	}
-	return s.setKnown(&quorumpb.Greeting{Roster: roster, Gone: gone})
+	known := &quorumpb.Greeting{Roster: roster, Gone: gone, Forked: old.Forked}
+	if heard {
+		known.Forked = cmp.Or(forkedSeat(old.Roster, roster), old.Forked)
+	}
+	return s.setKnown(known)
 }
 
 // giveWay takes a rival's roster, if that prevails over the present one, and reports whether it does.
@@ -80,7 +92,7 @@ func (s *store) giveWay(rival *quorumpb.Roster) (bool, error) {
 	if !prevails(rival, s.Roster()) {
 		return false, nil
 	}
-	return true, s.setKnown(&quorumpb.Greeting{Roster: rival})
+	return true, s.setKnown(&quorumpb.Greeting{Roster: rival, Forked: forkedSeat(s.Roster(), rival)})
 }
 
 // changeGroup forgets all about the present group.

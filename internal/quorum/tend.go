@@ -54,6 +54,10 @@ func (q *Quorum) tend() error {
 	if sound && withReplica(seated(roster), r.Replica()) == nil {
 		r.Break(errors.New("the group has gone on without this replica"))
 	}
+	if sound && r.Replica() == q.store.Forked() {
+		r.Break(errors.New("the group has gone on from another copy of this disk"))
+		sound = false
+	}
 	if !q.retired(roster) {
 		if err := q.admitSelf(roster); err != nil {
 			return err

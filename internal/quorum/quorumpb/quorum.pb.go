@@ -264,7 +264,9 @@ type Greeting struct {
 	// It does not use its name: another process may be at work under it, or it was removed.
 	Waiting bool `protobuf:"varint,30,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// In the answer to one that is waiting: the address of such a process.
-	Holder        string `protobuf:"bytes,31,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder string `protobuf:"bytes,31,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Only stored, never sent: a replica on the roster whose copy on this disk, if any, has another history than the group's.
+	Forked        uint64 `protobuf:"varint,32,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *Greeting) GetHolder() string {
 		return x.Holder
 	}
 	return ""
+}
+
+func (x *Greeting) GetForked() uint64 {
+	if x != nil {
+		return x.Forked
+	}
+	return 0
 }
 
 type AdmitRequest struct {
@@ -547,7 +556,7 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12#\n" +
 	"\rdisplaced_gen\x18\t \x01(\x04R\fdisplacedGen\x12+\n" +
 	"\x11displaced_rebuilt\x18\n" +
-	" \x01(\x04R\x10displacedRebuilt\"\x9e\x03\n" +
+	" \x01(\x04R\x10displacedRebuilt\"\xb6\x03\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
@@ -562,7 +571,8 @@ const file_internal_quorum_quorumpb_quorum_proto_rawDesc = "" +
 	"\blog_only\x18\n" +
 	" \x01(\bR\alogOnly\x12\x18\n" +
 	"\awaiting\x18\x1e \x01(\bR\awaiting\x12\x16\n" +
-	"\x06holder\x18\x1f \x01(\tR\x06holder\"k\n" +
+	"\x06holder\x18\x1f \x01(\tR\x06holder\x12\x16\n" +
+	"\x06forked\x18  \x01(\x04R\x06forked\"k\n" +
 	"\fAdmitRequest\x123\n" +
 	"\x04seat\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04seat\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
