@@ -111,6 +111,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](bug-both-recoveries-refuse-copy-before-split.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](bug-broken-replica-blocks-election.md)
 - [A burst of puts filled a log volume for good](bug-burst-fills-log-volume.md)
+- [A burst of table changes ended with `outcome unknown` on a healthy cluster](bug-burst-of-table-changes-ends-unknown.md)
 - [Large puts can still fill a very small volume (open)](bug-burst-outruns-compactions.md)
 - [A burst of large values took a node's memory far past its budget (open for writes)](bug-bursts-of-large-values.md)
 - [A busy volume hid a frozen one](bug-busy-volume-hides-frozen-one.md)
@@ -139,6 +140,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A job that waited for a thaw hid all later trouble with the store](bug-deferred-job-hides-trouble.md)
 - [A job stayed paused for minutes after a refused file was served again](bug-deferred-table-probed-slowly.md)
 - [Shards stayed apart after their few large values were deleted](bug-deleted-large-values-keep-shards.md)
+- [Deletes filled full disks for good](bug-deletes-fill-full-disks.md)
 - [On full disks, deleting large values freed no space](bug-deletes-free-no-space.md)
 - [Without the right to list, a denied file failed its table](bug-denial-without-the-right-to-list.md)
 - [A disk from before a merge counted as no copy](bug-disk-from-before-a-merge.md)
@@ -178,6 +180,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One full disk and one crashed node could stop a shard's reads](bug-full-disk-and-crash-stop-reads.md)
 - [With one full disk, a merge that could not finish paused a shard again and again](bug-full-disk-repeats-a-freeze.md)
 - [A full follower refused a large put for good](bug-full-follower-refuses-a-put.md)
+- [`recover --gone` said that nothing was at risk, and gave up the only copy](bug-gone-says-nothing-is-at-risk.md)
 - [A stuck restore of over 1.5 million tables held every name](bug-huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](bug-hung-backup-folder.md)
 - [An import deleted an earlier backup](bug-import-sweeps-earlier-backup.md)
@@ -192,7 +195,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Just after a restore succeeded, a node led more shards than the bound allows](bug-leaders-uneven-just-after-success.md)
 - [A truncated listing was taken for a whole one](bug-listing-without-token.md)
 - [After a pause, a live coordinator could be declared gone](bug-live-coordinator-declared-gone.md)
-- [A job counts a table whose shard was lost between its publishing and its report (open)](bug-lost-shard-counts-as-restored.md)
+- [A job counted a table whose shard was lost between its publishing and its report](bug-lost-shard-counts-as-restored.md)
 - [A restore counted damaged and discarded shards as done](bug-lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
 - [A restore that maintenance kept uneven blamed the disks](bug-maintenance-blamed-on-disks.md)
@@ -243,9 +246,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An outage of reads made every node set its disk aside](bug-read-outage-empties-disks.md)
 - [An outage of reads during a merge broke all three replicas](bug-read-outage-in-a-merge.md)
 - [A rebuilt catalog stopped when a coordinator with lost witnesses joined it](bug-rebuild-beside-lost-witnesses.md)
+- [A `recover --catalog` that was cut short made nodes delete tables](bug-rebuild-cut-short.md)
 - [After a rebuild, the copies on a node that started late counted as lost](bug-rebuild-disowns-late-nodes-copies.md)
-- [A rebuilt catalog can open half of a group that was never reported (open)](bug-rebuild-opens-half-a-group.md)
+- [A rebuilt catalog opened half of a group that was never reported (partly open)](bug-rebuild-opens-half-a-group.md)
 - [A catalog rebuild stranded a table that had failed twice](bug-rebuild-strands-retried-tables.md)
+- [A rebuild replaced a working catalog whose leader was paused for a moment](bug-rebuild-wins-beside-a-paused-leader.md)
 - [A rebuilt catalog deleted the tables that it had never heard of](bug-rebuilt-catalog-deletes-unknown-tables.md)
 - [After a rebuild of the catalog, a backup held a dropped table as empty](bug-rebuilt-catalog-misses-fences.md)
 - [A rebuilt catalog that had missed a split or merge lost data](bug-rebuilt-catalog-misses-reshaping.md)
@@ -261,6 +266,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Repair deleted a voter while another member had been called safe to stop](bug-repair-beside-maintenance.md)
 - [Beside a full disk, repair deleted a voter that the shard needed](bug-repair-deleted-a-needed-voter.md)
 - [Repair deleted a copy that it could not replace](bug-repair-deleted-good-copies.md)
+- [A repair doubled a shard up just as a merge made room](bug-repair-ignores-merge-in-its-batch.md)
 - [A rebuild that was repeated without nodes replaced one that was at work](bug-repeated-unfollowed-rebuild-wins.md)
 - [A table that had lost two disks was taken for dropped](bug-replaced-disks-seem-dropped.md)
 - [A scan of a table that was dropped and restored again said "being restored"](bug-replaced-scan.md)
@@ -303,7 +309,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` listed shards that waited for witnesses as serving](bug-status-says-waiting-shards-serve.md)
 - [No table could be looked up, and `status` did not say so](bug-status-silent-on-too-few-followers.md)
 - [A steady flow of creates never returned](bug-steady-creates-never-return.md)
-- [A shard does not split while its tables are steadily dropped (open)](bug-steady-drops-starve-splits.md)
+- [A shard did not split while its tables were steadily dropped](bug-steady-drops-starve-splits.md)
 - [A steady flow of table changes starved drops, renames, restores and backups](bug-steady-table-changes-starve.md)
 - [A stopping process kept a leadership that it won after it was asked to stop](bug-stopping-host-keeps-a-lead.md)
 - [Errors about a store or an input hid their cause](bug-store-errors-hide-cause.md)
@@ -316,6 +322,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `recover --shard`, a dropped or renamed table was served again](bug-survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](bug-survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](bug-survivor-missed-merges.md)
+- [Another copy of the survivor's folder kept its seat among the coordinators](bug-survivors-copy-keeps-its-seat.md)
+- [A rename or drop that waited for full disks hung in silence](bug-table-change-hangs-on-full-disks.md)
 - [Two kinds of table left no trace for a rebuilt catalog](bug-tables-without-a-trace.md)
 - [A thawed table stayed hidden among thousands of archived ones](bug-thawed-table-waits.md)
 - [A crash or a full disk in mid-restore left a node that never started again](bug-torn-list-of-attached-files.md)
@@ -330,7 +338,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` on a copy of a cluster's folder said "ready"](bug-up-on-a-copy.md)
 - [`up` started nothing on a full disk](bug-up-on-a-full-disk.md)
 - [At an upgrade, an unmounted `packs/` passed for damage](bug-upgrade-with-packs-unmounted.md)
-- [A node that could read the store but not upload was not named, and could pause a backup (partly open)](bug-upload-path-not-named.md)
+- [A node that could read the store but not upload was not named, and could pause a backup](bug-upload-path-not-named.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](bug-verify-silent-beside-an-unlisted-job.md)
 - [`verify` waited 15 s for each shard that a drop had removed](bug-verify-waits-for-dropped-shards.md)
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)

@@ -60,7 +60,9 @@ func (s *store) Forked() uint64 { return s.known.Load().Forked }
 
 // learn takes in a committed roster and its group's gone replicas, and ignores another group's or a rival's.
 // Of two rosters with one gen, the later rebuild's is kept, or else the first: on every replica that is the first in the log.
-func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error { return s.take(roster, gone, false) }
+func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
+	return s.take(roster, gone, false)
+}
 
 // hear is learn for a roster that has come from another coordinator, and not from the log.
 func (s *store) hear(roster *quorumpb.Roster, gone []uint64) error { return s.take(roster, gone, true) }
