@@ -2,9 +2,18 @@ package node
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/keys"
 	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/space"
 )
 
@@ -53,6 +62,74 @@ func TestALargePutNeedsRoomOnEachVolumeBesideThoseInFlight(t *testing.T) {
 			}
 		}
 	}
+}
+
+// halfFull is a disk of 1000 MB.
+type halfFull struct{ vfs.FS }
+
+func (halfFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1000 * megabyte, UsedBytes: 500 * megabyte, AvailBytes: 500 * megabyte}, nil
+}
+
+// roomForPuts is the bytes of values that a halfFull disk takes at once.
+const roomForPuts = 480 * megabyte / putCopies
+
+// withFrozenReplica runs a test in fake time, on a halfFull disk. A write that has found room fails with shard.ErrFrozen.
+func withFrozenReplica(t *testing.T, test func(t *testing.T, r *replica, write func(bytes int) error)) {
+	e, err := engine.Open(engine.Config{FS: halfFull{vfs.NewMem()}, Dir: "/node", Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = e.Close() })
+	synctest.Test(t, func(t *testing.T) {
+		r := &replica{n: &node{engine: e}}
+		r.state.Store(&shard.State{Span: keys.TableSpan(1), Gen: 1, FrozenFor: 2})
+		test(t, r, func(bytes int) error {
+			return target{replica: r, key: keys.Encode(1, []byte("k"))}.write(t.Context(), &pb.ShardWrite{Value: make([]byte, bytes)})
+		})
+	})
+}
+
+// takeAllRoom writes until a put has to wait, and checks that it was the first that did not fit.
+func takeAllRoom(t *testing.T, write func(bytes int) error) {
+	t.Helper()
+	const size = roomForPuts / 10
+	for i := range 10 {
+		if err := write(size); !errors.Is(err, shard.ErrFrozen) {
+			t.Fatalf("put %d found no room: %v", i, err)
+		}
+	}
+	if err := write(smallValue + 1); !errors.Is(err, errRoomTaken) {
+		t.Fatalf("a put beside those that have all the room: %v", err)
+	}
+}
+
+func TestALeaderHoldsRoomForAPutUntilItIsFlushed(t *testing.T) {
+	withFrozenReplica(t, func(t *testing.T, _ *replica, write func(int) error) {
+		takeAllRoom(t, write)
+		if err := write(smallValue); !errors.Is(err, shard.ErrFrozen) {
+			t.Errorf("a small put needs no room, but: %v", err)
+		}
+		time.Sleep(flushTime)
+		synctest.Wait()
+		takeAllRoom(t, write)
+	})
+}
+
+func TestANodesPutsAndItsBacklogsDoNotTakeEachOthersRoom(t *testing.T) {
+	withFrozenReplica(t, func(t *testing.T, r *replica, write func(int) error) {
+		for range 2 {
+			takeAllRoom(t, write)
+			if !r.TakeRoom(roomForPuts) || r.TakeRoom(1) {
+				t.Fatal("beside the node's own puts, backlogs must have all their room and no more")
+			}
+			if r.ReturnRoom(roomForPuts); r.TakeRoom(1) {
+				t.Fatal("a backlog's room was free before it could be flushed")
+			}
+			time.Sleep(flushTime)
+			synctest.Wait()
+		}
+	})
 }
 
 func TestAFollowerTakesNoValueThatOverflowsItsVolume(t *testing.T) {
