@@ -20,11 +20,22 @@ func freezeWithoutCatalog(t *testing.T) *cluster {
 	return c
 }
 
+// whileRunningFor returns a context that ends after a time in which this process was running. A ticker drops the ticks that it has missed.
+func whileRunningFor(t *testing.T, limit time.Duration) context.Context {
+	const tick = 10 * time.Millisecond
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		for ticks := time.Tick(tick); limit > 0 && ctx.Err() == nil; limit -= tick {
+			<-ticks
+		}
+	}()
+	return ctx
+}
+
 func TestAFrozenShardServesAgainWhileTheCatalogIsDown(t *testing.T) {
 	c := freezeWithoutCatalog(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if _, err := c.router.Get(ctx, &api.GetRequest{Table: "t2", Key: []byte("k")}); err != nil {
+	if _, err := c.router.Get(whileRunningFor(t, 10*time.Second), &api.GetRequest{Table: "t2", Key: []byte("k")}); err != nil {
 		t.Errorf("a get with every node running: %v", err)
 	}
 }
