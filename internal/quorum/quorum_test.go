@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,32 +119,49 @@ func TestCrashesDuringFounding(t *testing.T) {
 	}
 }
 
+// The lead may also change by itself, as it does on a busy machine.
 func TestLeadFollowsTheLeader(t *testing.T) {
 	c := startedCluster(t)
-	type event struct {
-		co       *coordinator
-		commands int
+	term := func() (highest uint64) {
+		for _, co := range c.all {
+			highest = max(highest, co.status().Term)
+		}
+		return highest
 	}
-	began, ended := make(chan event, 100), make(chan *coordinator, 100)
+	firstTerm := c.leader().status().Term
+	var spells atomic.Uint64
+	var atWork sync.Map // by coordinator, how many commands it had when its work began
 	for _, co := range c.all {
 		go co.Lead(t.Context(), func(ctx context.Context) {
-			began <- event{co, len(co.history.list())}
+			spells.Add(1)
+			atWork.Store(co, len(co.history.list()))
 			<-ctx.Done()
-			ended <- co
+			atWork.Delete(co)
 		})
 	}
-	first := (<-began).co
+	works := func(co *coordinator) bool { _, ok := atWork.Load(co); return ok }
+	var first, next *coordinator
+	awaitWork := func() { c.eventually("the leader works", func() bool { first = c.leader(); return works(first) }) }
+	awaitWork()
 	c.write(5, 10)
+	awaitWork()
 
 	// Cut off, but alive: it must stop leading by itself.
 	c.ports.Delete(first.address)
 	first.server.Close()
 	first.pool.Close()
-	if co := <-ended; co != first {
-		t.Fatalf("%s stopped leading in place of %s", co.name, first.name)
+	c.eventually("it stops working", func() bool { return !works(first) })
+	var commands any
+	c.eventually("another works", func() (ok bool) {
+		next = c.leader()
+		commands, ok = atWork.Load(next)
+		return ok
+	})
+	if next == first || commands.(int) < len(c.saved) {
+		t.Fatalf("%s began to lead with %d of %d commands", next.name, commands, len(c.saved))
 	}
-	if next := <-began; next.co == first || next.commands < len(c.saved) {
-		t.Fatalf("%s began to lead with %d of %d commands", next.co.name, next.commands, len(c.saved))
+	if spells, terms := spells.Load(), term()-firstTerm+1; spells > terms {
+		t.Fatalf("work began %d times in %d terms", spells, terms)
 	}
 }
 
