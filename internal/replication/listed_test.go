@@ -14,9 +14,11 @@ func TestNoWriteIsAcknowledgedThatTheOriginalOfAClonedWitnessCouldLose(t *testin
 	c.witnessAll()
 	original := c.process("e")
 	defer original.shutDown()
-	original.off.Store(true) // which cuts it off, and not its clone
-	c.isolate("c")
-	c.isolate("d")
+	c.whileAllListed("b", func() {
+		original.off.Store(true) // which cuts it off, and not its clone
+		c.isolate("c")
+		c.isolate("d")
+	})
 	c.boot("e", c.copyDisk("e"))
 	c.relocateAll()
 	c.eventually("b names those that it waits for", func() bool {
@@ -30,6 +32,21 @@ func TestNoWriteIsAcknowledgedThatTheOriginalOfAClonedWitnessCouldLose(t *testin
 	c.offerWitnesses("a", "c", "d")
 	c.offerWitnesses("b", "c", "d")
 	c.put(1, "giving the two up ends the wait")
+}
+
+// whileAllListed calls do while a node's disk lists the present run of each of its witnesses.
+// A witness that answers late is withdrawn for a while, and can then prove nothing.
+func (c *cluster) whileAllListed(node string, do func()) {
+	s := &c.process(node).host.stamps
+	c.eventually(node+" lists every witness", func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		listed := s.allSureLocked()
+		if listed {
+			do()
+		}
+		return listed
+	})
 }
 
 // witnessedApart returns a member of a group and a witness of its disk that shares no group with it, or nil.

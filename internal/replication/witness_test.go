@@ -36,10 +36,15 @@ func (c *cluster) witnessAll() {
 			s := &p.host.stamps
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			unsure := func(w *wire.Witness) bool { return !s.isSureLocked(s.contacts[w.Name]) }
-			return len(s.witnesses) > 0 && s.witnessed >= s.changedAt && s.begun == s.stored && !slices.ContainsFunc(s.witnesses, unsure)
+			return s.allSureLocked()
 		})
 	}
+}
+
+// allSureLocked reports whether the disk has stored its witnesses and their present runs.
+func (s *stamps) allSureLocked() bool {
+	unsure := func(w *wire.Witness) bool { return !s.isSureLocked(s.contacts[w.Name]) }
+	return len(s.witnesses) > 0 && s.witnessed >= s.changedAt && s.begun == s.stored && !slices.ContainsFunc(s.witnesses, unsure)
 }
 
 // relocateAll tells every node where the others now are, since each boot listens at a new address. A host tries
