@@ -242,6 +242,7 @@ type node struct {
 	w    *world
 	id   uint64
 	fs   vfs.FS
+	dir  string
 	stop func()
 
 	mu      sync.Mutex
@@ -253,10 +254,17 @@ func (w *world) node(id uint64) *node { return w.nodeOn(id, vfs.NewMem()) }
 
 // nodeOn starts a node on a disk, after claiming the spans of its groups.
 func (w *world) nodeOn(id uint64, disk vfs.FS, groups ...keys.Span) *node {
-	n := &node{w: w, id: id, fs: disk, reports: map[uint64]*pb.ReplicaReport{}}
+	return w.nodeIn(id, disk, "/data", groups...)
+}
+
+// nodeOnRealDisk is for large files. A file in memory grows a byte at a time, which is very slow under the race detector.
+func (w *world) nodeOnRealDisk(id uint64) *node { return w.nodeIn(id, vfs.Default, w.t.TempDir()) }
+
+func (w *world) nodeIn(id uint64, disk vfs.FS, dir string, groups ...keys.Span) *node {
+	n := &node{w: w, id: id, fs: disk, dir: dir, reports: map[uint64]*pb.ReplicaReport{}}
 	log := slog.New(slog.NewTextHandler(w.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	started := make(chan struct{})
-	e, err := engine.Open(engine.Config{FS: disk, Dir: "/data", Log: slog.New(slog.DiscardHandler), OnDamage: func(span keys.Span, _ error) {
+	e, err := engine.Open(engine.Config{FS: disk, Dir: dir, Log: slog.New(slog.DiscardHandler), OnDamage: func(span keys.Span, _ error) {
 		<-started
 		n.Corrupt(span)
 	}})
@@ -364,7 +372,7 @@ func (n *node) seal(s *pb.Shard) *engine.Lease {
 }
 
 func (n *node) packs() []string {
-	names, err := n.fs.List("/data/packs")
+	names, err := n.fs.List(n.fs.PathJoin(n.dir, "packs"))
 	must(n.w.t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".pack") })
 }

@@ -10,7 +10,7 @@ func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 2, 3, engine.PartSize*3/10/1000) // four files fill a part, and two a section
-	leader, follower := w.node(1), w.node(2)
+	leader, follower := w.nodeOnRealDisk(1), w.nodeOnRealDisk(2)
 	leader.share(s)
 	if got := leader.outcome(s).ReadBack.GetKeys(); got != uint64(2*len(w.pairs[100])) {
 		t.Errorf("read back %d keys, want two tables of %d", got, len(w.pairs[100]))
@@ -30,7 +30,7 @@ func TestAFollowerLoadsALargeFileCold(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 1, 1, engine.PartSize*11/10/1000)
-	leader, follower := w.node(1), w.node(2)
+	leader, follower := w.nodeOnRealDisk(1), w.nodeOnRealDisk(2)
 	leader.share(s)
 	leader.outcome(s)
 	follower.share(s)
