@@ -1,6 +1,7 @@
 package cut_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +30,9 @@ var spoilers = map[string][2]objstoretest.Answer{
 	"lost-answer": {objstoretest.LoseAnswer, objstoretest.StaticPage},
 }
 
+// trialPatience turns a trial that hangs into a failure. There are hundreds, so their sum measures only the machine.
+const trialPatience = time.Minute
+
 // Each request of each writer is spoiled in turn, together with a seeded number of those after it.
 // Whatever the writer makes of that, success means a root, and a root means a whole backup.
 func TestNoSpoiledRequestBreaksABackup(t *testing.T) {
@@ -46,6 +51,9 @@ func TestNoSpoiledRequestBreaksABackup(t *testing.T) {
 	} {
 		// try returns how many requests the writer made.
 		try := func(name string, answers [2]objstoretest.Answer, first, more int64) (made int64) {
+			ctx, cancel := context.WithTimeout(t.Context(), trialPatience)
+			defer cancel()
+			c := &cluster{c.Rig, t, ctx}
 			var requests atomic.Int64
 			url := store.Gateway(t, name, func(*http.Request) objstoretest.Answer {
 				switch n := requests.Add(1); {
@@ -71,6 +79,9 @@ func TestNoSpoiledRequestBreaksABackup(t *testing.T) {
 				}
 			} else if first == 0 {
 				t.Errorf("%s fails with no fault: %s", writer, said)
+			}
+			if ctx.Err() != nil {
+				t.Errorf("%s, with %d more spoiled, did not end: %s", name, more, said)
 			}
 			return requests.Load()
 		}
