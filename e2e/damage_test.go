@@ -68,10 +68,7 @@ func TestDamagedFiles(t *testing.T) {
 
 // withoutListing returns a URL of s at which, as in S3 without s3:ListBucket, a missing object is denied.
 func (o *operator) withoutListing(s sample) string {
-	store, err := url.Parse(o.store.endpoint)
-	o.must(err)
-	proxy := httputil.NewSingleHostReverseProxy(store)
-	proxy.ModifyResponse = func(r *http.Response) error {
+	return o.behindProxy(s, func(r *http.Response) error {
 		if r.StatusCode != http.StatusNotFound {
 			return nil
 		}
@@ -79,7 +76,15 @@ func (o *operator) withoutListing(s sample) string {
 		r.StatusCode, r.Body = http.StatusForbidden, io.NopCloser(strings.NewReader("<Error><Code>AccessDenied</Code></Error>"))
 		r.Header.Del("Content-Length")
 		return nil
-	}
+	})
+}
+
+// behindProxy returns a URL of s at which each of the store's answers passes through a function.
+func (o *operator) behindProxy(s sample, pass func(*http.Response) error) string {
+	store, err := url.Parse(o.store.endpoint)
+	o.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(store)
+	proxy.ModifyResponse = pass
 	server := httptest.NewServer(proxy)
 	o.Cleanup(server.Close)
 	return strings.Replace(s.url, o.store.endpoint, server.URL, 1)

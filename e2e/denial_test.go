@@ -1,22 +1,28 @@
 package e2e
 
 import (
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 )
 
+// These tests measure in refusals, which a busy machine makes no faster than an idle one.
+
 func TestADenialWithoutTheRightToListPausesTheJob(t *testing.T) {
+	// The cluster is denied 55 requests a second at most, so these take 30 s or more.
+	const denials = 1700
 	o := newOperator(t)
 	s := o.generate("b", medium)
 	from := o.withoutListing(s)
 	o.up(3)
 	o.store.SetFaults(emulator.Faults{Match: ".sst", Denied: true})
 	restore := o.startRestore(from, "--id", "j")
-	j := o.awaitJob("j", func(j job) bool { return j.State == "failed" || j.Seconds > 30 })
-	if !pausedFor("denied")(j) {
+	j := o.awaitJob("j", func(j job) bool { return j.State == "failed" || o.store.Stats().Faults >= denials })
+	if t.Logf("%d denials took %.0f s", denials, j.Seconds); !pausedFor("denied")(j) {
 		t.Fatalf("the job is %+v", j)
 	}
 	o.store.SetFaults(emulator.Faults{})
@@ -24,7 +30,31 @@ func TestADenialWithoutTheRightToListPausesTheJob(t *testing.T) {
 	o.checkData(s.contents)
 }
 
+// countingTries returns a URL for a backup, and a function that gives the most downloads and the most
+// one-byte probes that the store has refused of any one file through that URL.
+func (o *operator) countingTries(s sample) (string, func() (downloads, probes int)) {
+	var mu sync.Mutex
+	tries, most := map[bool]map[string]int{false: {}, true: {}}, map[bool]int{}
+	from := o.behindProxy(s, func(r *http.Response) error {
+		if file, probe := r.Request.URL.Path, r.Request.Header.Get("Range") == "bytes=0-0"; r.StatusCode == http.StatusForbidden {
+			mu.Lock()
+			defer mu.Unlock()
+			tries[probe][file]++
+			most[probe] = max(most[probe], tries[probe][file])
+		}
+		return nil
+	})
+	return from, func() (int, int) {
+		mu.Lock()
+		defer mu.Unlock()
+		return most[false], most[true]
+	}
+}
+
 func TestManyArchivedFilesHoldUpNoOtherTable(t *testing.T) {
+	// The nodes try a file 15 times in the first 1.5 s, and then 1.5 times a second. Once its table is deferred,
+	// the leader probes it once a second instead. So an idle machine passes this many tries within 20 s.
+	const mostTries, triesPerProbe = 40, 1.5
 	o := newOperator(t)
 	s := o.generate("b", medium)
 	o.up(3)
@@ -33,13 +63,20 @@ func TestManyArchivedFilesHoldUpNoOtherTable(t *testing.T) {
 		return slices.ContainsFunc(s.files[name], func(file string) bool { return strings.Contains(file, archived) })
 	})
 	o.store.SetFaults(emulator.Faults{Match: archived, Archived: true})
-	restore := o.startRestore(s.url, "--id", "j")
+	from, refused := o.countingTries(s)
+	restore := o.startRestore(from, "--id", "j")
 	waits := func(j job) bool {
 		return j.TablesDone == len(sound) && pausedFor("archived")(j) && pausedFor(archived)(j)
 	}
-	if j := o.awaitJob("j", func(j job) bool { return j.TablesDone == len(sound) || j.Seconds > 20 }); j.TablesDone != len(sound) {
-		t.Fatalf("%d tables have no archived file, but the job is %+v", len(sound), j)
-	}
+	var downloads, probes int // from before the job was last read
+	o.awaitJob("j", func(j job) bool {
+		if j.TablesDone != len(sound) && float64(downloads)+triesPerProbe*float64(probes) > mostTries {
+			t.Fatalf("%d tables have no archived file, but after %d downloads and %d probes of one the job is %+v", len(sound), downloads, probes, j)
+		}
+		downloads, probes = refused()
+		return j.TablesDone == len(sound)
+	})
+	t.Logf("the other tables opened within %d downloads and %d probes of an archived file", downloads, probes)
 	o.awaitJob("j", waits)
 	if failed := o.tablesIn("failed"); len(failed) > 0 {
 		t.Fatalf("%v have failed", failed)
