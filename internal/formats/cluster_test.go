@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,7 +59,8 @@ type cluster struct {
 	nodes   []string
 	store   objstoretest.Emulated
 	folders trusttest.Set
-	ports   sync.Map // by stored address, the real one
+	ports   sync.Map    // by stored address, the real one
+	cutOff  atomic.Bool // cutOffNode cannot reach the store
 	admin   api.AdminClient
 	client  *client.Client
 	stop    func()
@@ -108,7 +110,7 @@ func (c *cluster) start(absent ...string) {
 			c.ports.Store(addressOf(name), listener.Addr().String())
 			config := process.Config{
 				Name: name, Data: filepath.Join(c.dir, name), Advertise: addressOf(name), Zone: "zone" + name[len(name)-2:],
-				Listener: listener, Folder: c.folders.Node, Dial: c.dial, FS: vfs.Default,
+				Listener: listener, Folder: c.folders.Node, Dial: c.dialAs(name), FS: vfs.Default,
 				Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("process", name),
 			}
 			running.Go(func() {

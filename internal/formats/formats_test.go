@@ -29,6 +29,7 @@ type contents struct {
 	Cluster tables
 	Jobs    map[string]string // by id, the state
 	Records *records          // nil in format 1
+	Held    *pausedJob        // nil in format-3 and before
 }
 
 func TestEverySavedSetOpens(t *testing.T) {
@@ -49,10 +50,17 @@ func checkSet(t *testing.T, path string) {
 		c.wantTables("backup "+name, backuptest.Read(t, c.openBackup(name)), pairs)
 	}
 
+	if want.Held != nil {
+		c.checkMarks()
+	}
 	if want.Records != nil {
 		c.checkRecords(want)
 	} else {
 		c.start()
+	}
+	if want.Held != nil {
+		c.finish(heldJob, *want.Held)
+		maps.Copy(want.Cluster, want.Held.Tables)
 	}
 	c.wantTables("the cluster", c.read(), want.Cluster)
 	for id, state := range want.Jobs {

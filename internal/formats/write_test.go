@@ -91,11 +91,13 @@ func (c *cluster) fill() contents {
 	want.Records = &records{Paused: map[string]pausedJob{}, Refusals: map[uint64]string{}}
 	c.addRecords(want.Records, "checkpointed")
 	c.forceCheckpoint()
-	c.stop()
 
 	// And this in their logs, beginning with what a rebuilt catalog learns from its shards.
-	c.must(quorum.Rebuild(vfs.Default, filepath.Join(c.dir, coordinators[0]), slog.New(slog.DiscardHandler)))
-	c.start()
+	for range rebuilds {
+		c.stop()
+		c.must(quorum.Rebuild(vfs.Default, filepath.Join(c.dir, coordinators[0]), slog.New(slog.DiscardHandler)))
+		c.start()
+	}
 	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "logged", Prefix: "logged/"})
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")
@@ -107,6 +109,7 @@ func (c *cluster) fill() contents {
 	edit(loggedValue, 1) // deletes a key that was written before the restart
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "rewritten", "rewritten, renamed")
 	c.wantTables("the cluster", c.scan(), now)
+	want.Held = c.addHeldJob()
 	c.addSettings(want.Records)
 	c.stop()
 	return want
