@@ -64,17 +64,37 @@ That found two bugs of the product, in [a clean stop](bug-clean-stop-cuts-off-a-
 `TestAGroupServesAfterAPowerCutWithoutOneMember` waited for good. A host tries a witness's claimed address once, and a node repeats its claim with each attempt to reach a coordinator, but the tests claimed once.
 Cutting a host off during that try gave the same wait. The tests now repeat their claims, and their demands are unchanged.
 
-These failed too, while their process was starved of CPU, and were not changed. Their causes are by reading only.
+This one failed too, while its process was starved of CPU. Six others are [below](#six-tests-that-failed-on-starved-cores).
 
 | Test | Why |
 |---|---|
 | `TestABrokenReplicaWithTheLongestLogBlocksNoElection` | It allowed 10 s for an election, from when it was expected to fail, and failed about 10 runs of 24 beside busy tests. Run without them, 80 elections took 1.0 to 1.6 s. Its bug is that none ever ends, so it now waits like any other test: it passed 10 of 10 on two crowded cores, and still fails with the bug put back |
-| `TestNoWriteIsAcknowledgedThatTheOriginalOfAClonedWitnessCouldLose` | It needs three witnesses' runs to be listed when it cuts them off. A false alarm may just have withdrawn one |
-| `TestLeadFollowsTheLeader` | It assumes that the lead does not change during its five writes |
-| `TestAFrozenShardServesAgainWhileTheCatalogIsDown` | It allows 10 s and needs about 5. It then passed 14 runs of 14, five of them with a stop |
-| `TestAFollowerLoadsALargeFileCold`, `TestNoSpoiledRequestBreaksABackup`, `TestABackupWhoseFolderIsGoneNamesAStepThatWorks` | They ran out of time |
 
-The single sample in `TestADenialWithoutTheRightToListPausesTheJob` was kept: polled through seven stops, its job always named the denial.
+## Six tests that failed on starved cores
+
+All had failed under the race detector. None showed a bug of the product. The first two did not fail again beside busy loops or with stops of 3 s, so their suspected triggers were forced.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestNoWriteIsAcknowledgedThatTheOriginalOfAClonedWitnessCouldLose` | A witness that answers late is withdrawn from the disk's list. It can then prove nothing, so the disk rightly does not wait for it. Withdrawing one just before the cut fails the old test | It cuts the three off at a moment when all are listed, and passes with that trigger. It still fails if any three witnesses may hold a stamp |
+| `TestLeadFollowsTheLeader` | It took a spell that began during its writes for the one after the cut. A handover during the writes fails the old test | It looks at who works after the cut, and allows one spell a term. It passes with the handover, and fails if work outlasts the lead or begins twice |
+| `TestAFrozenShardServesAgainWhileTheCatalogIsDown` | Its 10 s went on while its process stood still. With stops of 6 s it failed 1 run of 8 | The same 10 s, counted in the ticks that its process sees: 0 of 8. `TestAFrozenShardWaitsFourSecondsForTheCatalog` checks the wait in fake time. Both fail with a wait of 11 s |
+| `TestAFollowerLoadsALargeFileCold` | Pebble's file in memory grows a byte at a time, and the race detector checks each. That made each wait 2 s on a shared core, and the test took up to 67 s beside busy loops. It did not fail again | Real folders, on which each wait takes 0.2 to 0.5 s. Its limits are unchanged |
+| `TestNoSpoiledRequestBreaksABackup` | About 280 trials shared 4 minutes, and need 143 s of a whole core, or 400 s of a shared one. Also, an import that ran out of time counted as a proper failure | Each trial has a minute, of which the slowest needs 4 s, and one that runs out fails the test. Their sum has no limit of its own |
+| `TestABackupWhoseFolderIsGoneNamesAStepThatWorks` | Not reproduced, in over 20 runs with busy loops or stops. It needs 19 s of its 4 minutes, 15 of them for a cancel that waits for the folder. On the most crowded core it took 129 s | Unchanged |
+
+**Dropped.** A minute for the frozen shard, and 4 minutes for each command of every test of backups, were tried first. Both were only looser.
+
+## Two tests of refusals that read the clock
+
+They now count the store's refusals, which slow down with the cluster.
+
+| Test | Was | Now |
+|---|---|---|
+| `TestADenialWithoutTheRightToListPausesTheJob` | The job names the denial after 30 s | It does after 1,700 denials, which take 32 s on an idle machine |
+| `TestManyArchivedFilesHoldUpNoOtherTable` | The other tables open within 20 s | They open within 40 tries of any archived file, which an idle machine makes in about 18 s. It needs 18, and 29 under the race detector on a crowded core. Deferring after 22 s fails it |
+
+Retries follow timers, so a machine that is slower still could use up the 40. Separate limits on downloads and probes were tried first; together they allowed 40 s, and deferring after 22 s passed once.
 
 ## Fault tests that had been loosened, or that were wrong
 
