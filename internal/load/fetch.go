@@ -197,6 +197,7 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 	d.requests--
 	l.window.Give(q.cost)
 	complete := f.wrote(n, q.hash != nil)
+	j.failures.received(n, err)
 	if n > 0 {
 		f.stalls, f.refusals = 0, evidence{}
 		f.tries = f.hashTries

@@ -107,6 +107,14 @@ func (f *storeFailures) add(now time.Time, err error) {
 	}
 }
 
+// received takes the end of a body. One that stalls after some bytes shows that the store no longer refuses.
+// A whole one shows nothing yet, since its file may fail its hash.
+func (f *storeFailures) received(bytes int64, err error) {
+	if bytes > 0 && errors.Is(err, errStalled) {
+		f.errors = streak{}
+	}
+}
+
 // stalled describes a store that is silent now, with the last error before that, if there was one.
 func (f *storeFailures) stalled() error {
 	if f.errors.last == nil {

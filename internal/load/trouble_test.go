@@ -53,3 +53,20 @@ func TestAStallDoesNotHideTheStoresError(t *testing.T) {
 		})
 	}
 }
+
+func TestBytesThatArriveBeforeAStallEndTheStoresError(t *testing.T) {
+	j := &job{order: &pb.JobOrder{}}
+	now := time.Now()
+	for range 2 {
+		j.failures.add(now.Add(-troubleAfter), objstore.ErrExpired)
+	}
+	for _, c := range []struct {
+		bytes int64
+		err   error
+		named bool
+	}{{0, errStalled, true}, {1, nil, true}, {1, errStalled, false}} {
+		if j.failures.received(c.bytes, c.err); errors.Is(j.cutOff(now), objstore.ErrExpired) != c.named {
+			t.Errorf("after %d bytes and %v, the node is cut off by %v", c.bytes, c.err, j.cutOff(now))
+		}
+	}
+}
