@@ -78,6 +78,14 @@ func (n *node) deleteSetAside() {
 // full implements replication.Config.Full.
 func (n *node) full() bool { return n.usage().Above(space.Writes) }
 
+// takesNoWrites implements replication.Config.Frozen. The coordinator counts a frozen or read-only disk as away.
+// A leader with no room for an order writes nothing that would stall, and must make way for a member that may have room.
+func (n *node) takesNoWrites() bool {
+	const timeToElect = 10 * time.Second
+	lacked := n.lackedRoom.Load()
+	return n.engine.Frozen() || n.engine.ReadOnly() || lacked != nil && time.Since(*lacked) < timeToElect
+}
+
 // isPut implements replication.Config.Grows.
 func isPut(command []byte) bool {
 	var c pb.ShardCommand

@@ -62,9 +62,15 @@ func (c *cluster) putAt(name, table string, value []byte) error {
 // awaitLeader returns the first of the nodes that takes a put itself.
 func (c *cluster) awaitLeader(table string, names ...string) string {
 	c.Helper()
+	return c.awaitAnswer(table, func(err error) bool { return err == nil }, names)
+}
+
+// awaitAnswer returns the first of the nodes that answers a put as only a leader does.
+func (c *cluster) awaitAnswer(table string, wanted func(error) bool, names []string) string {
+	c.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
 		for _, name := range names {
-			if c.putAt(name, table, nil) == nil {
+			if wanted(c.putAt(name, table, nil)) {
 				return name
 			}
 		}
@@ -118,4 +124,34 @@ func TestDeletesKeepToAPaceThatASmallDiskCanFree(t *testing.T) {
 		t.Fatalf("a delete of the longest key: %v", err)
 	}
 	c.refused(second(c.kv(leader).Delete(t.Context(), request)), api.Reason_REASON_UNAVAILABLE, "deletes are arriving faster")
+}
+
+func TestALeaderWithNoRoomForADropMakesWayForAFullMemberThatHasSome(t *testing.T) {
+	const size = 1000 << 20
+	names := []string{"a", "b", "c"}
+	c := newCluster(t, names...)
+	c.cut(names...)
+	var spent atomic.Value
+	for _, name := range names {
+		c.machines[name].faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if spent.Load() == name && path.Base(op.Path) == "TRIAL" { // the log still has room in its last file
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.start(name)
+	}
+	c.serve(1, 1, 2)
+	want := c.fill("t2", 1, "v")
+	for _, name := range names {
+		c.machines[name].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: size, UsedBytes: size / 100 * 96, AvailBytes: size / 100 * 4})
+	}
+	leader := c.awaitAnswer("t1", func(err error) bool { return api.ReasonOf(err) == api.Reason_REASON_DISK_FULL }, names)
+	spent.Store(leader)
+	c.machines[leader].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: size, UsedBytes: size})
+	c.order(1, func(s *pb.Shard) { s.Fences = []*pb.Fence{{Table: 1, Version: pb.Tombstone}} })
+	c.await("the drop is committed", func() bool {
+		return slices.ContainsFunc(names, func(name string) bool { return c.reports[name][1].GetFencedGen() == c.shards[1].Gen })
+	})
+	c.expect("t2", want)
 }

@@ -70,6 +70,7 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 func (n *node) commit(r *replica, order *pb.ShardOrder) (retry time.Duration) {
 	// Its entry might still fit in the log. The shard's reads would then wait for as long as the order waits for room.
 	if !n.engine.HasRoomToDrop() {
+		n.lackedRoom.Store(new(time.Now()))
 		return time.Second
 	}
 	n.mu.RLock()

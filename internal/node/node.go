@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -52,8 +54,10 @@ type node struct {
 	metrics     *metrics
 	scales      scales
 	deletes     deletePace
-	putRoom     putRoom // for clients' puts
-	backlog     putRoom // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
+	lackedRoom  atomic.Pointer[time.Time] // when it last led a shard, and had no room to carry out its order
+	putRoom     putRoom                   // for clients' large puts
+	smallPuts   putRoom                   // for the others, which large ones must not keep waiting
+	backlog     putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	inventory   inventory
 	remnants    remnants
 	rechecks    *rechecks
@@ -99,7 +103,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DB: n.engine.LogDB(), LockID: n.engine.LockID(), Server: n.server, Pool: n.pool, Log: cfg.Log,
 		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: isPut,
-		Frozen:   func() bool { return n.engine.Frozen() || n.engine.ReadOnly() }, // the coordinator counts both as away
+		Frozen:   n.takesNoWrites,
 		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },
 	})
 	if err != nil {

@@ -10,14 +10,14 @@ import (
 	"github.com/longshore-db/longshore/internal/space"
 )
 
-// This file keeps a burst of large puts from overflowing a small volume. A database deletes a write-ahead log only after it
+// This file keeps a burst of puts from overflowing a small volume. A database deletes a write-ahead log only after it
 // has copied it to a table, so a volume that has room for the log and not for the table stays full.
 // A node therefore sets room aside, on the volume of each database, for the puts that it accepts as a leader or has missed as a follower.
 
 const (
 	// putCopies counts a value in the write-ahead log and in a table of each database, where it is for a while all at once.
 	putCopies = 4
-	// smallValue is the size up to which a put needs no room set aside.
+	// smallValue is the size up to which a value counts as small.
 	smallValue = 64 << 10
 	// flushTime is how long room stays set aside after its puts were applied, for the databases to flush them.
 	flushTime = time.Second
@@ -77,16 +77,17 @@ func (p *putRoom) give(bytes int64) {
 
 func (p *putRoom) giveOnceFlushed(bytes int64) { time.AfterFunc(flushTime, func() { p.give(bytes) }) }
 
-// holdRoom sets room aside for a client's value. The caller calls release once the put has ended.
-func (n *node) holdRoom(value []byte) (release func(), _ error) {
+// holdRoom sets room aside for a client's pair. The caller calls release once the put has ended.
+func (n *node) holdRoom(key, value []byte) (release func(), _ error) {
+	room := &n.putRoom
 	if len(value) <= smallValue {
-		return func() {}, nil
+		room = &n.smallPuts
 	}
-	held, err := n.putRoom.admit(int64(len(value)), n.engine.DatabaseVolumes()...)
+	held, err := room.admit(int64(len(key)+len(value)), n.engine.DatabaseVolumes()...)
 	if errors.Is(err, errNoRoom) {
 		err = &replication.DiskFullError{Nodes: []string{n.cfg.Name}}
 	}
-	return func() { n.putRoom.giveOnceFlushed(held) }, err
+	return func() { room.giveOnceFlushed(held) }, err
 }
 
 // TakeRoom implements replication.SizedMachine.

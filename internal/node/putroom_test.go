@@ -71,7 +71,7 @@ func (halfFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1000 * megabyte, UsedBytes: 500 * megabyte, AvailBytes: 500 * megabyte}, nil
 }
 
-// roomForPuts is the bytes of values that a halfFull disk takes at once.
+// roomForPuts is the bytes of pairs that a halfFull disk takes at once.
 const roomForPuts = 480 * megabyte / putCopies
 
 // withFrozenReplica runs a test in fake time, on a halfFull disk. A write that has found room fails with shard.ErrFrozen.
@@ -85,7 +85,8 @@ func withFrozenReplica(t *testing.T, test func(t *testing.T, r *replica, write f
 		r := &replica{n: &node{engine: e}}
 		r.state.Store(&shard.State{Span: keys.TableSpan(1), Gen: 1, FrozenFor: 2})
 		test(t, r, func(bytes int) error {
-			return target{replica: r, key: keys.Encode(1, []byte("k"))}.write(t.Context(), &pb.ShardWrite{Value: make([]byte, bytes)})
+			key := keys.Encode(1, []byte("k"))
+			return target{replica: r, key: key}.write(t.Context(), &pb.ShardWrite{Value: make([]byte, bytes-len(key))})
 		})
 	})
 }
@@ -99,7 +100,7 @@ func takeAllRoom(t *testing.T, write func(bytes int) error) {
 			t.Fatalf("put %d found no room: %v", i, err)
 		}
 	}
-	if err := write(smallValue + 1); !errors.Is(err, errRoomTaken) {
+	if err := write(smallValue + keys.PrefixLen + 2); !errors.Is(err, errRoomTaken) {
 		t.Fatalf("a put beside those that have all the room: %v", err)
 	}
 }
@@ -108,10 +109,24 @@ func TestALeaderHoldsRoomForAPutUntilItIsFlushed(t *testing.T) {
 	withFrozenReplica(t, func(t *testing.T, _ *replica, write func(int) error) {
 		takeAllRoom(t, write)
 		if err := write(smallValue); !errors.Is(err, shard.ErrFrozen) {
-			t.Errorf("a small put needs no room, but: %v", err)
+			t.Errorf("a small put does not wait for large ones, but: %v", err)
 		}
 		time.Sleep(flushTime)
 		synctest.Wait()
+		takeAllRoom(t, write)
+	})
+}
+
+func TestSmallPutsHaveTheirOwnRoomAndNoMore(t *testing.T) {
+	withFrozenReplica(t, func(t *testing.T, _ *replica, write func(int) error) {
+		for i := range roomForPuts / smallValue {
+			if err := write(smallValue); !errors.Is(err, shard.ErrFrozen) {
+				t.Fatalf("put %d found no room: %v", i, err)
+			}
+		}
+		if err := write(smallValue); !errors.Is(err, errRoomTaken) {
+			t.Errorf("a small put beside those that have all the room: %v", err)
+		}
 		takeAllRoom(t, write)
 	})
 }

@@ -111,11 +111,13 @@ func (t target) read(ctx context.Context, end []byte, f func(*shard.State, *engi
 }
 
 func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
-	release, err := t.replica.n.holdRoom(write.Value)
-	if err != nil {
-		return err
+	if !write.Delete {
+		release, err := t.replica.n.holdRoom(t.key, write.Value)
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
-	defer release()
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	t.replica.gate.enter()

@@ -59,7 +59,7 @@ type Config struct {
 	// reports true. Both are called often and concurrently, and must be quick.
 	Full  func() bool
 	Grows func(command []byte) bool
-	// Frozen, if set, reports whether the owner has found the disk frozen or read-only. The host then counts as stalled, although
+	// Frozen, if set, reports whether the owner has found that the disk takes no writes. The host then counts as stalled, although
 	// its own writes may go to volumes that work. It must be quick.
 	Frozen func() bool
 	// OnChange, if set, is called when a replica's Status has changed, perhaps before
