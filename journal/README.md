@@ -150,6 +150,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node drain` misjudged nodes that had no session](bug-drain-misjudges-absent-nodes.md)
 - [A drop stopped a shard's reads when `log/` was on a full volume](bug-drop-beside-full-log-volume.md)
 - [A drop did not free space on a full disk that had missed a put](bug-drop-misses-a-full-disk.md)
+- [A drop waited for one leader with no free byte](bug-drop-waits-for-one-leader.md)
 - [Dropping tables during a backup filled every disk](bug-drops-fill-disks.md)
 - [An earlier `recover --catalog` won over a later one](bug-earlier-rebuild-beats-a-later-one.md)
 - [A backup whose folder was emptied gave advice that could not work](bug-emptied-backup-folder.md)
@@ -200,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
 - [A restore that maintenance kept uneven blamed the disks](bug-maintenance-blamed-on-disks.md)
 - [`node maintain` waited for a repair that the maintenance blocked](bug-maintenance-blocks-its-repair.md)
+- [A burst of values of 64 KiB filled a leader's disk for good](bug-many-small-puts-fill-a-disk.md)
 - [A shard stayed unconfirmed beside a table that it had merged across](bug-merged-shard-after-a-missed-rebuild.md)
 - [A merge that was slow to settle was reported as an outage](bug-merged-shard-called-unavailable.md)
 - [A mistyped URL was taken for a folder, or for another prefix](bug-mistyped-url.md)
@@ -302,6 +304,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A last copy that had missed a split counted as no copy while its shard was splitting again](bug-splitting-shard-refuses-its-last-copy.md)
 - [`status` advised emptying the data folder of a node that had been replaced](bug-stale-advice-names-a-successor.md)
 - [A member that had missed its removal kept `recover --shard` out](bug-stale-member-blocks-recovery.md)
+- [A restore kept blaming credentials that had been mended](bug-stale-store-error.md)
 - [A moment's silence hid why the store refused a restore](bug-stall-hid-denial.md)
 - [A stamp from before a repair disproved a sound disk](bug-stamp-outlives-repair.md)
 - [With a coordinator and three witnesses down, `status` did not name them](bug-status-hides-absent-witnesses.md)
