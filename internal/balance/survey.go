@@ -30,7 +30,13 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	copies := slices.SortedFunc(maps.Values(newest), func(a, b *pb.Copy) int {
 		return cmp.Or(cmp.Compare(b.Gen, a.Gen), cmp.Compare(b.Shard, a.Shard))
 	})
+	away := len(v.Unsurveyed()) > 0
 	for _, found := range copies {
+		// Older members are right only if the record's last order never reached the group. It takes a leader
+		// to show that, and every node's word that it has no later copy.
+		if v.Outdated(found) && (away || !found.Leading) {
+			found = v.WithRecordedMembers(found)
+		}
 		// Confirming a frozen shard thaws it, so its left neighbour must first show that it has not absorbed it.
 		if left := v.Shard(found.FrozenFor); newest[found.FrozenFor] != nil && (left == nil || left.Unconfirmed != nil) {
 			found = proto.CloneOf(found)
@@ -43,7 +49,7 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	if len(commands) == 0 {
 		commands = splitStraddling(v, copies)
 	}
-	v.Searched = len(commands) == 0 && len(v.Unsurveyed()) == 0
+	v.Searched = len(commands) == 0 && !away
 	if len(commands) == 0 {
 		commands = uncover(v, copies)
 	}

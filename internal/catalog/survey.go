@@ -59,10 +59,11 @@ func (c *Catalog) doubt(s *pb.Shard) {
 	switch {
 	case s.Unconfirmed != nil:
 		s.Unconfirmed.Split = nil
+		s.Unconfirmed.MembersGen = max(s.Unconfirmed.MembersGen, s.Survivor.GetGen())
 	case s.Survivor != nil: // its gen may be later than a split that the record has yet to show
-		s.Unconfirmed = &pb.Unconfirmed{}
+		s.Unconfirmed = &pb.Unconfirmed{MembersGen: s.Gen}
 	default:
-		s.Unconfirmed = &pb.Unconfirmed{Gen: s.Gen}
+		s.Unconfirmed = &pb.Unconfirmed{Gen: s.Gen, MembersGen: s.Gen}
 	}
 	s.Split, s.Freeze, s.Absorb, s.Fences, s.Survivor, s.Lost = nil, nil, nil, nil, nil, false
 	c.order(s)
@@ -95,8 +96,7 @@ func (c *Catalog) adoptionOf(from *pb.Copy) (a adoption) {
 		return adoption{}
 	}
 	a.tables = slices.ContainsFunc(from.Tables, c.isUnknown)
-	recorded := slices.DeleteFunc(slices.Clone(own.Members()), (*pb.Replica).GetAbandoned)
-	a.members = !slices.Equal(idsOf(recorded), idsOf(members))
+	a.members = !slices.Equal(idsOf(recordedMembers(own)), idsOf(members))
 	// A survivor that has missed a split is confirmed under its record's bounds, and fitted to them afterwards.
 	wider := own.GetSurvivor() != nil && bytes.Compare(from.End, own.End) > 0
 	if a.confirm = from.Leading && (agrees || a.bounds || wider); a.confirm {
@@ -105,6 +105,25 @@ func (c *Catalog) adoptionOf(from *pb.Copy) (a adoption) {
 		}
 	}
 	return a
+}
+
+// Outdated reports whether a copy has other members than its record, and has them from before the record's.
+func (c *Catalog) Outdated(from *pb.Copy) bool {
+	own := c.shardByID[from.Shard]
+	return from.MembersGen < own.GetUnconfirmed().GetMembersGen() && !slices.Equal(idsOf(recordedMembers(own)), idsOf(from.Members))
+}
+
+// WithRecordedMembers returns an Outdated copy in a form that can show bounds and tables, but neither changes members nor confirms.
+func (c *Catalog) WithRecordedMembers(from *pb.Copy) *pb.Copy {
+	own := c.shardByID[from.Shard]
+	from = proto.CloneOf(from)
+	from.Members, from.MembersGen, from.Leading = recordedMembers(own), own.Unconfirmed.MembersGen, false
+	return from
+}
+
+// recordedMembers returns the members of s that are meant to be in its group.
+func recordedMembers(s *pb.Shard) []*pb.Replica {
+	return slices.DeleteFunc(slices.Clone(s.Members()), (*pb.Replica).GetAbandoned)
 }
 
 func idsOf(replicas []*pb.Replica) (ids []uint64) {
@@ -137,10 +156,11 @@ func (c *Catalog) adopt(from *pb.Copy) error {
 				StoredBytes: displaced.StoredBytes, LogicalBytes: displaced.LogicalBytes, // until its leader has measured it
 			}
 		}
-		s.Start, s.End, s.Unconfirmed = from.Start, from.End, &pb.Unconfirmed{Gen: from.Gen}
+		s.Start, s.End, s.Unconfirmed = from.Start, from.End, &pb.Unconfirmed{Gen: from.Gen, MembersGen: s.Unconfirmed.GetMembersGen()}
 	}
 	if a.members {
 		c.setMembers(s, c.knownMembers(from))
+		s.Unconfirmed.MembersGen = from.MembersGen
 	}
 	c.putShard(proto.CloneOf(s))
 	c.learnTables(s, from.Tables)

@@ -214,7 +214,7 @@ func (n *node) want(record *pb.Shard) replication.Want {
 		Leader: record.Leader, Gone: n.orders.gone,
 	}
 	if record.Unconfirmed != nil {
-		want.Gen = 0 // so that the group runs with the members that it has
+		want.Gen, want.KnownGen = 0, record.Unconfirmed.MembersGen // so that the group runs with the members that it has
 	}
 	for i, r := range slices.Backward(record.Replicas) {
 		if r.Abandoned {

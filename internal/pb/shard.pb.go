@@ -333,7 +333,10 @@ type Unconfirmed struct {
 	Gen uint64 `protobuf:"varint,1,opt,name=gen,proto3" json:"gen,omitempty"`
 	// If set, the shard holds keys past its record's end, and is to split there as if the lost catalog had ordered it.
 	// Both halves are then copies from before the rebuild.
-	Split         *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
+	Split *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
+	// The gen as of which the members were right. A copy from before it may be on an old disk.
+	// Only proposers and nodes heed it, so that the logs of releases without it replay as they did.
+	MembersGen    uint64 `protobuf:"varint,3,opt,name=members_gen,json=membersGen,proto3" json:"members_gen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +383,13 @@ func (x *Unconfirmed) GetSplit() *Split {
 		return x.Split
 	}
 	return nil
+}
+
+func (x *Unconfirmed) GetMembersGen() uint64 {
+	if x != nil {
+		return x.MembersGen
+	}
+	return 0
 }
 
 // Copy describes a replica that has had no order since the catalog was last rebuilt.
@@ -1330,10 +1340,12 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\aLOADING\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\v\n" +
-	"\aDAMAGED\x10\x02\"P\n" +
+	"\aDAMAGED\x10\x02\"q\n" +
 	"\vUnconfirmed\x12\x10\n" +
 	"\x03gen\x18\x01 \x01(\x04R\x03gen\x12/\n" +
-	"\x05split\x18\x02 \x01(\v2\x19.longshore.internal.SplitR\x05split\"\x89\x04\n" +
+	"\x05split\x18\x02 \x01(\v2\x19.longshore.internal.SplitR\x05split\x12\x1f\n" +
+	"\vmembers_gen\x18\x03 \x01(\x04R\n" +
+	"membersGen\"\x89\x04\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -84,6 +84,7 @@ func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
 
 // members returns the list with the highest Gen. Within one Gen a list only loses
 // members, each by a committed removal, so of several it takes what all share.
+// If that list is from before Want.KnownGen, the Want's are added, and some may then appear twice.
 func (c *recovery) members(want *Want, own *wire.Roster) []Member {
 	gen, members := want.Gen, slices.Concat(want.Members, want.Leaving)
 	consider := func(roster *wire.Roster) {
@@ -98,6 +99,9 @@ func (c *recovery) members(want *Want, own *wire.Roster) []Member {
 	consider(own)
 	for _, answer := range c.answers {
 		consider(answer.GetRoster())
+	}
+	if gen < want.KnownGen {
+		members = slices.Concat(members, want.Members, want.Leaving)
 	}
 	slices.SortFunc(members, byID)
 	return members
