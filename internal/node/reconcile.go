@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -215,6 +216,7 @@ func (n *node) want(record *pb.Shard) replication.Want {
 	}
 	if record.Unconfirmed != nil {
 		want.Gen, want.KnownGen = 0, record.Unconfirmed.MembersGen // so that the group runs with the members that it has
+		want.Elsewhere = slices.Sorted(maps.Keys(n.orders.peers))
 	}
 	for i, r := range slices.Backward(record.Replicas) {
 		if r.Abandoned {

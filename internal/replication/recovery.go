@@ -44,7 +44,7 @@ type recovery struct {
 
 // A verdict is what the answers so far allow.
 type verdict struct {
-	// asked are the other members' nodes, and missing those whose answers are still needed.
+	// asked are the other members' nodes and any of Want.Elsewhere, and missing those whose answers are still needed.
 	asked, missing []string
 	// complete is whether there has been a Want and no answer is missing. Until then
 	// nothing below may be relied on.
@@ -59,7 +59,8 @@ func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
 		return verdict{}
 	}
 	v := verdict{floor: c.floor}
-	for _, m := range c.members(want, own) {
+	members := c.members(want, own)
+	for _, m := range members {
 		if m.ID != c.self.ID && !slices.Contains(want.Gone, m.Node) && !slices.Contains(v.asked, m.Node) {
 			v.asked = append(v.asked, m.Node)
 		}
@@ -78,8 +79,27 @@ func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
 			v.floor, v.holder = positionOf(answer), node
 		}
 	}
+	if c.mayHaveMoved(members, want.Gone) {
+		for _, node := range want.Elsewhere {
+			if node == c.self.Node || slices.Contains(want.Gone, node) || slices.Contains(v.asked, node) {
+				continue
+			}
+			// Only its list counts. If that is later, it names the members whose terms and logs do.
+			if v.asked = append(v.asked, node); c.answers[node] == nil && !slices.Contains(c.excused, node) {
+				v.missing = append(v.missing, node)
+			}
+		}
+	}
 	v.complete = len(v.missing) == 0
 	return v
+}
+
+// mayHaveMoved reports whether the group could have a later list of which these members can no longer tell.
+func (c *recovery) mayHaveMoved(members []Member, gone []string) bool {
+	return len(members) == 1 || slices.ContainsFunc(members, func(m Member) bool {
+		answer := c.answers[m.Node]
+		return slices.Contains(gone, m.Node) || answer != nil && answer.Roster == nil
+	})
 }
 
 // members returns the list with the highest Gen. Within one Gen a list only loses

@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// moveOnce orders a replica of the one shard to a fourth node, and returns a leader's copy from before that.
+func (l testLeader) moveOnce() (old *pb.Copy) {
+	l.join("node-3", 1)
+	old = leaderOf(l.shards()[0])
+	old.MembersGen = old.Gen
+	l.move(old.Members[1], "node-3")
+	return old
+}
+
+func (l testLeader) checkMembers(want []*pb.Replica, confirmed bool) {
+	l.t.Helper()
+	if s := l.shards()[0]; !slices.Equal(idsOf(s.Members()...), idsOf(want...)) || (s.Unconfirmed == nil) != confirmed {
+		l.t.Fatalf("the shard is %v; want the members %v, and confirmed: %t", s, idsOf(want...), confirmed)
+	}
+}
+
+func TestARebuiltCatalogKeepsMembersThatAreLaterThanACopys(t *testing.T) {
+	for _, missed := range []bool{false, true} {
+		l, lost := newTestLeader(t), newTestLeader(t)
+		old := lost.moveOnce()
+		lost.settle()
+		later := leaderOf(lost.shards()[0])
+		later.Gen, later.MembersGen, later.Leading = old.Gen, later.Gen, false
+		if missed {
+			l.join("node-3", 1)
+			l.beginSurvey(someRebuild, 0)
+			l.survey(later) // whose node then goes away
+		} else {
+			l = lost
+			l.beginSurvey(someRebuild, 0)
+		}
+		l.beginSurvey(someRebuild+1, 0)
+
+		old.Leading = false
+		l.survey(old)
+		l.checkMembers(later.Members, false)
+		l.view.Disconnect("node-3")
+		old.Leading = true
+		l.survey(old)
+		l.checkMembers(later.Members, false)
+		later.Leading = true
+		l.survey(old, later)
+		l.checkMembers(later.Members, true)
+	}
+}
+
+func TestAMoveThatNeverReachedItsGroupIsWithdrawnByARebuild(t *testing.T) {
+	l := newTestLeader(t)
+	old := l.moveOnce()
+	l.beginSurvey(someRebuild, 0)
+	l.survey(old)
+	l.checkMembers(old.Members, true)
+}
