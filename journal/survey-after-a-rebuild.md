@@ -10,6 +10,7 @@ then ordered every shard into line with its record. That treats the older of two
 | Every published shard starts unconfirmed. Its group runs with the members that it has, but takes no order and serves nobody | An order of the lost catalog may be in a log and not yet applied. Only an elected leader can tell |
 | Nodes list their copies from before the rebuild, and delete one only when the catalog says that no unconfirmed shard has any of its keys | The right half of a missed split is in no record |
 | A record follows the newest copy, and is confirmed by a leader's | The nodes that a record names may all have given the shard up |
+| A record's members do not go back to an older copy's, and a restarted replica asks them too. If its own members cannot vouch for its list, it asks every node | The copy may be on an old disk. See bug-rebuilt-catalog-believes-an-old-disk.md |
 | Nodes create no replica for an unconfirmed record | Two empty replicas under old ids could elect a third that the group has removed |
 | A frozen shard is confirmed after its left neighbour | Confirming thaws it, and the neighbour may be about to absorb it |
 | A table is served once all its shards are confirmed, or lost | One of them may hold its tombstone, and a write accepted before that would be lost |

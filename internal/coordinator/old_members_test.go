@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -44,6 +45,7 @@ func TestARebuiltCatalogKeepsMembersThatAreLaterThanACopys(t *testing.T) {
 		l.survey(old)
 		l.checkMembers(later.Members, false)
 		l.view.Disconnect("node-3")
+		l.view.Now = l.view.Now.Add(time.Hour)
 		old.Leading = true
 		l.survey(old)
 		l.checkMembers(later.Members, false)
