@@ -202,7 +202,7 @@ func TestTheShardsOfAnUnknownRestoreThatWasNotReportedAreLetGo(t *testing.T) {
 func TestAReplicaThatWasLearntFromAnotherCopyIsOnItsNodesNewDisk(t *testing.T) {
 	l := newTestLeader(t)
 	found := leaderOf(l.shards()[0])
-	found.Leading, found.Members = false, slices.Clone(found.Members)
+	found.Leading, found.Members, found.MembersGen = false, slices.Clone(found.Members), found.Gen+1
 	found.Members[1] = &pb.Replica{Id: 99, Node: found.Members[1].Node}
 	l.beginSurvey(someRebuild, 0)
 	l.survey(found)
