@@ -196,6 +196,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Just after a restore succeeded, a node led more shards than the bound allows](bug-leaders-uneven-just-after-success.md)
 - [A truncated listing was taken for a whole one](bug-listing-without-token.md)
 - [After a pause, a live coordinator could be declared gone](bug-live-coordinator-declared-gone.md)
+- [After a cancel, nothing said which tables of a group were in a lost shard](bug-lost-group-names-no-table.md)
 - [A job counted a table whose shard was lost between its publishing and its report](bug-lost-shard-counts-as-restored.md)
 - [A restore counted damaged and discarded shards as done](bug-lost-shards-counted-as-done.md)
 - [`node maintain` counted on a member whose disk had just frozen](bug-maintain-counted-on-a-frozen-disk.md)
@@ -253,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rebuilt catalog opened half of a group that was never reported (partly open)](bug-rebuild-opens-half-a-group.md)
 - [A catalog rebuild stranded a table that had failed twice](bug-rebuild-strands-retried-tables.md)
 - [A rebuild replaced a working catalog whose leader was paused for a moment](bug-rebuild-wins-beside-a-paused-leader.md)
+- [A rebuilt catalog believed an old disk's members](bug-rebuilt-catalog-believes-an-old-disk.md)
 - [A rebuilt catalog deleted the tables that it had never heard of](bug-rebuilt-catalog-deletes-unknown-tables.md)
 - [After a rebuild of the catalog, a backup held a dropped table as empty](bug-rebuilt-catalog-misses-fences.md)
 - [A rebuilt catalog that had missed a split or merge lost data](bug-rebuilt-catalog-misses-reshaping.md)

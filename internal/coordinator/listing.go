@@ -186,7 +186,7 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	case pb.TableRecord_RESTORING:
 		row.State, row.Reason, listed.Job = api.TableRestoring, t.Reason, jobs[t.Job]
 		if t.JobCancelled {
-			row.State, row.Reason, listed.Job = api.TableUnavailable, catalog.UnreportedNote, ""
+			row.State, row.Reason, listed.Job = api.TableUnavailable, cmp.Or(ls.outageOf(layout, t), catalog.UnreportedNote), ""
 		}
 	case pb.TableRecord_FAILED:
 		row.State, row.Reason, listed.Job = api.TableFailed, t.Reason, jobs[t.Job]

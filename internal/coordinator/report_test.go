@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -273,6 +274,19 @@ func TestTheTablesOfALostShardCanBeDroppedAfterACancelAndAreNeverCounted(t *test
 	check("after the report of the rest", 1)
 	if l.view.Reporting(job) || l.view.Named(groupTables[1]).Shown() != pb.TableRecord_READY {
 		t.Errorf("the other table is %v", l.view.Named(groupTables[1]))
+	}
+}
+
+func TestAfterACancelTheListingSaysWhichTablesOfAGroupAreInALostShard(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.publishGroup()
+	l.loseFirstShard(shards)
+	l.cancelJob(job)
+	ls := &lister{outages: l.findOutages()}
+	for i, want := range []string{fmt.Sprintf("shard %d: ", shards[0].Id), catalog.UnreportedNote} {
+		if got := ls.describe(l.catalog, nil, groupTables[i]).Table.Reason; !strings.HasPrefix(got, want) {
+			t.Errorf("table %s: %s", groupTables[i], got)
+		}
 	}
 }
 
