@@ -151,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A drop stopped a shard's reads when `log/` was on a full volume](bug-drop-beside-full-log-volume.md)
 - [A drop did not free space on a full disk that had missed a put](bug-drop-misses-a-full-disk.md)
 - [A drop waited for one leader with no free byte](bug-drop-waits-for-one-leader.md)
+- [For a moment after a rebuild, a dropped table was listed as ready](bug-dropped-table-listed-after-a-rebuild.md)
 - [Dropping tables during a backup filled every disk](bug-drops-fill-disks.md)
 - [An earlier `recover --catalog` won over a later one](bug-earlier-rebuild-beats-a-later-one.md)
 - [A backup whose folder was emptied gave advice that could not work](bug-emptied-backup-folder.md)
@@ -327,7 +328,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `recover --shard`, a dropped or renamed table was served again](bug-survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](bug-survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](bug-survivor-missed-merges.md)
-- [Another copy of the survivor's folder kept its seat among the coordinators](bug-survivors-copy-keeps-its-seat.md)
+- [Another copy of the survivor's folder kept its seat among the coordinators (partly open)](bug-survivors-copy-keeps-its-seat.md)
 - [A rename or drop that waited for full disks hung in silence](bug-table-change-hangs-on-full-disks.md)
 - [Two kinds of table left no trace for a rebuilt catalog](bug-tables-without-a-trace.md)
 - [A thawed table stayed hidden among thousands of archived ones](bug-thawed-table-waits.md)

@@ -22,13 +22,13 @@ const (
 func (c *Catalog) Rebuilt() bool { return c.header.Leap > 0 }
 
 // Predates reports whether a node shows that this catalog has been superseded: it was rebuilt without hearing of it,
-// or it is an old copy of the very rebuild that the node has followed further.
+// or it is an old copy of the one that the node has followed further. The catalog must be current as of the hello.
 func (c *Catalog) Predates(node *pb.Hello) bool {
+	ahead := node.SeenGen > c.header.Revision
 	if !c.Rebuilt() {
-		return node.SeenGen >= leapSize
+		return ahead
 	}
-	return slices.Contains(node.EarlierRebuilds, c.header.LastRebuild) ||
-		node.Rebuild != 0 && node.Rebuild == c.header.LastRebuild && node.SeenGen > c.header.Revision
+	return slices.Contains(node.EarlierRebuilds, c.header.LastRebuild) || ahead && node.Rebuild != 0 && node.Rebuild == c.header.LastRebuild
 }
 
 // Rebuilds identifies the rebuilds that the catalog has leapt for, oldest first.

@@ -55,6 +55,8 @@ func (l *leader) findOutages() map[uint64]outage {
 	for _, s := range v.Unhealthy() {
 		if s.Published && (v.Unavailable(s) || v.AllUnreadable(s)) {
 			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
+		} else if s.Published && s.Unconfirmed != nil { // it may yet show that its tables were dropped
+			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: it has not been heard from since the catalog was rebuilt", s.Id)}
 		}
 	}
 	return outages

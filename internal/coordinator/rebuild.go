@@ -16,8 +16,8 @@ var RebuildRisks = []string{
 	"A restore that was running, or that such a change cancelled, loads its unreported tables again.",
 }
 
-var errReplaced = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: these coordinators hold the catalog from before `longshore recover --catalog`, or an old copy of the rebuilt one; "+
-	"start the others, or if those are lost, stop every process and run it again")
+var errReplaced = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: nodes have followed a later catalog than these coordinators hold, "+
+	"which is on an old disk or from before `longshore recover --catalog`; start the others, or if those are lost, stop every process and run that command on one of these")
 
 // surveyIfRebuilt finishes a rebuild, before any node is given orders. Whoever leads first does
 // it, which need not be the survivor, and the catalog ignores repeats.
@@ -44,7 +44,7 @@ func (l *leader) surveyIfRebuilt() error {
 
 // leapPastNode fails if a node has followed another rebuild that leapt further than this one, and so
 // would ignore its orders. The catalog then leaps again, and the next spell starts from that.
-// If that rebuild came after this catalog, or is this one's own, the catalog has been replaced, and answers nobody until the rebuilt one takes over.
+// If that rebuild came after this catalog, or the node has followed this very catalog further, the catalog has been replaced, and answers nobody until the rebuilt one takes over.
 func (l *leader) leapPastNode(h *pb.Hello) error {
 	unlock := l.rlock()
 	behind, rebuild := l.view.Rebuilt() && h.SeenGen > l.view.Revision(), l.view.LastRebuild()
@@ -52,7 +52,7 @@ func (l *leader) leapPastNode(h *pb.Hello) error {
 	unlock()
 	if replaced {
 		if !l.replaced.Swap(true) {
-			l.Log.Error("a node has followed a rebuilt catalog, so this one serves no more", "node", h.Name)
+			l.Log.Error("a node has followed a later catalog, so this one serves no more", "node", h.Name)
 		}
 		return errReplaced
 	}

@@ -88,6 +88,28 @@ func TestARebuiltCatalogTellsItsSuccessorFromARebuildThatItMissed(t *testing.T) 
 	}
 }
 
+func TestACatalogIsAnOldCopyIfANodeHasSeenALaterRevision(t *testing.T) {
+	l := newTestLeader(t)
+	now := l.catalog.Revision()
+	if l.view.Predates(&pb.Hello{SeenGen: now}) || !l.view.Predates(&pb.Hello{SeenGen: now + 1}) {
+		t.Errorf("at revision %d, it misjudges a node that is level with it or one ahead", now)
+	}
+}
+
+func TestATableIsNotListedAsReadyBeforeARebuiltCatalogHasHeardFromItsShard(t *testing.T) {
+	l := newTestLeader(t)
+	listed := func() string {
+		return (&lister{outages: l.findOutages()}).describe(l.catalog, nil, "first").Table.State
+	}
+	found := leaderOf(l.shards()[0])
+	if l.beginSurvey(someRebuild, 0); listed() != api.TableUnavailable {
+		t.Errorf("a table that may have been dropped is %s", listed())
+	}
+	if l.survey(found); listed() != api.TableReady {
+		t.Errorf("once its shard is confirmed, it is %s", listed())
+	}
+}
+
 func TestARebuiltCatalogIsAnOldCopyIfANodeHasFollowedItsRebuildFurther(t *testing.T) {
 	l := newTestLeader(t)
 	l.beginSurvey(someRebuild, 0)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/knownbug"
 )
 
 // regrownCluster was rebuilt on its third coordinator, and has gone on with all three. It returns copies of
@@ -44,4 +46,29 @@ func TestAVoidRebuildFromTheSameFolderGivesUpItsReplica(t *testing.T) {
 func TestADiskFromWhenItWasTheOnlyMemberGivesUpItsReplica(t *testing.T) {
 	c, _, saved := regrownCluster(t)
 	c.awaitNewSeat(c.all[2], saved)
+}
+
+// It leads alone first, and so has the latest log. The others have restarted, and must hear from it.
+func TestAForkedReplicaHoldsUpNoRecovery(t *testing.T) {
+	c, _, saved := regrownCluster(t)
+	survivor := c.all[2]
+	c.crash(c.all...)
+	survivor.disk = saved
+	for range 10 { // each start is a new term
+		c.start(survivor)
+		c.eventually("it leads", func() bool { return survivor.Read(t.Context()) == nil })
+		c.crash(survivor)
+	}
+	c.start(c.all...)
+	c.eventually("another leads", func() bool { return c.all[0].Read(t.Context()) == nil || c.all[1].Read(t.Context()) == nil })
+	c.awaitOneGroup()
+}
+
+func TestADiskFromWhenItWasTheOnlyMemberDoesNotAnswerAlone(t *testing.T) {
+	knownbug.Open(t, "An old disk from when its coordinator was the only one can serve its old catalog")
+	c, _, saved := regrownCluster(t)
+	c.crash(c.all...)
+	c.all[2].disk = saved
+	c.start(c.all[2])
+	c.staysSilent()
 }

@@ -54,8 +54,8 @@ func (q *Quorum) tend() error {
 	if sound && withReplica(seated(roster), r.Replica()) == nil {
 		r.Break(errors.New("the group has gone on without this replica"))
 	}
-	if sound && r.Replica() == q.store.Forked() {
-		r.Break(errors.New("the group has gone on from another copy of this disk"))
+	if r != nil && r.Replica() == q.store.Forked() {
+		r.Disown(errors.New("the group has gone on from another copy of this disk"))
 		sound = false
 	}
 	if !q.retired(roster) {

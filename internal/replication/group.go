@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -15,6 +16,7 @@ import (
 // Work is posted to its mailbox. A goroutine, which exists only while there is
 // work, hands all that has gathered to the replica in one round.
 type Group struct {
+	disowned atomic.Bool
 	name
 	host    *Host
 	replica *replica // only the mailbox's goroutine uses it, until stop returns
@@ -178,6 +180,13 @@ func (g *Group) Break(cause error) {
 	g.post(func() { g.replica.breakForGood(cause) })
 }
 
+// Disown is Break for a replica whose log is no part of its group's history. Until the host closes, members that
+// recover hear of it as of an emptied disk, so that they do not wait to reach its last entry.
+func (g *Group) Disown(cause error) {
+	g.disowned.Store(true)
+	g.Break(cause)
+}
+
 // Destroy stops the replica and durably removes its log and State. The machine is
 // not called after it returns. It does nothing to a replica that is already gone.
 func (g *Group) Destroy() error { return g.DestroyKeeping(nil) }
@@ -208,6 +217,9 @@ func (g *Group) stop() {
 }
 
 func (g *Group) answer() *wire.Answer {
+	if g.disowned.Load() {
+		return nil
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	w := g.summary
