@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -118,7 +119,7 @@ func (c *Catalog) renumber(span keys.Span) uint64 {
 	for _, t := range slices.Collect(c.TablesIn(span)) {
 		c.deleteTable(t)
 		t = proto.CloneOf(t)
-		t.Id += shift
+		t.FirstId, t.Id = cmp.Or(t.FirstId, t.Id), t.Id+shift
 		c.addTable(t)
 	}
 	for _, old := range slices.Collect(c.ShardsIn(span)) {

@@ -110,6 +110,19 @@ func TestATableIsNotListedAsReadyBeforeARebuiltCatalogHasHeardFromItsShard(t *te
 	}
 }
 
+func TestWaitersKnowARestoringTableByItsFirstIDAfterEveryRebuild(t *testing.T) {
+	l := newTestLeader(t)
+	l.planGroup()
+	name := groupTables[0]
+	first := l.view.Named(name).Id
+	for i := range uint64(2) {
+		l.beginSurvey(someRebuild+i, 0)
+		if listed := l.lister.describe(l.catalog, nil, name); listed.Table.Id == first || listed.FirstId != first {
+			t.Errorf("after rebuild %d, table %d is listed as %v", i+1, first, listed)
+		}
+	}
+}
+
 func TestARebuiltCatalogIsAnOldCopyIfANodeHasFollowedItsRebuildFurther(t *testing.T) {
 	l := newTestLeader(t)
 	l.beginSurvey(someRebuild, 0)

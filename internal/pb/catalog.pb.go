@@ -1015,7 +1015,7 @@ type TableRecord struct {
 	RestoredName string `protobuf:"bytes,21,opt,name=restored_name,json=restoredName,proto3" json:"restored_name,omitempty"`
 	// While restoring: the store refuses one of its files, or of its group's, so its shard goes on without it.
 	Deferred bool `protobuf:"varint,22,opt,name=deferred,proto3" json:"deferred,omitempty"`
-	// The id that it had before it was deferred and given a new one, or zero. Waiters know it by that.
+	// The id that it had before a deferral or a rebuild of the catalog gave it a new one, or zero. Waiters know it by that.
 	FirstId uint64 `protobuf:"varint,23,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
 	// While ready: an Unreported record covers it, so clients may not use it yet.
 	Unreported bool `protobuf:"varint,24,opt,name=unreported,proto3" json:"unreported,omitempty"`
