@@ -267,6 +267,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One `node remove` removed a node and then its replacement](bug-removal-takes-the-successor.md)
 - [A removed node's process witnessed in its successor's place](bug-removed-node-witnesses.md)
 - [Removed nodes went on serving, came back, or disturbed their successors](bug-removed-nodes-go-on.md)
+- [A rename on full disks hid its table](bug-rename-on-full-disks-hides-table.md)
 - [Renewing a certificate reverted `cluster.json`, and could change the role](bug-renewal-reverts-a-folder.md)
 - [Repair deleted a voter while another member had been called safe to stop](bug-repair-beside-maintenance.md)
 - [Beside a full disk, repair deleted a voter that the shard needed](bug-repair-deleted-a-needed-voter.md)
@@ -350,5 +351,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)
 - [A folder whose sync took over a minute never took a backup](bug-very-slow-store-counts-as-hung.md)
 - [With the coordinators down, a client that had outlived a table's replacement could lose access to it](bug-void-signature-kept.md)
+- [`table wait` said that a restore had failed, after a rebuild that it outlived](bug-wait-fails-after-a-rebuild.md)
 - [When another program kept two disks full to the last byte, one delete stopped all reads](bug-waiting-delete-stops-reads.md)
 - [The Go client applied a put twice with some dialers](bug-write-sent-twice.md)

@@ -151,6 +151,8 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 		} else if v.Down(s) && !s.Lost {
 			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); bring its nodes back, "+
 				"or give them up with `longshore recover --gone NODE`", s.Id, r.Name, v.Note(s))
+		} else if !begun && r.Action == api.ChangeTableRequest_ACTION_RENAME && !s.Lost && v.LacksRoomForOrders(s) { // a drop may free that room
+			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); free some space", s.Id, r.Name, v.Note(s))
 		}
 	}
 	// A drop or rename that began now would hide its table until the shard is back.

@@ -100,6 +100,26 @@ func TestAWaitingTryDoesNotActAfterAnothersForgottenRefusal(t *testing.T) {
 	})
 }
 
+func TestARenameDoesNotBeginWhileMostOfItsShardsDisksHaveNoFreeByte(t *testing.T) {
+	const size = 1 << 30
+	l := newTestLeader(t)
+	fill := func(node string, free int64) {
+		l.view.Take(node, &pb.Report{Disk: &pb.DiskReport{Total: size, Used: size - free, State: pb.DiskReport_FULL}})
+	}
+	begins := func(action api.ChangeTableRequest_Action) bool {
+		commands, _, stuck := l.nextChange(l.request(action, "first", "second"))
+		return len(commands) > 0 && stuck == nil
+	}
+	fill("node-0", 0)
+	fill("node-1", size/100)
+	if fill("node-2", size/100); !begins(rename) {
+		t.Error("a rename waits though two disks have room for it")
+	}
+	if fill("node-1", 0); begins(rename) || !begins(drop) {
+		t.Errorf("with two disks that have no room, a rename begins: %t, and a drop: %t", begins(rename), begins(drop))
+	}
+}
+
 // Its shard has all its nodes, as one on full disks does, but commits nothing.
 func TestAChangeThatMakesNoProgressSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -124,9 +124,8 @@ func (e *Engine) HasRoomToDrop() bool {
 
 // hasRoomOn tries a write where next to nothing is free, since a file system may keep some blocks for root.
 func (d *Disk) hasRoomOn(v *volume) bool {
-	const mostTried = 4 << 20
 	usage, err := d.measure(v)
-	needed := min(d.reserveSize(usage)/4, mostTried)
+	needed := usage.OrderRoom()
 	if err != nil || usage.Free() >= needed {
 		return true
 	}

@@ -59,6 +59,19 @@ func (v *View) DiskNote(node string) string {
 	}
 }
 
+// LacksRoomForOrders reports whether a shard could commit an order only with a disk that has next to nothing free.
+func (v *View) LacksRoomForOrders(s *pb.Shard) bool {
+	able, spent := 0, false
+	for _, r := range s.Members() {
+		if n := v.nodes[r.Node]; n.Live && n.Disk.Free() < n.Disk.OrderRoom() {
+			spent = true
+		} else if v.Away(r.Node) <= 0 && !v.Ruined(s, r) {
+			able++
+		}
+	}
+	return spent && !v.decides(s, able)
+}
+
 // Arriving returns the bytes that a node has been given and has yet to write: what is left of
 // the replicas that it loads, and the whole of those that are being copied to it.
 func (v *View) Arriving(node string) int64 {

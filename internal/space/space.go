@@ -52,6 +52,12 @@ func (u Usage) Excess(limit Limit) int64 { return max(u.Used-u.at(limit), 0) }
 // Above reports whether the disk is fuller than limit.
 func (u Usage) Above(limit Limit) bool { return u.Excess(limit) > 0 }
 
+// OrderRoom returns the free bytes that a drop, a rename or another change to a whole shard needs.
+func (u Usage) OrderRoom() int64 {
+	const most, diskPerByte = 4 << 20, 200
+	return min(most, u.Total/diskPerByte)
+}
+
 // Percent returns how full the disk is, rounded up as df does.
 func (u Usage) Percent() int64 {
 	if u.Total == 0 {
