@@ -345,7 +345,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` on a copy of a cluster's folder said "ready"](bug-up-on-a-copy.md)
 - [`up` started nothing on a full disk](bug-up-on-a-full-disk.md)
 - [At an upgrade, an unmounted `packs/` passed for damage](bug-upgrade-with-packs-unmounted.md)
-- [A node that could read the store but not upload was not named, and could pause a backup](bug-upload-path-not-named.md)
+- [A node that could read the store but not upload was not named, and could pause a backup (partly open)](bug-upload-path-not-named.md)
 - [`verify` was silent for minutes beside a restore that had not listed its tables](bug-verify-silent-beside-an-unlisted-job.md)
 - [`verify` waited 15 s for each shard that a drop had removed](bug-verify-waits-for-dropped-shards.md)
 - [With one node down, `verify` was silent for minutes](bug-verify-waits-for-each-shard.md)

@@ -1,4 +1,4 @@
-# A node that could read the store but not upload was not named, and could pause a backup
+# A node that could read the store but not upload was not named, and could pause a backup (partly open)
 
 - **Found by** an independent test of the paths to the store.
 - **How it showed.** One node's uploads failed while its reads worked: its path lost full-size packets on the way out, or its credentials were read-only. `status` named no path.
@@ -12,10 +12,9 @@
   Only the emulator and SeaweedFS were tried.
 - **A regression, found by an independent test of the fix.** At first only `BadDigest` and `InvalidDigest` passed. Behind a gateway with error pages of its own, or a store without the header, the trial failed on every node,
   so the store counted as down and a silent path was never named. Now any 400 but `RequestTimeout` passes, and 501. A gateway that turns a 400 into another status would still hide a broken path.
-- **What the trial missed,** as a second independent test showed: a gateway that refuses only large bodies, and one that answers 400 or 501 to every upload. A trial as large as a file on every node for every cut would cost too much.
-- **Second fix.** A node remembers its last real upload that was answered with 400, 413 or 501, and tells the leader, which then tests its path. That test fails while a trial of the same size gets the same answer.
-  Files that a failed copy had stored already no longer count as progress, since a gateway with a limit takes the small ones at every try.
-- **Its cost.** Such a node sends a trial of up to a file's size in each round of tests. A node that has uploaded nothing is not named, and a restart forgets the refusal until the next.
-  If the store itself refuses every upload so, a node with no work still passes: `status` then names the others, and a cut that some replica has lost is taken again.
-  A mended gateway that words `BadDigest` exactly as it worded the refusal stays named until the node stores such a file, or for the hour.
-- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, with `TestAPathThatRefusesRealUploadsFailsABackupsTest`, which now begins with the refused upload; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` and `TestACutIsGivenUpIfItsLastHolderOnlyStoresTheSameFilesAgain` in `cut`.
+- **Still open.** A path that takes the trial but refuses large bodies, as one node's gateway with a limit on size does, is not named. A trial as large as a file would cost that much on every node for every cut.
+  Nor, as a second independent test showed, is one that answers 400 or 501 to every upload, since those now pass. That is how it was before the trial, and milder than hiding every path. Comparing each node's answer with a sound node's would close it.
+- **A fix that was undone.** Each node remembered the size and answer of its refused uploads, and repeated such a trial until the answer changed. An independent test showed that nodes behind one shared gateway were then blamed,
+  because the node that they were compared with had uploaded nothing and took an easier trial. `status` named sound paths for an hour after the gateway was mended, and file-sized trials went on after a cancel. A false report is worse than a missing one.
+  Both nodes would have to send the same trial.
+- **Tests.** `TestAPathThatTakesNoUploadsFailsABackupsTest` and `TestAPathPassesHoweverTheTrialIsCalledABadRequest` in `probe`, where `TestAPathThatRefusesRealUploadsFailsABackupsTest` is expected to fail; the stores' contract and `TestATrialUploadIsDeletedOnlyWhereTheStoreKeepsIt` in `objstore`; `TestACutIsKeptWhileItsLastHolderStoresFiles` in `cut`.

@@ -206,7 +206,7 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 
 // doubtsStorePath notes how long a current copy has waited for the store, and reports whether its node may be cut off from it.
 func (w *copying) doubtsStorePath(n copyNews) bool {
-	return w.board.Waited(n.call.Copy, time.Duration(n.GetStoreSilentMs())*time.Millisecond) || n.GetRefused() || status.Code(n.err) == codes.Unknown
+	return w.board.Waited(n.call.Copy, time.Duration(n.GetStoreSilentMs())*time.Millisecond) || status.Code(n.err) == codes.Unknown
 }
 
 // take notes a node's news, and reports whether its copy has ended.

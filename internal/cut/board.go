@@ -68,8 +68,6 @@ type worker struct {
 	cutOff  time.Time // since then it cannot reach a store that others can, or zero
 	speed   schedule.Meter
 	wrote   int64 // since speed was last fed
-	// failedAt has, by piece, the most that it had stored in a copy that failed. Storing that again is no progress.
-	failedAt map[int64]int64
 }
 
 // A Copy is one node's try at one piece.
@@ -96,7 +94,7 @@ func NewBoard(held []*Held) *Board {
 	for _, t := range largest {
 		for _, name := range t.Nodes {
 			if b.workers[name] == nil {
-				b.workers[name] = &worker{name: name, failedAt: map[int64]int64{}}
+				b.workers[name] = &worker{name: name}
 			}
 			w := b.workers[name]
 			w.tasks, t.holders = append(w.tasks, t), append(t.holders, w)
@@ -188,9 +186,7 @@ func (b *Board) Sent(c *Copy, bytes int64) {
 	t := b.tasks[c.Piece]
 	if bytes > 0 {
 		b.slowest, c.silence = max(b.slowest, c.silence), 0
-		if min(c.sent+bytes, t.size) > t.owner.failedAt[c.Piece] {
-			t.owner.cutOff = time.Time{} // a full link can fail a test of its path
-		}
+		t.owner.cutOff = time.Time{} // a full link can fail a test of its path
 	}
 	t.owner.wrote += bytes
 	bytes = min(bytes, t.size-c.sent)
@@ -240,7 +236,7 @@ func (b *Board) Fail(c *Copy, why Failure, now time.Time) {
 	}
 	w.resting = now.Add(rest)
 	if why == Troubled {
-		w.silent, w.failedAt[c.Piece] = time.Time{}, max(w.failedAt[c.Piece], c.sent)
+		w.silent = time.Time{}
 	} else if w.silent.IsZero() {
 		w.silent = now
 	}

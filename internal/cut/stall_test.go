@@ -92,22 +92,6 @@ func TestACutIsKeptWhileItsLastHolderStoresFiles(t *testing.T) {
 	}
 }
 
-// A gateway with a limit on size takes the small files of a piece at every try.
-func TestACutIsGivenUpIfItsLastHolderOnlyStoresTheSameFilesAgain(t *testing.T) {
-	held, _ := scatter(rand.New(rand.NewPCG(1, 0)), 3, 1)
-	held[0].Nodes = []string{"a"}
-	b, now := NewBoard(held), time.Unix(1, 0)
-	for end := now.Add(2 * patience); now.Before(end); now = now.Add(rest) {
-		c := b.Start(now, 0)[0]
-		b.Sent(c, 1)
-		b.Fail(c, Troubled, now)
-		b.NoteBrokenPaths(held[0].Nodes, now)
-	}
-	if b.Orphan(now) == nil {
-		t.Error("the cut is kept")
-	}
-}
-
 func TestACopyIsNotStalledByAWaitThatIsUsualForItsStore(t *testing.T) {
 	held, _ := scatter(rand.New(rand.NewPCG(1, 0)), 3, 6)
 	b := NewBoard(held)

@@ -111,7 +111,7 @@ func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
 	case len(order.Sample) > 0:
 		rate, err = probe.Read(ctx, order, n.cfg.Dial)
 	case order.PatienceMs > 0:
-		err = probe.Reach(ctx, order, n.cfg.Dial, &n.uploads.Refused)
+		err = probe.Reach(ctx, order, n.cfg.Dial)
 	default:
 		return n.loader.Probe(ctx, order)
 	}

@@ -89,7 +89,7 @@ func refusal(resp *http.Response, code string) error {
 	case http.StatusPreconditionFailed:
 		return fs.ErrExist
 	case http.StatusNotImplemented:
-		return badRequestError{fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid), code}
+		return badRequestError{fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid)}
 	case http.StatusRequestedRangeNotSatisfiable:
 		return ErrOutOfRange
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
@@ -100,21 +100,12 @@ func refusal(resp *http.Response, code string) error {
 	}
 	err := fmt.Errorf("the store answered %d %s", resp.StatusCode, code)
 	if status == http.StatusBadRequest && code != "RequestTimeout" { // S3's word for a body that did not arrive
-		return badRequestError{err, code}
-	}
-	if status == http.StatusRequestEntityTooLarge {
-		return tooLargeError{err}
+		return badRequestError{err}
 	}
 	return err
 }
 
 // badRequestError marks an answer that finds fault with what was asked, and not with the caller, the path or the store.
-type badRequestError struct {
-	error
-	code string
-}
+type badRequestError struct{ error }
 
 func (e badRequestError) Unwrap() error { return e.error }
-
-// tooLargeError marks an answer that a body passes a limit, as a gateway may have.
-type tooLargeError struct{ error }

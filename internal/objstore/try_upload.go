@@ -30,22 +30,14 @@ func (p PatientStore) TryUpload(ctx context.Context, name string) error {
 }
 
 func (s *s3Store) tryUpload(ctx context.Context, name string) error {
-	if err := s.sendTrial(ctx, name, trialBytes); !trialPassed(err) {
+	wrong := base64.StdEncoding.EncodeToString(make([]byte, md5.Size))
+	err := s.put(ctx, name, bytes.NewReader(make([]byte, trialBytes)), &s3.PutObjectInput{ContentMD5: &wrong})
+	if err == nil { // this store ignores the header
+		_ = Patient(s).Delete(context.WithoutCancel(ctx), name) // the path works, whatever becomes of this
+	} else if !errors.As(err, new(badRequestError)) {
 		return err
 	}
 	return nil
-}
-
-func trialPassed(err error) bool { return err == nil || errors.As(err, new(badRequestError)) }
-
-// sendTrial uploads size bytes with a wrong digest, and returns the answer.
-func (s *s3Store) sendTrial(ctx context.Context, name string, size int64) error {
-	wrong := base64.StdEncoding.EncodeToString(make([]byte, md5.Size))
-	err := s.put(ctx, name, bytes.NewReader(make([]byte, size)), &s3.PutObjectInput{ContentMD5: &wrong})
-	if err == nil { // this store ignores the header
-		_ = Patient(s).Delete(context.WithoutCancel(ctx), name) // the path works, whatever becomes of this
-	}
-	return err
 }
 
 func (d dirStore) tryUpload(ctx context.Context) error {

@@ -1017,8 +1017,6 @@ type CopyResponse struct {
 	Done   bool           `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	// How long the node's uploads have waited since the store last took a byte or answered.
 	StoreSilentMs int64 `protobuf:"varint,5,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`
-	// Since the last message, an upload has been called too large or a bad request.
-	Refused       bool `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,13 +1084,6 @@ func (x *CopyResponse) GetStoreSilentMs() int64 {
 		return x.StoreSilentMs
 	}
 	return 0
-}
-
-func (x *CopyResponse) GetRefused() bool {
-	if x != nil {
-		return x.Refused
-	}
-	return false
 }
 
 type CopiedTable struct {
@@ -1475,14 +1466,13 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1b\n" +
 	"\tfile_size\x18\x05 \x01(\x03R\bfileSize\x12\x1a\n" +
-	"\bexisting\x18\x06 \x01(\tR\bexisting\"\xe8\x01\n" +
+	"\bexisting\x18\x06 \x01(\tR\bexisting\"\xce\x01\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
 	"\x06tables\x18\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\x06tables\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12&\n" +
-	"\x0fstore_silent_ms\x18\x05 \x01(\x03R\rstoreSilentMs\x12\x18\n" +
-	"\arefused\x18\x06 \x01(\bR\arefused\"\x87\x01\n" +
+	"\x0fstore_silent_ms\x18\x05 \x01(\x03R\rstoreSilentMs\"\x87\x01\n" +
 	"\vCopiedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x124\n" +

@@ -17,11 +17,8 @@ import (
 const trialName = "data/probe"
 
 // Reach fails unless the order's store answers this process in time, over a new connection. It asks for the
-// backup's root. If the order has no digest, a backup is being written, so none need exist yet, but the store must take uploads,
-// and no longer refuse one like the last in refused.
-func Reach(ctx context.Context, order *pb.Probe, dial func(ctx context.Context, network, address string) (net.Conn, error),
-	refused *objstore.RefusedUploads,
-) error {
+// backup's root. If the order has no digest, a backup is being written, so none need exist yet, but the store must take uploads.
+func Reach(ctx context.Context, order *pb.Probe, dial func(ctx context.Context, network, address string) (net.Conn, error)) error {
 	timeout := time.Duration(order.PatienceMs) * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -33,9 +30,7 @@ func Reach(ctx context.Context, order *pb.Probe, dial func(ctx context.Context, 
 	_, err = backup.Open(ctx, objstore.Patient(store))
 	unwritten := errors.Is(err, backup.ErrInvalid) || errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
 	if len(order.Digest) == 0 && (err == nil || unwritten) {
-		if err = objstore.Patient(store).TryUpload(ctx, trialName); err == nil {
-			err = refused.Recheck(ctx, order.Url, store, trialName)
-		}
+		err = objstore.Patient(store).TryUpload(ctx, trialName)
 	}
 	switch {
 	case errors.Is(err, objstore.ErrThrottled):

@@ -82,7 +82,6 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 	}()
 
 	meter := &meter{pulse: &pulse{}, cut: c}
-	meter.note = func(size int64, err error) bool { return s.Refused.Note(first.Order.Url, size, err) }
 	maker := &fileMaker{
 		order: first.Order, store: objstore.Patient(meter).Sharing(&c.uploadTimeout), window: newWindow(first.Order.FileSize, int(c.width.Load())),
 		pace: func(ctx context.Context, n int) error {
@@ -178,11 +177,9 @@ type meter struct {
 	heard   pulse        // beats when the store takes bytes or answers
 	open    atomic.Int32 // uploads under way
 	cut     *cut
-	note    func(size int64, err error) (refused bool) // may be nil
 	mu      sync.Mutex
 	traffic *api.Traffic // since the last report
 	trouble string
-	refused bool // since the last report
 }
 
 func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error {
@@ -204,9 +201,6 @@ func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error 
 		m.traffic = &api.Traffic{}
 	}
 	m.traffic.Requests++
-	if m.note != nil && m.note(size, err) {
-		m.refused = true
-	}
 	switch {
 	case err == nil:
 		m.traffic.StoreBytes += size
@@ -231,7 +225,7 @@ func (m *meter) report() *pb.CopyResponse {
 	silent := time.Duration(m.heard.look()) * reportEvery
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	report := &pb.CopyResponse{Traffic: m.traffic, Trouble: m.trouble, StoreSilentMs: silent.Milliseconds(), Refused: m.refused}
-	m.traffic, m.refused = nil, false
+	report := &pb.CopyResponse{Traffic: m.traffic, Trouble: m.trouble, StoreSilentMs: silent.Milliseconds()}
+	m.traffic = nil
 	return report
 }

@@ -55,9 +55,6 @@ type Config struct {
 // Server implements pb.BackupsServer.
 type Server struct {
 	pb.UnimplementedBackupsServer
-	// Refused is for the tests of the node's path to a store.
-	Refused objstore.RefusedUploads
-
 	config   Config
 	ending   sync.WaitGroup // cuts that are not yet closed
 	patience int            // reports, before a copy counts as hung
