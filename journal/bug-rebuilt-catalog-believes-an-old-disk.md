@@ -14,11 +14,14 @@ And nodes gave an unconfirmed record gen 0, so that recovery asked only the memb
 | Rule | Why |
 |---|---|
 | An unconfirmed record keeps the gen as of which its members were right, and moves it on with the members that it adopts | The node with the newest copy may go away again |
-| A copy with other members from before that gen changes no members and confirms nothing, unless it leads and every node has listed its copies or been given up | The record's last order may never have reached the group. Only then are the older members right |
+| A copy with other members from before that gen changes no members and confirms nothing, unless it leads and the record's nodes have listed their copies or been given up | The record's last order may never have reached the group. Only then are the older members right |
 | Recovery also asks the record's members, until it sees a list that is as late (`Want.KnownGen`) | An old group must not even elect a leader. Its entry in a new term would outrank the good logs |
 | Recovery asks every known node for a later list if the replica is the only member, or another is given up or holds no replica (`Want.Elsewhere`) | The survivor may have missed the change too. A member that still has its replica tells of the next list, so only these break the trail |
 
 The leading coordinator applies the second rule when it proposes, and no command has changed, so stored logs replay to the same bounds and members as before.
+
+**Two regressions, found by an independent test of the fix.** A whole shard whose last move never reached it waited for every absent node, and now waits only for those in its record. And a former member's copy could not be recovered
+when every later one was lost. The record now goes back to it then, provided that it cannot elect a leader by itself.
 
 **Rejected on paper.**
 
@@ -34,8 +37,8 @@ knows of them: the catalog and the disks look exactly as they would if the shard
 Closing it takes their word that all have started, or a note of its successors that a node keeps for each replica that it deletes; the note would not help an only member.
 Nodes that are given up with `recover --gone` are not waited for either, with or without a rebuild. A survey that an earlier release began may lack the gen, and then has only the last rule.
 
-**Cost.** After a rebuild, a shard that lacks a copy waits for every known node to start or be given up, unless witnesses prove its disks. So does one whose last move never reached it.
-A copy that the record has left behind can no longer be chosen by `recover --shard`, as without a rebuild. Unconfirmed records have one more field, which earlier releases ignore.
+**Cost.** After a rebuild, a shard that lacks a copy waits for every known node to start or be given up, unless witnesses prove its disks. One whose last move never reached it waits for the node that it was to move to.
+A copy that the record has left behind can be chosen by `recover --shard` only if it is the last of all. Unconfirmed records have one more field, which earlier releases ignore.
 
-**Tests.** `TestARebuiltCatalogDoesNotBelieveAnOldDisksMembers` on real processes, `TestARebuiltCatalogKeepsMembersThatAreLaterThanACopys` and `TestVerdict`.
+**Tests.** `TestARebuiltCatalogDoesNotBelieveAnOldDisksMembers` on real processes, `TestARebuiltCatalogKeepsMembersThatAreLaterThanACopys`, `TestAMoveThatNeverReachedItsGroupWaitsForNoNodeOutsideItsRecord`, `TestAFormerMembersCopyIsRecordedOnceEveryLaterOneIsLost` and `TestVerdict`.
 `TestAnOldDiskWaitsForNodesThatARebuiltCatalogNeverHeardOf` shows what remains, and is expected to fail.

@@ -22,19 +22,18 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	if v.Searched = false; !v.Rebuilt() || !v.Surveyed() {
 		return nil
 	}
-	newest := map[uint64]*pb.Copy{}
+	newest, count := map[uint64]*pb.Copy{}, map[uint64]int{}
 	for found := range v.Copies() {
 		newest[found.Shard] = newer(found, newest[found.Shard])
+		count[found.Shard]++
 	}
 	// The newest go first, as they may show that the others' shards are no more.
 	copies := slices.SortedFunc(maps.Values(newest), func(a, b *pb.Copy) int {
 		return cmp.Or(cmp.Compare(b.Gen, a.Gen), cmp.Compare(b.Shard, a.Shard))
 	})
-	away := len(v.Unsurveyed()) > 0
+	unsurveyed := v.Unsurveyed()
 	for _, found := range copies {
-		// Older members are right only if the record's last order never reached the group. It takes a leader
-		// to show that, and every node's word that it has no later copy.
-		if v.Outdated(found) && (away || !found.Leading) {
+		if v.Outdated(found) && !olderMembersHold(v, found, unsurveyed, count[found.Shard]) {
 			found = v.WithRecordedMembers(found)
 		}
 		// Confirming a frozen shard thaws it, so its left neighbour must first show that it has not absorbed it.
@@ -49,7 +48,7 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	if len(commands) == 0 {
 		commands = splitStraddling(v, copies)
 	}
-	v.Searched = len(commands) == 0 && !away
+	v.Searched = len(commands) == 0 && len(unsurveyed) == 0
 	if len(commands) == 0 {
 		commands = uncover(v, copies)
 	}
@@ -63,6 +62,17 @@ func Survey(v *health.View) (commands []*pb.Command) {
 		}
 	}
 	return commands
+}
+
+// olderMembersHold reports whether a record should go back to the members of an Outdated copy, of which its shard has so many.
+func olderMembersHold(v *health.View, found *pb.Copy, unsurveyed []string, copies int) bool {
+	s := v.Shard(found.Shard)
+	if found.Leading { // the record's last order never reached the group, if none of its nodes has a later copy
+		return !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return slices.Contains(unsurveyed, r.Node) })
+	}
+	// Or all later copies are lost, and this one cannot serve until an operator recovers the shard from it.
+	allLost := !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return !v.Ruined(s, r) }) && v.LastCopy(s) == nil
+	return allLost && len(unsurveyed) == 0 && copies == 1 && len(found.Members) > 1
 }
 
 // splitStraddling orders each shard that has merged across confirmed tables to split at the last of their edges.

@@ -62,3 +62,30 @@ func TestAMoveThatNeverReachedItsGroupIsWithdrawnByARebuild(t *testing.T) {
 	l.survey(old)
 	l.checkMembers(old.Members, true)
 }
+
+func TestAMoveThatNeverReachedItsGroupWaitsForNoNodeOutsideItsRecord(t *testing.T) {
+	l := newTestLeader(t)
+	old := l.moveOnce()
+	l.join("stranger", 1)
+	l.beginSurvey(someRebuild, 0)
+	l.view.Disconnect("stranger")
+	l.view.Now = l.view.Now.Add(time.Hour)
+	l.survey(old)
+	l.checkMembers(old.Members, true)
+}
+
+func TestAFormerMembersCopyIsRecordedOnceEveryLaterOneIsLost(t *testing.T) {
+	l := newTestLeader(t)
+	old := l.moveOnce()
+	old.Leading = false
+	l.settle()
+	l.beginSurvey(someRebuild, 0)
+	later := l.shards()[0].Members()
+	for _, r := range later {
+		l.survey(old)
+		l.checkMembers(later, false)
+		l.join(r.Node, 2)
+	}
+	l.survey(old)
+	l.checkMembers(old.Members, false)
+}
