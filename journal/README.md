@@ -183,7 +183,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With one full disk, a merge that could not finish paused a shard again and again](bug-full-disk-repeats-a-freeze.md)
 - [A full follower refused a large put for good](bug-full-follower-refuses-a-put.md)
 - [`recover --gone` said that nothing was at risk, and gave up the only copy](bug-gone-says-nothing-is-at-risk.md)
-- [A stuck restore of over 1.5 million tables held every name](bug-huge-stuck-job-holds-all-names.md)
+- [A stuck restore of over 1.5 million tables held every name (partly open)](bug-huge-stuck-job-holds-all-names.md)
 - [A hung backup folder stopped coordinators, restores and shutdowns](bug-hung-backup-folder.md)
 - [An import deleted an earlier backup](bug-import-sweeps-earlier-backup.md)
 - [An import succeeded onto the local disk if its share went away while it read](bug-import-under-an-unmounted-share.md)
@@ -255,7 +255,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rebuilt catalog opened half of a group that was never reported (partly open)](bug-rebuild-opens-half-a-group.md)
 - [A catalog rebuild stranded a table that had failed twice](bug-rebuild-strands-retried-tables.md)
 - [A rebuild replaced a working catalog whose leader was paused for a moment](bug-rebuild-wins-beside-a-paused-leader.md)
-- [A rebuilt catalog believed an old disk's members](bug-rebuilt-catalog-believes-an-old-disk.md)
+- [A rebuilt catalog believed an old disk's members (partly open)](bug-rebuilt-catalog-believes-an-old-disk.md)
 - [A rebuilt catalog deleted the tables that it had never heard of](bug-rebuilt-catalog-deletes-unknown-tables.md)
 - [After a rebuild of the catalog, a backup held a dropped table as empty](bug-rebuilt-catalog-misses-fences.md)
 - [A rebuilt catalog that had missed a split or merge lost data](bug-rebuilt-catalog-misses-reshaping.md)

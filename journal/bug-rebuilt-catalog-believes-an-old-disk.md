@@ -1,4 +1,4 @@
-# A rebuilt catalog believed an old disk's members
+# A rebuilt catalog believed an old disk's members (partly open)
 
 **Found by** an independent test of the operator's tools.
 
