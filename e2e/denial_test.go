@@ -21,7 +21,7 @@ func TestADenialWithoutTheRightToListPausesTheJob(t *testing.T) {
 	o.up(3)
 	o.store.SetFaults(emulator.Faults{Match: ".sst", Denied: true})
 	restore := o.startRestore(from, "--id", "j")
-	j := o.awaitJob("j", func(j job) bool { return j.State == "failed" || o.store.Stats().Faults >= denials })
+	j := o.awaitJob("j", func(j job) bool { return j.State == "failed" || o.store.Stats().Faults >= denials && j.Seconds > 30 })
 	if t.Logf("%d denials took %.0f s", denials, j.Seconds); !pausedFor("denied")(j) {
 		t.Fatalf("the job is %+v", j)
 	}
