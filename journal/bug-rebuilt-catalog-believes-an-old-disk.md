@@ -21,7 +21,8 @@ And nodes gave an unconfirmed record gen 0, so that recovery asked only the memb
 The leading coordinator applies the second rule when it proposes, and no command has changed, so stored logs replay to the same bounds and members as before.
 
 **Two regressions, found by an independent test of the fix.** A whole shard whose last move never reached it waited for every absent node, and now waits only for those in its record. And a former member's copy could not be recovered
-when every later one was lost. The record now goes back to it then, provided that it cannot elect a leader by itself.
+when every later one was lost. The record now goes back to it then, provided that it cannot elect a leader by itself. At first any second copy prevented that, as another independent test found; only one in its own group does.
+If every node's disk goes back to before a move, a whole old group is left, and is not offered.
 
 **Rejected on paper.**
 
@@ -38,7 +39,7 @@ Closing it takes their word that all have started, or a note of its successors t
 Nodes that are given up with `recover --gone` are not waited for either, with or without a rebuild. A survey that an earlier release began may lack the gen, and then has only the last rule.
 
 **Cost.** After a rebuild, a shard that lacks a copy waits for every known node to start or be given up, unless witnesses prove its disks. One whose last move never reached it waits for the node that it was to move to.
-A copy that the record has left behind can be chosen by `recover --shard` only if it is the last of all. Unconfirmed records have one more field, which earlier releases ignore.
+A copy that the record has left behind can be chosen by `recover --shard` only if it is the last of its group. Unconfirmed records have one more field, which earlier releases ignore.
 
 **Tests.** `TestARebuiltCatalogDoesNotBelieveAnOldDisksMembers` on real processes, `TestARebuiltCatalogKeepsMembersThatAreLaterThanACopys`, `TestAMoveThatNeverReachedItsGroupWaitsForNoNodeOutsideItsRecord`, `TestAFormerMembersCopyIsRecordedOnceEveryLaterOneIsLost` and `TestVerdict`.
 `TestAnOldDiskWaitsForNodesThatARebuiltCatalogNeverHeardOf` shows what remains, and is expected to fail.

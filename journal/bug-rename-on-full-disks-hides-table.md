@@ -5,5 +5,5 @@
 - **Cause.** A rename is refused before it begins only if a shard is down, and a full disk did not count as that.
 - **Fix** (`LacksRoomForOrders` in `internal/health/disk.go`). It is also refused while a shard's majority needs a disk with less free than a leader demands for an order. Drops still begin, since they may free the room.
 - **Still so.** Disks that fill after a rename has begun hide the table, as a shard that goes down then does. The command says `not finished`.
-- **Cost.** A rename is refused where only root's share of two disks is free, although a node that runs as root could use that.
+- **Cost.** An independent test showed two needless refusals: where only root's share of two disks is free and the nodes run as root, and where only their `packs/` volumes are full. The fix was kept, since a refusal changes nothing.
 - **Test.** `TestARenameDoesNotBeginWhileMostOfItsShardsDisksHaveNoFreeByte`.

@@ -22,10 +22,9 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	if v.Searched = false; !v.Rebuilt() || !v.Surveyed() {
 		return nil
 	}
-	newest, count := map[uint64]*pb.Copy{}, map[uint64]int{}
+	newest := map[uint64]*pb.Copy{}
 	for found := range v.Copies() {
 		newest[found.Shard] = newer(found, newest[found.Shard])
-		count[found.Shard]++
 	}
 	// The newest go first, as they may show that the others' shards are no more.
 	copies := slices.SortedFunc(maps.Values(newest), func(a, b *pb.Copy) int {
@@ -33,7 +32,7 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	})
 	unsurveyed := v.Unsurveyed()
 	for _, found := range copies {
-		if v.Outdated(found) && !olderMembersHold(v, found, unsurveyed, count[found.Shard]) {
+		if v.Outdated(found) && !olderMembersHold(v, found, unsurveyed) {
 			found = v.WithRecordedMembers(found)
 		}
 		// Confirming a frozen shard thaws it, so its left neighbour must first show that it has not absorbed it.
@@ -64,15 +63,15 @@ func Survey(v *health.View) (commands []*pb.Command) {
 	return commands
 }
 
-// olderMembersHold reports whether a record should go back to the members of an Outdated copy, of which its shard has so many.
-func olderMembersHold(v *health.View, found *pb.Copy, unsurveyed []string, copies int) bool {
+// olderMembersHold reports whether a record should go back to the members of an Outdated copy.
+func olderMembersHold(v *health.View, found *pb.Copy, unsurveyed []string) bool {
 	s := v.Shard(found.Shard)
 	if found.Leading { // the record's last order never reached the group, if none of its nodes has a later copy
 		return !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return slices.Contains(unsurveyed, r.Node) })
 	}
 	// Or all later copies are lost, and this one cannot serve until an operator recovers the shard from it.
 	allLost := !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return !v.Ruined(s, r) }) && v.LastCopy(s) == nil
-	return allLost && len(unsurveyed) == 0 && copies == 1 && len(found.Members) > 1
+	return allLost && len(unsurveyed) == 0 && v.CopiesOn(found.Members, s) == 1 && len(found.Members) > 1
 }
 
 // splitStraddling orders each shard that has merged across confirmed tables to split at the last of their edges.

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/balance"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -88,4 +91,32 @@ func TestAFormerMembersCopyIsRecordedOnceEveryLaterOneIsLost(t *testing.T) {
 	}
 	l.survey(old)
 	l.checkMembers(old.Members, false)
+}
+
+func TestAnEvenOlderCopyDoesNotHideAFormerMembersLastOne(t *testing.T) {
+	l := newTestLeader(t)
+	old := l.moveOnce()
+	old.Leading = false
+	l.settle()
+	l.join("stranger", 1)
+	l.beginSurvey(someRebuild, 0)
+	for _, r := range l.shards()[0].Members() {
+		l.join(r.Node, 2)
+	}
+	older := proto.CloneOf(old)
+	older.MembersGen--
+	l.surveyOn(map[string]*pb.Copy{old.Members[1].Node: old, "stranger": older})
+	l.checkMembers(old.Members, false)
+}
+
+// surveyOn is survey with a copy on each of some nodes.
+func (l testLeader) surveyOn(copies map[string]*pb.Copy) {
+	for _, n := range l.view.Nodes() {
+		inventory := &pb.Inventory{Leap: l.view.Leap(), UnknownGrowths: l.view.UnknownGrowths()}
+		if found := copies[n.Name]; found != nil {
+			inventory.Copies = []*pb.Copy{found}
+		}
+		l.view.Take(n.Name, &pb.Report{Inventory: inventory})
+	}
+	l.apply(balance.Survey(l.view)...)
 }

@@ -152,7 +152,7 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); bring its nodes back, "+
 				"or give them up with `longshore recover --gone NODE`", s.Id, r.Name, v.Note(s))
 		} else if !begun && r.Action == api.ChangeTableRequest_ACTION_RENAME && !s.Lost && v.LacksRoomForOrders(s) { // a drop may free that room
-			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); free some space", s.Id, r.Name, v.Note(s))
+			stuck = fmt.Errorf("shard %d of table %q may have no room to commit (%s); free some space", s.Id, r.Name, v.Note(s))
 		}
 	}
 	// A drop or rename that began now would hide its table until the shard is back.

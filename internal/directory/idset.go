@@ -8,7 +8,7 @@ type idSet []uint64
 // newIDSet returns the set of some distinct ids, which it sorts.
 func newIDSet(ids []uint64) (s idSet) {
 	slices.Sort(ids)
-	for _, id := range slices.Compact(ids) { // a recovered table may have the first id of one that is restored again
+	for _, id := range ids {
 		if last := len(s) - 1; last >= 0 && s[last] == id {
 			s[last]++
 		} else {

@@ -115,7 +115,9 @@ func (s *Snapshot) judge(selected selection) verdict {
 		}
 		v.tables++
 		id := cmp.Or(e.FirstId, e.Table.Id)
-		matching = append(matching, id)
+		if !e.Table.Created { // no job restores such a table, and a recovered one has the first id of one that is restored again
+			matching = append(matching, id)
+		}
 		v.ready = v.ready && e.Table.State == api.TableReady
 		switch e.Table.State {
 		case api.TableFailed:

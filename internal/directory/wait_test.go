@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // endings are ways in which the restoring tables t/b, t/c and t/d end between two snapshots. t/a was ready.
@@ -26,6 +27,11 @@ var endings = map[string]struct {
 		r.setLocked("", "t/b", "t/c")
 	}, api.Reason_REASON_RESTORE_FAILED},
 	"only the middle one is cancelled": {func(r *rig) {
+		r.setLocked(api.TableReady, "t/b", "t/d")
+		r.setLocked("", "t/c")
+	}, api.Reason_REASON_RESTORE_FAILED},
+	"one is cancelled, and a recovered table has its id": {func(r *rig) {
+		r.pending = append(r.pending, &pb.ListedTable{Table: &api.Table{Name: "t/recovered", Id: r.ids["t/c"], State: api.TableReady, Created: true}})
 		r.setLocked(api.TableReady, "t/b", "t/d")
 		r.setLocked("", "t/c")
 	}, api.Reason_REASON_RESTORE_FAILED},

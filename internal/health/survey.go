@@ -71,6 +71,16 @@ func (v *View) LeadingCopy(s *pb.Shard) (latest *pb.Copy) {
 	return latest
 }
 
+// CopiesOn counts the members whose nodes are live, and have listed a copy of a shard.
+func (v *View) CopiesOn(members []*pb.Replica, s *pb.Shard) (count int) {
+	for _, r := range members {
+		if v.nodes[r.Node] != nil && v.copyOn(r.Node, s) != nil {
+			count++
+		}
+	}
+	return count
+}
+
 // copyOn returns a live node's copy of a shard, or nil.
 func (v *View) copyOn(node string, s *pb.Shard) *pb.Copy {
 	for _, found := range v.nodes[node].inventory.GetCopies() {
