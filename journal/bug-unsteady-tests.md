@@ -96,6 +96,11 @@ They now count the store's refusals, which slow down with the cluster.
 
 Retries follow timers, so a machine that is slower still could use up the 40. Separate limits on downloads and probes were tried first; together they allowed 40 s, and deferring after 22 s passed once.
 
+## `TestABurstOfHeartbeatAnswersCausesOneAppend`
+
+It counted no append, once in a full run beside other load, and in about one run of a hundred on starved cores. The test had two faults of its own. It took a greeting from the other follower for the leader's marker, and stopped counting early.
+And an acknowledgement that was still on its way ended the probing that it had set up, which an injected one showed. The second was guessed first, and mending it alone was not enough. It still demands exactly one append.
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,13 @@ import (
 func TestABurstOfHeartbeatAnswersCausesOneAppend(t *testing.T) {
 	c, a, _, late := asleepThree(t)
 	c.hold(late)
+	// An acknowledgement that was still on its way would end the probing.
+	resume := c.hold(a)
+	late.replica.hello(1, 0)
+	c.eventually("all that it has sent has arrived", func() bool {
+		return slices.ContainsFunc(takeLetters(a), func(l letter) bool { return l.Kind == wire.Envelope_HELLO && l.From == 3 })
+	})
+	resume()
 	a.call(func() { a.replica.lostTouch(3) })
 	c.put(2, strings.Repeat("x", 1000))
 	c.awaitLetter(late, "the first probe arrives", hasEntries)
@@ -30,7 +38,7 @@ func TestABurstOfHeartbeatAnswersCausesOneAppend(t *testing.T) {
 	appends := 0
 	c.eventually("the marker arrives", func() (marked bool) {
 		for _, l := range takeLetters(late) {
-			marked = marked || l.Kind == wire.Envelope_HELLO
+			marked = marked || l.Kind == wire.Envelope_HELLO && l.From == 1 // the other follower may greet it too
 			if hasEntries(l.message()) {
 				appends++
 			}
