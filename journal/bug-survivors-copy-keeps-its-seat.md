@@ -9,7 +9,8 @@
 - **Two gaps, found by an independent test of that fix.** A catalog that had shrunk to one coordinator and grown again was not checked, since it was never rebuilt. Its old disk reused a table's id, so a new table answered with another's values and overwrote them.
   Any catalog now serves no more once a node shows a later revision. And without witnesses, the two intact coordinators waited for ever to reach the end of the forked log. Its replica now answers them as an emptied disk would (`Group.Disown`).
 - **A regression, found by a second independent test.** With twelve nodes, their joining alone took the old copy's revision past the sound catalog's, and the two intact coordinators then refused themselves. Revisions of two histories cannot be compared.
-  Only a coordinator that is alone now draws that conclusion, since no other can lead with an old disk.
+  Restarting the nodes and then the coordinators ended that.
+- **A fix for it that was undone.** Only a coordinator that was alone drew that conclusion. A third independent test started an empty coordinator beside the old disk, which admitted it, was no longer alone, and gave wrong answers with the nodes far ahead. A refusal is the lesser harm.
 - **Rejected on paper.** Deleting the forked replica at once, since it may be the last copy. A new replica id for each rebuild mends only the first form, and copies the whole log on a disk that may be full.
 - **Still so.** Nodes know the revisions of their replicas' last orders. If none that has started had an order since the copy was made, the old copy answers until a node that had, or another coordinator, reaches it. Each node that joins raises its revision too, and so does each restart: on real processes it served after three, and a new table read another's values.
   Nodes could store the gen of the last roster that they have followed, which an old copy does not raise by restarting. That changes what nodes store and needs its own tests, and was not built.

@@ -24,13 +24,12 @@ func (c *Catalog) Rebuilt() bool { return c.header.Leap > 0 }
 
 // Predates reports whether a node shows that this catalog has been superseded: it was rebuilt without hearing of it,
 // or it is an old copy of the one that the node has followed further. The catalog must be current as of the hello.
-// Only a coordinator that is alone can lead with an old copy. Beside several, the node may have followed such a copy.
-func (c *Catalog) Predates(node *pb.Hello, alone func() bool) bool {
-	passed := node.SeenGen > c.header.Revision && alone()
+func (c *Catalog) Predates(node *pb.Hello) bool {
+	ahead := node.SeenGen > c.header.Revision
 	if !c.Rebuilt() {
-		return passed || node.SeenGen >= leapSize
+		return ahead
 	}
-	return slices.Contains(node.EarlierRebuilds, c.header.LastRebuild) || passed && node.Rebuild != 0 && node.Rebuild == c.header.LastRebuild
+	return slices.Contains(node.EarlierRebuilds, c.header.LastRebuild) || ahead && node.Rebuild != 0 && node.Rebuild == c.header.LastRebuild
 }
 
 // Rebuilds identifies the rebuilds that the catalog has leapt for, oldest first.

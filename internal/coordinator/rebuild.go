@@ -48,7 +48,7 @@ func (l *leader) surveyIfRebuilt() error {
 func (l *leader) leapPastNode(h *pb.Hello) error {
 	unlock := l.rlock()
 	behind, rebuild := l.view.Rebuilt() && h.SeenGen > l.view.Revision(), l.view.LastRebuild()
-	replaced := l.view.Predates(h, l.quorum.Alone)
+	replaced := l.view.Predates(h)
 	unlock()
 	if replaced {
 		if !l.replaced.Swap(true) {

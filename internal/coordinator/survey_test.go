@@ -82,23 +82,17 @@ func TestARebuiltCatalogTellsItsSuccessorFromARebuildThatItMissed(t *testing.T) 
 		t.Fatalf("its rebuilds are %v", l.view.Rebuilds())
 	}
 	for earlier, replaced := range map[uint64]bool{someRebuild: false, someRebuild + 1: true} {
-		if l.view.Predates(&pb.Hello{SeenGen: 1 << 52, EarlierRebuilds: []uint64{earlier}}, amongOthers) != replaced {
+		if l.view.Predates(&pb.Hello{SeenGen: 1 << 52, EarlierRebuilds: []uint64{earlier}}) != replaced {
 			t.Errorf("with a node that has moved on from rebuild %d, it should count as replaced: %t", earlier, replaced)
 		}
 	}
 }
 
-func alone() bool       { return true }
-func amongOthers() bool { return false }
-
 func TestACatalogIsAnOldCopyIfANodeHasSeenALaterRevision(t *testing.T) {
 	l := newTestLeader(t)
 	now := l.catalog.Revision()
-	if l.view.Predates(&pb.Hello{SeenGen: now}, alone) || !l.view.Predates(&pb.Hello{SeenGen: now + 1}, alone) {
+	if l.view.Predates(&pb.Hello{SeenGen: now}) || !l.view.Predates(&pb.Hello{SeenGen: now + 1}) {
 		t.Errorf("at revision %d, it misjudges a node that is level with it or one ahead", now)
-	}
-	if l.view.Predates(&pb.Hello{SeenGen: now + 1}, amongOthers) {
-		t.Error("a catalog that several coordinators hold gives way to a node that has followed an old copy")
 	}
 }
 
@@ -137,7 +131,7 @@ func TestARebuiltCatalogIsAnOldCopyIfANodeHasFollowedItsRebuildFurther(t *testin
 		rebuild, seen uint64
 		old           bool
 	}{{someRebuild, now, false}, {someRebuild, now + 1, true}, {someRebuild - 1, now + 1, false}, {0, now + 1, false}} {
-		if l.view.Predates(&pb.Hello{Rebuild: c.rebuild, SeenGen: c.seen}, alone) != c.old {
+		if l.view.Predates(&pb.Hello{Rebuild: c.rebuild, SeenGen: c.seen}) != c.old {
 			t.Errorf("at revision %d: %+v", now, c)
 		}
 	}
