@@ -45,6 +45,13 @@ func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
 	})
 }
 
+func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
+	knownbug.Open(t, "A node's change of witnesses can stay unfinished while a zone is away")
+	if _, failure := simulate(8074229, nil); failure != "" {
+		t.Error(failure)
+	}
+}
+
 func TestReadsGoOnWithoutAMemberAndThreeWitnesses(t *testing.T) {
 	knownbug.Open(t, "Reads wait while a member and three witnesses of another are absent")
 	c := three(t, 6, realBeat)
