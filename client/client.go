@@ -12,15 +12,15 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/directory"
-	"github.com/longshore-db/longshore/internal/route"
-	"github.com/longshore-db/longshore/internal/rpc"
-	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/transport/directory"
+	"github.com/longshore-db/longshore/internal/transport/route"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // DefaultTimeout is how long a request is tried for, unless [WithTimeout] says
 // otherwise.
-const DefaultTimeout = route.Patience
+const DefaultTimeout = route.Timeout
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a
 // process needs only one.

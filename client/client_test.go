@@ -15,7 +15,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/route/routetest"
+	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
 func start(t *testing.T, options ...client.Option) (*routetest.Cluster, *client.Client) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/route/routetest"
+	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
 // getHastily repeats a get with a short deadline until it ends with want, and returns the number of tries.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/route/routetest"
+	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
 func TestRangesBelongToTheTableAsItIsNow(t *testing.T) {

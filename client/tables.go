@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/directory"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/directory"
 )
 
 // The states of a table.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/rpc"
-	"github.com/longshore-db/longshore/internal/trust/trusttest"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
 // cancelledDuringOutage is a directory whose first wait finds table 7 restoring, and whose second

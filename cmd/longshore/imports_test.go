@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/exec"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,8 +35,11 @@ func documented(t *testing.T) (order, pure []string) {
 
 func TestImportsAreAsTheArchitectureSays(t *testing.T) {
 	order, pure := documented(t)
-	place := func(name string) int { // a package in another's folder has that one's place
-		return slices.IndexFunc(order, func(entry string) bool { return strings.HasPrefix(name+"/", entry+"/") })
+	place := func(name string) int { // a package that is not listed has the place of its nearest folder that is
+		for name != "." && !slices.Contains(order, name) {
+			name = path.Dir(name)
+		}
+		return slices.Index(order, name)
 	}
 	listing, err := exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, ".").Output()
 	if err != nil {
@@ -56,9 +60,21 @@ func TestImportsAreAsTheArchitectureSays(t *testing.T) {
 				t.Errorf("%s imports %s, which comes before it in the table", name, imported)
 			case ours && order[place(imported)] == "internal/lab" && place(name) != place(imported) && name != "internal/cli":
 				t.Errorf("%s imports %s, which only the commands may", name, imported)
+			case ours && name != "internal/cli" && processOf(imported) != "" && processOf(imported) != processOf(name):
+				t.Errorf("%s imports %s, which belongs to another process", name, imported)
 			case slices.Contains(pure, name) && slices.Contains([]string{"os", "net", "net/http", "log/slog"}, imported):
 				t.Errorf("%s is pure, and imports %s", name, imported)
 			}
 		}
 	}
+}
+
+// processOf returns the kind of process whose folder holds a package, or "" for a shared one.
+func processOf(name string) string {
+	for _, process := range []string{"coordinator", "node"} {
+		if strings.HasPrefix(name+"/", "internal/"+process+"/") {
+			return process
+		}
+	}
+	return ""
 }

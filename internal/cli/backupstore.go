@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/objstore"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // withBackupStore calls use with the store at a URL that the user gave, and with

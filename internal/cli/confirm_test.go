@@ -10,7 +10,7 @@ import (
 	"github.com/creack/pty"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 func (f *fakeAdmin) ChangeTable(_ context.Context, r *api.ChangeTableRequest) (*api.ChangeTableResponse, error) {

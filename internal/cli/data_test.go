@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/route/routetest"
+	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
 func TestDataCommands(t *testing.T) {

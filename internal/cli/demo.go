@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
-	"github.com/longshore-db/longshore/internal/fspath"
-	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/base/fspath"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 const clusterVariable = "LONGSHORE_CLUSTER"

@@ -6,9 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/export"
-	"github.com/longshore-db/longshore/internal/pairs"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/cli/export"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
 // exportTimeout lets a long export ride out a restart.
@@ -34,7 +34,7 @@ was killed or was cut short. Writes made meanwhile may or may not appear.`,
 			if allowPartial {
 				options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
 			}
-			out := pairs.NewGuard(env.stdout)
+			out := jsonl.NewGuard(env.stdout)
 			err := flags.withClient(env, func(c *client.Client) error { return export.Write(command.Context(), c, out, options) })
 			err = out.Finish(err)
 			if skipped > 0 {

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/route/routetest"
+	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
 type writerFunc func([]byte) (int, error)

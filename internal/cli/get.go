@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/pairs"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
 func newGetCommand(env *environment) *cobra.Command {
@@ -31,7 +31,7 @@ as escapes. With --json, print the pair as export does.`,
 				switch {
 				case err != nil || raw:
 				case env.json:
-					out, err = pairs.Append(nil, pairs.Record{Table: args[0], Key: key, Value: out})
+					out, err = jsonl.Append(nil, jsonl.Record{Table: args[0], Key: key, Value: out})
 				case isTerminal(env.stdout):
 					out = []byte(printableLines(string(out)) + "\n")
 				default:

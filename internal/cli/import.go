@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/longshore-db/longshore/internal/importer"
-	"github.com/longshore-db/longshore/internal/objstore"
-	"github.com/longshore-db/longshore/internal/pairs"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/cli/importer"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 func newImportCommand(env *environment) *cobra.Command {
@@ -55,7 +55,7 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 				}
 				defer in.Close()
 				b, err := importer.Import(command.Context(), in, store, options)
-				if _, bad := errors.AsType[*pairs.LineError](err); bad {
+				if _, bad := errors.AsType[*jsonl.LineError](err); bad {
 					return fmt.Errorf("%s: %w", name, err)
 				} else if err != nil {
 					return fmt.Errorf("import %s to %s: %w", name, url, err)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 func newInitCommand(env *environment) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // date writes a Unix time in milliseconds in RFC 3339 form, or a dash if it is zero.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/plan"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 func (env *environment) printJob(job *api.Job) error {

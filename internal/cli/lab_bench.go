@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/bench"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 func newLabBenchCommand(env *environment) *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/lab/chaos"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 func newLabChaosCommand(env *environment) *cobra.Command {

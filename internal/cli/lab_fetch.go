@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/rig"
-	"github.com/longshore-db/longshore/internal/objstore"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 func newLabFetchCommand(env *environment) *cobra.Command {

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/finalize"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/objstore"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 const genProgressInterval = 5 * time.Second

@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
 	"github.com/longshore-db/longshore/internal/lab/slowdisk"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 // newLabServeCommand is `serve` on a disk that can lose power, for lab chaos, or on a slow one, for lab bench.

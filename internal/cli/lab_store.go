@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 func newLabStoreCommand(env *environment) *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/objstore/objstoretest"
+	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
 func TestLabRefusesBadUsage(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/objstore/objstoretest"
-	"github.com/longshore-db/longshore/internal/trust"
-	"github.com/longshore-db/longshore/internal/trust/trusttest"
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
 // TestOperatorsFirstDay takes real processes from `up` through a restore to `down`, and checks who

@@ -8,17 +8,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/manifest"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
-	"github.com/longshore-db/longshore/internal/probe"
-	"github.com/longshore-db/longshore/internal/space"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/plan/manifest"
+	"github.com/longshore-db/longshore/internal/plan/probe"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
-// mostPlannedNodes is ten times the largest cluster that Longshore is built for.
-const mostPlannedNodes = 10_000
+// maxPlannedNodes is ten times the largest cluster that Longshore is built for.
+const maxPlannedNodes = 10_000
 
 func newPlanCommand(env *environment) *cobra.Command {
 	var request manifest.Request
@@ -35,8 +35,8 @@ The expected time comes from reading a sample of the data files for two seconds.
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			count := request.Split.Nodes
-			if count < plan.Copies || count > mostPlannedNodes {
-				return usagef("--nodes must be from %d, one for each replica, to %s", plan.Copies, units.Count(mostPlannedNodes))
+			if count < plan.Copies || count > maxPlannedNodes {
+				return usagef("--nodes must be from %d, one for each replica, to %s", plan.Copies, units.Count(maxPlannedNodes))
 			}
 			if zones < 1 || zones > count {
 				return usagef("--zones must be from 1 to the number of nodes")

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // printPlan prints a restore's plan, and fails if the restore would be refused. As JSON, the skews

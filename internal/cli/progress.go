@@ -11,7 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // progress shows how a job is going.

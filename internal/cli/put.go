@@ -9,7 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 func newPutCommand(env *environment) *cobra.Command {

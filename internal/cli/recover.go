@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator"
-	"github.com/longshore-db/longshore/internal/parallel"
-	"github.com/longshore-db/longshore/internal/quorum"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 func newRecoverCommand(env *environment) *cobra.Command {
@@ -90,7 +90,7 @@ The command first says what may be lost, and asks before it acts. Without a term
 				return env.recoverShards(ctx, a, request, dryRun, yes)
 			})(command, args)
 		}
-		if err := quorum.CheckFolder(vfs.Default, survivor); err != nil {
+		if err := raftgroup.CheckFolder(vfs.Default, survivor); err != nil {
 			return err
 		}
 		report := "Rebuilding the catalog from one coordinator may lose data:\n  " + strings.Join(coordinator.RebuildRisks, "\n  ")
@@ -101,7 +101,7 @@ The command first says what may be lost, and asks before it acts. Without a term
 		if err := env.agree(command.Context(), report, yes); err != nil {
 			return err
 		}
-		if err := quorum.Rebuild(vfs.Default, survivor, slog.New(slog.DiscardHandler)); err != nil {
+		if err := raftgroup.Rebuild(vfs.Default, survivor, slog.New(slog.DiscardHandler)); err != nil {
 			return err
 		}
 		return env.result(result, "The catalog is rebuilt. Start every process again; the other coordinators copy it.")

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // shardsToRecover makes a request from the values of --shard.

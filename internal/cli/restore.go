@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/objstore"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 var restoreSources = map[string]api.Source{

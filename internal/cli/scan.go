@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/pairs"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
 func newScanCommand(env *environment) *cobra.Command {
@@ -45,7 +45,7 @@ pairs as export does.`,
 			if !env.json {
 				return scan(env.stdout)
 			}
-			out := pairs.NewGuard(env.stdout)
+			out := jsonl.NewGuard(env.stdout)
 			return out.Finish(scan(out))
 		},
 	}
@@ -80,7 +80,7 @@ func appendPage(env *environment, lines []byte, table string, page []client.Pair
 		if !env.json {
 			lines = append(appendPrintable(lines, pair.Key), '\t')
 			lines = append(appendPrintable(lines, pair.Value), '\n')
-		} else if lines, err = pairs.Append(lines, pairs.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
+		} else if lines, err = jsonl.Append(lines, jsonl.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
 			return nil, err
 		}
 	}

@@ -13,13 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator"
-	"github.com/longshore-db/longshore/internal/limits"
-	"github.com/longshore-db/longshore/internal/local"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/process"
-	"github.com/longshore-db/longshore/internal/trust"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // runner runs a node or a coordinator until its context ends.

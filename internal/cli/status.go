@@ -14,7 +14,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // statusTimeout outlasts an election and the time that nodes have to find its winner.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // tableRow is a table under --json. A checksum is text, because 64 bits do not fit every reader's numbers.

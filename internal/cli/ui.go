@@ -12,7 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/ui"
+	"github.com/longshore-db/longshore/internal/cli/ui"
 )
 
 func newUICommand(env *environment) *cobra.Command {

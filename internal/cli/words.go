@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // counted writes "1 table" or "64,000 tables".

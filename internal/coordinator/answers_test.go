@@ -8,9 +8,9 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -114,7 +114,7 @@ func TestABackupAndAVerifyWaitForTheNamesOfAnUnfinishedPlan(t *testing.T) {
 			t.Errorf("verifying %q gave %v", patterns, err)
 		}
 		for _, partial := range []bool{false, true} {
-			_, err := cut.NewPlan(l.layout(), &api.BackupRequest{Tables: strings.Fields(patterns), AllowPartial: partial})
+			_, err := backupjob.NewPlan(l.layout(), &api.BackupRequest{Tables: strings.Fields(patterns), AllowPartial: partial})
 			if (err != nil) != waits || waits && !strings.Contains(err.Error(), "job stuck") {
 				t.Errorf("backing up %q, with AllowPartial %t, gave %v", patterns, partial, err)
 			}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // A coordinator that is absent may have been rebuilt into a catalog of its own, and those that a rebuild has given up
@@ -13,9 +13,9 @@ import (
 // A node follows one catalog at a time, and never returns to one from before a rebuild.
 
 const (
-	// followPatience is how long a new leader holds calls back for the nodes to find it, before it refuses them.
-	followPatience = 2 * time.Second
-	followPoll     = 5 * time.Millisecond
+	// followTimeout is how long a new leader holds calls back for the nodes to find it, before it refuses them.
+	followTimeout = 2 * time.Second
+	followPoll    = 5 * time.Millisecond
 )
 
 // errFewFollow has its caller try again, as it would during an election.
@@ -34,7 +34,7 @@ func (c *coordinator) authoritative(ctx context.Context) (*leader, error) {
 			return nil, errReplaced
 		case l.ctx.Err() != nil:
 			return nil, c.notLeader()
-		case time.Since(l.began) > followPatience || !parallel.Sleep(ctx, followPoll):
+		case time.Since(l.began) > followTimeout || !parallel.Sleep(ctx, followPoll):
 			return nil, errFewFollow
 		}
 	}

@@ -11,14 +11,14 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
-// cancelPatience is how long a cancel waits for a root to be written, or for the job's objects to be deleted.
-const cancelPatience = 15 * time.Second
+// cancelTimeout is how long a cancel waits for a root to be written, or for the job's objects to be deleted.
+const cancelTimeout = 15 * time.Second
 
 // Backup implements api.AdminServer. It changes nothing unless the patterns
 // match, and the store can be written and holds no backup.
@@ -66,8 +66,8 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
 		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID(), FolderMade: true},
 	}
-	plan, err := cut.NewPlan(l.layout(), r)
-	if cut.Refused(err) {
+	plan, err := backupjob.NewPlan(l.layout(), r)
+	if backupjob.Refused(err) {
 		return nil, err
 	} else if err == nil {
 		job.Tables, job.Shards = int64(len(plan.Tables)), plan.Shards
@@ -110,7 +110,7 @@ func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupReco
 	if err := backup.CheckAbsent(ctx, store); err != nil {
 		return err
 	}
-	folder := cut.DataFolder(b)
+	folder := backupjob.DataFolder(b)
 	if err := store.List(ctx, folder, func(objstore.Entry) {}); err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupReco
 	if err != nil && !errors.Is(err, objstore.ErrDenied) { // a store that forbids deleting can still take a backup
 		return err
 	}
-	return store.MakeFolder(ctx, cut.MountProof(b))
+	return store.MakeFolder(ctx, backupjob.MountProof(b))
 }
 
 // findBackup returns the job with the request's token or id or, if it has no
@@ -160,11 +160,11 @@ func (l *leader) layout() *catalog.Catalog {
 
 // describeBackup returns a backup's status. The caller holds the lock.
 func (l *leader) describeBackup(job *pb.JobRecord) *api.Job {
-	var notes cut.Notes
+	var notes backupjob.Notes
 	if run := l.backups[job.Number]; run != nil {
 		notes = run.notes
 	}
-	return cut.Progress(job, notes, time.Now())
+	return backupjob.Progress(job, notes, time.Now())
 }
 
 func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) (*api.Job, error) {
@@ -177,7 +177,7 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 		}
 	}
 	cancelling := r.Action == api.ControlJobRequest_ACTION_CANCEL
-	patience, stop := context.WithTimeout(ctx, cancelPatience)
+	patience, stop := context.WithTimeout(ctx, cancelTimeout)
 	defer stop()
 	// A job that is cancelled while it writes its root must leave its objects, so let it finish if it can.
 	settled := func() bool { return !cancelling || job.Backup.Phase != pb.BackupRecord_COMMITTING }
@@ -190,7 +190,7 @@ func (l *leader) controlBackup(ctx context.Context, job *pb.JobRecord, r *api.Co
 	unlock := l.lock()
 	l.startBackups()
 	unlock()
-	swept := func() bool { return !cancelling || !catalog.Littered(job) }
+	swept := func() bool { return !cancelling || !catalog.NeedsCleanup(job) }
 	if err := l.await(patience, swept); err != nil && patience.Err() == nil {
 		return nil, err
 	}

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/finalize"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // rootKeeper is a store that keeps the root back, for the catalog to have it first.
@@ -55,7 +55,7 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientSto
 
 // writePages stores the manifest without its root.
 func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord, work *copying) (*pb.StepBackup_Commit, error) {
-	id, keeper := cut.WriterID(record), &rootKeeper{Store: store}
+	id, keeper := backupjob.WriterID(record), &rootKeeper{Store: store}
 	w, err := backup.Create(ctx, keeper, id)
 	if err != nil {
 		return nil, fatalIf(err, backup.ErrExists)
@@ -79,7 +79,7 @@ func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
 func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) error {
 	record := r.job.Backup
-	result, err := finalize.Root(ctx, store, record.Root, cut.DataFolder(record))
+	result, err := finalize.Root(ctx, store, record.Root, backupjob.DataFolder(record))
 	if errors.Is(err, finalize.ErrIncomplete) || errors.Is(err, backup.ErrExists) {
 		return fatal{err}
 	} else if err != nil {
@@ -95,7 +95,7 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 
 // tidy deletes what failed copies, earlier attempts and earlier leaders left.
 func tidy(ctx context.Context, store objstore.PatientStore, record *pb.BackupRecord, strays []string) error {
-	err := store.Sweep(ctx, cut.PageFolder(record), func(name string) bool { return strings.HasPrefix(name, "pages/"+record.Pages+"/") })
+	err := store.Sweep(ctx, backupjob.PageFolder(record), func(name string) bool { return strings.HasPrefix(name, "pages/"+record.Pages+"/") })
 	if err != nil {
 		return err
 	}

@@ -12,10 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // stalled is how long a job may store nothing, while nodes report trouble, before it shows as paused.
@@ -23,18 +23,18 @@ const stalled = time.Second
 
 // copying is the work on one cut. Only the run's own goroutine uses it.
 type copying struct {
-	held     []*cut.Held
+	held     []*backupjob.Held
 	entries  *entrySpool
-	board    *cut.Board
-	tally    *cut.Tally
-	calls    map[*cut.Copy]*copyCall
+	board    *backupjob.Board
+	tally    *backupjob.Tally
+	calls    map[*backupjob.Copy]*copyCall
 	troubles map[string]string // by node
 	moved    time.Time         // when bytes were last stored
 }
 
 // A copyCall is one Copy call to a node.
 type copyCall struct {
-	*cut.Copy
+	*backupjob.Copy
 	fileSize int64
 	cancel   func()
 	pace     *pb.CopyRequest      // the latest
@@ -50,12 +50,12 @@ type copyNews struct {
 }
 
 // beginWork starts the work on a cut.
-func (r *backupRun) beginWork(held []*cut.Held) {
+func (r *backupRun) beginWork(held []*backupjob.Held) {
 	r.endWork()
 	r.tryStorePaths(r.job.Backup.Request.Url)
 	r.work = &copying{
-		held: held, entries: newEntrySpool(r.FS, r.spools(), len(held)), board: cut.NewBoard(held), tally: cut.NewTally(held),
-		calls: map[*cut.Copy]*copyCall{}, troubles: map[string]string{}, moved: time.Now(),
+		held: held, entries: newEntrySpool(r.FS, r.spools(), len(held)), board: backupjob.NewBoard(held), tally: backupjob.NewTally(held),
+		calls: map[*backupjob.Copy]*copyCall{}, troubles: map[string]string{}, moved: time.Now(),
 	}
 }
 
@@ -91,12 +91,12 @@ func (r *backupRun) copy(ctx context.Context, store objstore.PatientStore) error
 
 func (r *backupRun) abandon(why string) error {
 	r.Log.Warn("a backup's cut is lost; starting again", "job", r.job.Id, "reason", why)
-	r.note(func(n *cut.Notes) { *n = cut.Notes{} })
+	r.note(func(n *backupjob.Notes) { *n = backupjob.Notes{} })
 	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Abandon{Abandon: true}})
 }
 
 // copyPieces returns when every piece is copied, or with one that cannot be.
-func (r *backupRun) copyPieces(ctx context.Context) (orphan *cut.Held, err error) {
+func (r *backupRun) copyPieces(ctx context.Context) (orphan *backupjob.Held, err error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -142,7 +142,7 @@ func (r *backupRun) steer(now time.Time) (started []*copyCall) {
 	unlock()
 	if !pace.Paused {
 		for _, c := range w.board.Start(now, pace.RateLimit) {
-			w.calls[c] = &copyCall{Copy: c, fileSize: cut.FileSize(r.job.Bytes, w.held[c.Piece].Bytes), paces: make(chan *pb.CopyRequest, 1)}
+			w.calls[c] = &copyCall{Copy: c, fileSize: backupjob.FileSize(r.job.Bytes, w.held[c.Piece].Bytes), paces: make(chan *pb.CopyRequest, 1)}
 			w.tally.Reset(c.Piece)
 			started = append(started, w.calls[c])
 		}
@@ -174,7 +174,7 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 	watched, node, cancel := r.reach(ctx, call.Node)
 	defer cancel()
 	b := r.job.Backup
-	order := &pb.CopyOrder{Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: cut.WriterID(b), FileSize: call.fileSize, Existing: cut.MountProof(b)}
+	order := &pb.CopyOrder{Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: backupjob.WriterID(b), FileSize: call.fileSize, Existing: backupjob.MountProof(b)}
 	stream, err := node.Copy(watched)
 	if err == nil {
 		go func() {
@@ -216,12 +216,12 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 	case !w.board.Current(c):
 		return false
 	case api.ReasonOf(n.err) == api.Reason_REASON_WRONG_NODE:
-		w.board.Fail(c, cut.Lost, now)
+		w.board.Fail(c, backupjob.Lost, now)
 	case status.Code(n.err) == codes.Unknown:
-		w.board.Fail(c, cut.Troubled, now)
+		w.board.Fail(c, backupjob.Troubled, now)
 		w.troubles[c.Node] = words(n.err)
 	case n.err != nil:
-		w.board.Fail(c, cut.Silent, now)
+		w.board.Fail(c, backupjob.Silent, now)
 		w.troubles[c.Node] = "the node does not answer, or is catching up"
 	default:
 		w.board.Sent(c, n.Traffic.GetStoreBytes())
@@ -243,7 +243,7 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 			w.tally.Finish(c.Piece, n.call.tables)
 			return true
 		}
-		w.board.Fail(c, cut.Troubled, now) // the node keeps its result, so another try copies nothing
+		w.board.Fail(c, backupjob.Troubled, now) // the node keeps its result, so another try copies nothing
 		w.troubles[c.Node] = "the leading coordinator cannot write to its disk: " + err.Error()
 	}
 	w.tally.Reset(c.Piece)
@@ -267,5 +267,5 @@ func (r *backupRun) publish(now time.Time) {
 			notes.Trouble, notes.Bottleneck = notes.Bottleneck, ""
 		}
 	}
-	r.note(func(n *cut.Notes) { *n = notes })
+	r.note(func(n *backupjob.Notes) { *n = notes })
 }

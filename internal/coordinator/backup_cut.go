@@ -12,17 +12,17 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (
-	// cutPatience bounds one try at a cut. Nodes end their holds long before.
-	cutPatience = 30 * time.Second
-	// searchPatience is how long a new leader waits for absent nodes that may have a cut's pieces.
-	searchPatience = 20 * time.Second
+	// cutTimeout bounds one try at a cut. Nodes end their holds long before.
+	cutTimeout = 30 * time.Second
+	// searchTimeout is how long a new leader waits for absent nodes that may have a cut's pieces.
+	searchTimeout = 20 * time.Second
 )
 
 var errNoCut = errors.New("cannot take a cut yet")
@@ -35,7 +35,7 @@ func (r *backupRun) cut(ctx context.Context) error {
 	r.naming.Lock()
 	defer r.naming.Unlock()
 	plan, held, err := r.takeCut(ctx)
-	if cut.Refused(err) {
+	if backupjob.Refused(err) {
 		return fatal{err}
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errNoCut, err)
@@ -51,9 +51,9 @@ func (r *backupRun) cut(ctx context.Context) error {
 	return nil
 }
 
-func (r *backupRun) takeCut(ctx context.Context) (*cut.Plan, []*cut.Held, error) {
+func (r *backupRun) takeCut(ctx context.Context) (*backupjob.Plan, []*backupjob.Held, error) {
 	b := r.job.Backup
-	plan, err := cut.NewPlan(r.layout(), b.Request)
+	plan, err := backupjob.NewPlan(r.layout(), b.Request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,8 +88,8 @@ type cutter struct {
 
 // pin has every replica watch for the mark, then every leader hold its writes,
 // and only when all of them do, has each commit the mark.
-func (r *backupRun) pin(ctx context.Context, held []*cut.Held) error {
-	ctx, cancel := context.WithTimeout(ctx, cutPatience)
+func (r *backupRun) pin(ctx context.Context, held []*backupjob.Held) error {
+	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
 	defer cancel()
 	unlock := r.rlock()
 	revision := r.view.Revision()
@@ -160,11 +160,11 @@ func (c *cutter) ask(requests ...*pb.CutRequest) error {
 }
 
 // findCut gathers from the nodes a cut that an earlier leader took. It returns nil if some of it is lost.
-func (r *backupRun) findCut(ctx context.Context) ([]*cut.Held, error) {
+func (r *backupRun) findCut(ctx context.Context) ([]*backupjob.Held, error) {
 	b := r.job.Backup
-	for deadline := time.Now().Add(searchPatience); ; parallel.Sleep(ctx, tick) {
+	for deadline := time.Now().Add(searchTimeout); ; parallel.Sleep(ctx, tick) {
 		var mu sync.Mutex
-		held := make([]*cut.Held, b.Pieces)
+		held := make([]*backupjob.Held, b.Pieces)
 		silent, err := r.askNodes(ctx, func(ctx context.Context, name string, node pb.BackupsClient) error {
 			stream, err := node.Pieces(ctx, &pb.CutName{Cut: b.Cut})
 			if err != nil {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 )
 
 func TestACutIsVoidIfItsTablesHaveChanged(t *testing.T) {
@@ -21,7 +21,7 @@ func TestACutIsVoidIfItsTablesHaveChanged(t *testing.T) {
 	} {
 		l := newTestLeader(t)
 		l.mustChange(create, "other", "")
-		plan, err := cut.NewPlan(l.layout(), &api.BackupRequest{Tables: []string{"first*"}})
+		plan, err := backupjob.NewPlan(l.layout(), &api.BackupRequest{Tables: []string{"first*"}})
 		if err != nil {
 			t.Fatal(err)
 		}

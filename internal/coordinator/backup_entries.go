@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -75,14 +75,14 @@ func (s *entrySpool) read(part spooledPart) (*pb.CopiedTable, error) {
 }
 
 // each passes the backup to file and table in the order of a manifest: tables by name, each after its files.
-func (s *entrySpool) each(held []*cut.Held, file func(backup.File) error, table func(name string, totals backup.Totals) error) error {
+func (s *entrySpool) each(held []*backupjob.Held, file func(backup.File) error, table func(name string, totals backup.Totals) error) error {
 	partsOf := map[uint64][]spooledPart{}
 	for _, parts := range s.parts { // pieces are in key order
 		for _, part := range parts {
 			partsOf[part.table] = append(partsOf[part.table], part)
 		}
 	}
-	for _, t := range cut.Tables(held) {
+	for _, t := range backupjob.Tables(held) {
 		var totals backup.Totals // as its pairs left the engines
 		for _, part := range partsOf[t.Id] {
 			copied, err := s.read(part)
@@ -91,7 +91,7 @@ func (s *entrySpool) each(held []*cut.Held, file func(backup.File) error, table 
 			}
 			totals.Add(copied.Totals.Plain())
 			for _, f := range copied.Files {
-				if err := file(cut.Entry(f)); err != nil {
+				if err := file(backupjob.Entry(f)); err != nil {
 					return err
 				}
 			}

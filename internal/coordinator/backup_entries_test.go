@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/finalize"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // inventedStore keeps pages on disk and the root in memory, and only lists its data files.
@@ -52,12 +52,12 @@ func commitInvented(t testing.TB, shards int, shardBytes int64) (files, heap int
 	record := &pb.BackupRecord{Folder: backup.NewID(), Attempt: 1}
 	work := &copying{entries: newEntrySpool(vfs.Default, t.TempDir(), shards)}
 	defer work.entries.close()
-	size := cut.FileSize(36e12, shardBytes)
+	size := backupjob.FileSize(36e12, shardBytes)
 	var writers []string
 	for shard := range int64(shards) {
-		id, writer := uint64(shard/200+1), cut.WriterID(record)
+		id, writer := uint64(shard/200+1), backupjob.WriterID(record)
 		writers = append(writers, writer)
-		work.held = append(work.held, &cut.Held{Piece: &pb.Piece{Number: shard, Tables: []*pb.PieceTable{{Id: id, Name: fmt.Sprint("t", id)}}}})
+		work.held = append(work.held, &backupjob.Held{Piece: &pb.Piece{Number: shard, Tables: []*pb.PieceTable{{Id: id, Name: fmt.Sprint("t", id)}}}})
 		table := &pb.CopiedTable{Id: id, Totals: &pb.Totals{}}
 		for n := int64(0); n*size < shardBytes; n++ {
 			table.Totals.Keys, table.Totals.Bytes = table.Totals.Keys+2, table.Totals.Bytes+1<<24
@@ -88,7 +88,7 @@ func commitInvented(t testing.TB, shards int, shardBytes int64) (files, heap int
 	}}
 	b, err := backup.Open(t.Context(), store)
 	if err == nil {
-		_, err = finalize.Check(t.Context(), store, b, cut.DataFolder(record))
+		_, err = finalize.Check(t.Context(), store, b, backupjob.DataFolder(record))
 	}
 	if err != nil {
 		t.Fatal(err)

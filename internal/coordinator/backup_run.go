@@ -12,10 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // quietFailures is how many failures in a row do not yet show the job as paused.
@@ -25,8 +25,8 @@ const quietFailures = 2
 // each chosen by the job's record alone, so a new leader just carries on.
 type backupRun struct {
 	*leader
-	record *pb.JobRecord // the catalog's own; guarded by mu
-	notes  cut.Notes     // guarded by mu
+	record *pb.JobRecord   // the catalog's own; guarded by mu
+	notes  backupjob.Notes // guarded by mu
 
 	job  *pb.JobRecord // a copy, from the start of the step
 	work *copying      // of the present cut, if it is known
@@ -56,17 +56,17 @@ func (r *backupRun) run() {
 		}
 		if err == nil || r.ctx.Err() != nil || r.overruled() {
 			failures = 0
-			r.note(func(n *cut.Notes) { n.Trouble, n.Bottleneck = "", "" })
+			r.note(func(n *backupjob.Notes) { n.Trouble, n.Bottleneck = "", "" })
 			continue
 		}
 		failures++
-		rest, again := cut.Retry(r.job, failures, time.Now())
+		rest, again := backupjob.Retry(r.job, failures, time.Now())
 		if !again && r.advance(&pb.StepBackup{Step: &pb.StepBackup_Leave{Leave: sendable(err.Error())}}) == nil {
 			r.Log.Warn("a backup's objects cannot be deleted, and are left", "job", r.job.Id, "error", err)
 			continue
 		}
 		r.Log.Info("a backup's step will be tried again", "job", r.job.Id, "error", err)
-		r.note(func(n *cut.Notes) {
+		r.note(func(n *backupjob.Notes) {
 			if n.Bottleneck = err.Error(); failures > quietFailures || !errors.Is(err, errNoCut) {
 				n.Trouble, n.Bottleneck = err.Error(), ""
 			}
@@ -98,7 +98,7 @@ func (r *backupRun) rest(d time.Duration) {
 	_ = r.await(ctx, func() bool { return r.record.State != r.job.State || r.record.Held != r.job.Held })
 }
 
-func (r *backupRun) note(change func(*cut.Notes)) {
+func (r *backupRun) note(change func(*backupjob.Notes)) {
 	defer r.lock()()
 	change(&r.notes)
 }
@@ -118,7 +118,7 @@ func (r *backupRun) step() error {
 	}
 	return r.withJobStore(ctx, func(store objstore.PatientStore) error {
 		switch {
-		case catalog.Littered(r.job):
+		case catalog.NeedsCleanup(r.job):
 			return r.sweep(ctx, store)
 		case b.Phase == pb.BackupRecord_COMMITTING:
 			return r.commit(ctx, store)

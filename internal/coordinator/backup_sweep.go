@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/finalize"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // errNamed means that a job has written its root, though the catalog does not say that it succeeded. That
@@ -34,7 +34,7 @@ func (r *backupRun) sweep(ctx context.Context, store objstore.PatientStore) erro
 		err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Swept{Swept: true}})
 		// Until that is recorded, or if the job can be resumed, its empty folder is still the proof of a mount.
 		if err == nil && r.job.State == pb.JobRecord_CANCELLED {
-			return store.RemoveFolder(ctx, cut.DataFolder(r.job.Backup))
+			return store.RemoveFolder(ctx, backupjob.DataFolder(r.job.Backup))
 		}
 		return err
 	case errors.Is(err, errNamed) && running:
@@ -64,7 +64,7 @@ func (r *backupRun) deleteObjects(ctx context.Context, store objstore.PatientSto
 	if err == nil {
 		err = checkUnnamed(ctx, store, b)
 	}
-	for _, folder := range []string{cut.DataFolder(b), cut.PageFolder(b)} {
+	for _, folder := range []string{backupjob.DataFolder(b), backupjob.PageFolder(b)} {
 		if err == nil {
 			err = sweepUnnamed(ctx, store, b, folder)
 		}
@@ -82,18 +82,18 @@ func sweepUnnamed(ctx context.Context, store objstore.PatientStore, b *pb.Backup
 	look := sync.OnceFunc(func() { named = checkUnnamed(ctx, store, b) })
 	err := store.Sweep(ctx, folder, func(name string) bool {
 		look()
-		return named != nil || cut.Later(b, name)
+		return named != nil || backupjob.Later(b, name)
 	})
 	return cmp.Or(named, err)
 }
 
 // checkUnnamed returns nil only on proof that no root names the job's objects.
 func checkUnnamed(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord) error {
-	stored, err := finalize.Naming(ctx, store, cut.PageFolder(b))
+	stored, err := finalize.Naming(ctx, store, backupjob.PageFolder(b))
 	if stored == nil {
 		return err
 	}
-	if _, err := finalize.Check(ctx, store, stored, cut.DataFolder(b)); errors.Is(err, finalize.ErrIncomplete) || errors.Is(err, backup.ErrInvalid) {
+	if _, err := finalize.Check(ctx, store, stored, backupjob.DataFolder(b)); errors.Is(err, finalize.ErrIncomplete) || errors.Is(err, backup.ErrInvalid) {
 		return fmt.Errorf("%w, but not all that it names is there", errNamed)
 	} else if err != nil {
 		return err

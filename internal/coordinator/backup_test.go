@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/objstore"
-	"github.com/longshore-db/longshore/internal/objstore/objstoretest"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
 // Such a job would copy everything and then wait for ever to write its root, past the point of cancelling.

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/problems"
 	"github.com/longshore-db/longshore/internal/process"
-	"github.com/longshore-db/longshore/internal/trust"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 	// settleTime is how long a node must have been live before a failure to reach it counts. The
 	// others first have to notice that it is back.
 	settleTime = 4 * time.Second
-	// mostWarnings bounds each kind of warning in a job. A broken link between zones breaks thousands of paths.
-	mostWarnings = 3
+	// maxWarnings bounds each kind of warning in a job. A broken link between zones breaks thousands of paths.
+	maxWarnings = 3
 )
 
 // A reporter is a live node or coordinator, with what it has said of its connections.
@@ -163,13 +163,13 @@ func describeNetwork(reporters []reporter, paths []brokenPath, refused []refused
 		}
 		warnings = append(warnings, fmt.Sprintf("the certificate of %s %s", units.Some(names), trust.DescribeExpiry(soon[0].expires(), now)))
 	}
-	for _, r := range refused[:min(len(refused), mostWarnings)] {
+	for _, r := range refused[:min(len(refused), maxWarnings)] {
 		warnings = append(warnings, "a node gets no work: "+r.cause)
 	}
-	for _, p := range paths[:min(len(paths), mostWarnings)] {
+	for _, p := range paths[:min(len(paths), maxWarnings)] {
 		warnings = append(warnings, p.String())
 	}
-	if len(refused) > mostWarnings || len(paths) > mostWarnings {
+	if len(refused) > maxWarnings || len(paths) > maxWarnings {
 		warnings = append(warnings, "more nodes or paths are affected; `longshore nodes` lists them")
 	}
 	return warnings

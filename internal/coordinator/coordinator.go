@@ -13,14 +13,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/directory"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
-	"github.com/longshore-db/longshore/internal/quorum"
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/directory"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 type coordinator struct {
@@ -30,7 +30,7 @@ type coordinator struct {
 
 	process.Config
 	pool    *rpc.Pool
-	quorum  *quorum.Quorum
+	quorum  *raftgroup.Quorum
 	leader  atomic.Pointer[leader] // nil unless this process leads
 	stalled atomic.Pointer[string] // why none does, if that is known
 
@@ -52,11 +52,11 @@ func serve(ctx context.Context, config process.Config) (err error) {
 		Config: config, pool: rpc.NewPool(config.Folder, config.Dial),
 		catalog: catalog.New(), applied: make(chan struct{}),
 	}
-	c.tables, c.readers = directory.ForLeader(c.fetchListing), make(chan struct{}, mostReaders)
+	c.tables, c.readers = directory.ForLeader(c.fetchListing), make(chan struct{}, maxReaders)
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
 	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true}, c.pool)
-	if c.quorum, err = quorum.Open(config, server, c.pool, c); err != nil {
+	if c.quorum, err = raftgroup.Open(config, server, c.pool, c); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.quorum.Close()) }()
@@ -96,7 +96,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	return errors.Join(err, broken)
 }
 
-// Apply implements quorum.State. Its result is a []error, one for each command.
+// Apply implements raftgroup.State. Its result is a []error, one for each command.
 func (c *coordinator) Apply(index uint64, command []byte) any {
 	var batch pb.Batch
 	if err := proto.Unmarshal(command, &batch); err != nil {
@@ -110,21 +110,21 @@ func (c *coordinator) Apply(index uint64, command []byte) any {
 	return errs
 }
 
-// Capture implements quorum.State.
+// Capture implements raftgroup.State.
 func (c *coordinator) Capture() func(io.Writer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.catalog.Capture()
 }
 
-// Size implements quorum.State.
+// Size implements raftgroup.State.
 func (c *coordinator) Size() int64 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.catalog.Size()
 }
 
-// Load implements quorum.State.
+// Load implements raftgroup.State.
 func (c *coordinator) Load(r io.Reader) error {
 	loaded, err := catalog.Read(r)
 	if err != nil {
@@ -197,7 +197,7 @@ func (c *coordinator) explainStalls(ctx context.Context) {
 }
 
 // stallNote says why these coordinators elect no leader, if it is plain.
-func stallNote(members []quorum.Member) *string {
+func stallNote(members []raftgroup.Member) *string {
 	var empty []string
 	for _, m := range members {
 		if len(m.WaitingFor) > 0 {
@@ -215,7 +215,7 @@ func stallNote(members []quorum.Member) *string {
 
 // witnessNote names the processes that the catalog waits for, if a coordinator is out and another has too few witnesses.
 // It advises a restart, since a coordinator then forgets the runs of witnesses that it waits for in vain.
-func witnessNote(members []quorum.Member) *string {
+func witnessNote(members []raftgroup.Member) *string {
 	var out, needs []string
 	for _, m := range members {
 		if !m.Running {

@@ -11,21 +11,21 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/directory"
-	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/node/names"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/directory"
+	"github.com/longshore-db/longshore/internal/transport/names"
 )
 
 const (
 	// listChunk bounds the records that a listing visits under one hold of the lock.
 	listChunk = 2048
 	maxRoutes = 1000
-	// mostReaders bounds the clients' calls that have or await the lock.
-	mostReaders = 16
-	// mostServers bounds the nodes that clients are sent to for waits and listings.
-	mostServers = 16
+	// maxReaders bounds the clients' calls that have or await the lock.
+	maxReaders = 16
+	// maxServers bounds the nodes that clients are sent to for waits and listings.
+	maxServers = 16
 )
 
 // Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable (P2).
@@ -117,7 +117,7 @@ func (c *coordinator) ListServers(ctx context.Context, _ *api.ListServersRequest
 	defer unlock()
 	response := &api.ListServersResponse{}
 	for _, n := range l.view.Nodes() {
-		if l.view.Status(n.Name).Live && len(response.Addresses) < mostServers {
+		if l.view.Status(n.Name).Live && len(response.Addresses) < maxServers {
 			response.Addresses = append(response.Addresses, n.Address)
 		}
 	}

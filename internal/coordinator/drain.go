@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 // drain begins to empty a node, or says how far that has come. Its caller repeats it until nothing is left.

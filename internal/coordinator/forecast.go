@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/directory"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/restore"
+	"github.com/longshore-db/longshore/internal/transport/directory"
 )
 
 // A forecast takes a look at every unpublished shard, so it is made only when a client asks. It is

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/decide"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/decide"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

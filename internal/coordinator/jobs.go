@@ -14,15 +14,15 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/restore"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 const (
-	maxJobID       = 128
-	reportPatience = 2 * time.Second
+	maxJobID      = 128
+	reportTimeout = 2 * time.Second
 )
 
 func checkJobID(id string) error {
@@ -187,14 +187,14 @@ func (l *leader) controlRestore(ctx context.Context, job *pb.JobRecord, r *api.C
 
 // awaitReports gives the tables that a cancel has kept a moment to be reported, so that its answer counts them.
 func (l *leader) awaitReports(ctx context.Context, job *pb.JobRecord) {
-	ctx, cancel := context.WithTimeout(ctx, reportPatience)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	_ = l.await(ctx, func() bool { return !l.view.Reporting(job) }) // the cancel stands either way
 }
 
 // awaitPlan waits until a job's shards exist, so that there is something to reorder.
 func (l *leader) awaitPlan(ctx context.Context, job *pb.JobRecord) error {
-	ctx, cancel := context.WithTimeout(ctx, changePatience)
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	err := l.await(ctx, func() bool { return catalog.Planned(job) || job.State != pb.JobRecord_RUNNING })
 	if errors.Is(err, context.DeadlineExceeded) {

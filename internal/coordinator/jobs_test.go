@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/cut"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -95,12 +95,12 @@ func TestDeletingABackupsObjectsIsGivenUpInTheEnd(t *testing.T) {
 	l := newTestLeader(t)
 	job := l.openBackup("denied", begin, taken)
 	now := time.UnixMilli(0)
-	if _, again := cut.Retry(job, 1e6, now.AddDate(1, 0, 0)); !again {
+	if _, again := backupjob.Retry(job, 1e6, now.AddDate(1, 0, 0)); !again {
 		t.Error("a running job gives up")
 	}
 	l.step(job, fail)
 	tries := 1
-	for rest, again := cut.Retry(job, tries, now); again && tries < 1000; rest, again = cut.Retry(job, tries, now) {
+	for rest, again := backupjob.Retry(job, tries, now); again && tries < 1000; rest, again = backupjob.Retry(job, tries, now) {
 		now, tries = now.Add(rest), tries+1
 	}
 	if spent := now.Sub(time.UnixMilli(0)); tries == 1000 || spent < 24*time.Hour {
@@ -117,7 +117,7 @@ func TestTroubleThatIsNotUTF8LeavesJobsListed(t *testing.T) {
 	const trouble = "write /data/caf\xe9/spool: no space left on device"
 	l := newTestLeader(t)
 	job := l.openBackup("troubled")
-	l.backups = map[uint64]*backupRun{job.Number: {notes: cut.Notes{Trouble: trouble, Bottleneck: trouble}}}
+	l.backups = map[uint64]*backupRun{job.Number: {notes: backupjob.Notes{Trouble: trouble, Bottleneck: trouble}}}
 	page := l.describeJobs(0)
 	if _, err := proto.Marshal(page); err != nil || !strings.Contains(page.Jobs[0].Reason, "no space left") {
 		t.Errorf("the jobs are %v, and sending them gives %v", page, err)

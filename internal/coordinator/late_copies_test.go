@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 )

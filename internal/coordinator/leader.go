@@ -11,12 +11,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/decide"
-	"github.com/longshore-db/longshore/internal/health"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/decide"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/problems"
 )
 
 // leader is one spell of leading. When anything is in doubt, such as whether a

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/health"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/directory"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/restore"
+	"github.com/longshore-db/longshore/internal/transport/directory"
 )
 
 // spareChanges is how many more names than there are tables may change before the list is built afresh.

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/decide"
+	"github.com/longshore-db/longshore/internal/coordinator/decide"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 )

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 )

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/problems"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/problems"
-	"github.com/longshore-db/longshore/internal/quorum"
 )
 
 // ListNodes implements api.AdminServer.
@@ -52,14 +52,14 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 	return response, nil
 }
 
-func diskNote(m quorum.Member) string {
+func diskNote(m raftgroup.Member) string {
 	if m.DiskTrouble == "" {
 		return ""
 	}
 	return problems.DiskNotePrefix + m.DiskTrouble
 }
 
-func waitNote(m quorum.Member) string {
+func waitNote(m raftgroup.Member) string {
 	if len(m.WaitingFor) == 0 {
 		return ""
 	}
@@ -99,7 +99,7 @@ func (c *coordinator) ChangeNode(ctx context.Context, r *api.ChangeNodeRequest) 
 // first commits the token alone. That fails if another try has been refused, and prevents any later refusal.
 func (l *leader) removeCoordinator(ctx context.Context, r *api.ChangeNodeRequest) error {
 	explain := func(err error) error {
-		if err != nil && !errors.Is(err, quorum.ErrNotMember) && !errors.Is(err, quorum.ErrRefused) {
+		if err != nil && !errors.Is(err, raftgroup.ErrNotMember) && !errors.Is(err, raftgroup.ErrRefused) {
 			return l.notLeader()
 		}
 		return unknownName(r.Name, err)
@@ -115,7 +115,7 @@ func (l *leader) removeCoordinator(ctx context.Context, r *api.ChangeNodeRequest
 }
 
 func unknownName(name string, err error) error {
-	if errors.Is(err, quorum.ErrNotMember) {
+	if errors.Is(err, raftgroup.ErrNotMember) {
 		err = fmt.Errorf("there is no node or coordinator %q; `longshore nodes` lists them", name)
 	}
 	return refusal(err)
@@ -166,7 +166,7 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 		return nil, err
 	}
 	if role == api.RoleCoordinator {
-		return nil, unknownName(r.Gone, quorum.ErrNotMember)
+		return nil, unknownName(r.Gone, raftgroup.ErrNotMember)
 	}
 	risks, err := l.risksWithout(r.Gone)
 	if err == nil && !r.DryRun {
@@ -180,7 +180,7 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	defer l.rlock()()
 	v := l.view
 	if v.Node(name) == nil {
-		return nil, quorum.ErrNotMember
+		return nil, raftgroup.ErrNotMember
 	}
 	if v.Status(name).Live {
 		return nil, fmt.Errorf("%s is live; to retire it, run `longshore node remove %s`", name, name)

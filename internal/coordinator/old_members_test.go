@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

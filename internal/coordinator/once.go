@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 // A node that dials out is not thereby able to work: others must reach it too. One that they cannot
@@ -37,7 +37,7 @@ const (
 
 // reachPatience bounds a test of whether a node can be reached. It stays below the time for which
 // a node waits for its session's first answer.
-var reachPatience = parallel.Patience{First: 8 * time.Second, Most: 16 * time.Second}
+var reachPatience = parallel.Backoff{First: 8 * time.Second, Most: 16 * time.Second}
 
 // run names one run of a node's process. A clone has its original's name and disk, but not its incarnation.
 type run struct {

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// RebuildRisks says what quorum.Rebuild may lose.
+// RebuildRisks says what raftgroup.Rebuild may lose.
 var RebuildRisks = []string{
 	"Catalog changes that this coordinator had not received are lost. If it was running when the others failed, that is the last moment's at most.",
 	"A table that such a change created or reported comes back as " + catalog.RecoveredPrefix + "ID with all its writes. Rename or drop it.",

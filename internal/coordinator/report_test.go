@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/decide"
-	"github.com/longshore-db/longshore/internal/directory"
-	"github.com/longshore-db/longshore/internal/health"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/decide"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/directory"
 )
 
 var groupTables = []string{"g-a", "g-b"}
@@ -136,7 +136,7 @@ func (l testLeader) checkShown(when string, job *pb.JobRecord, listed string, lo
 		if _, err := newVerification(layout, []string{name}); (err == nil) != ready {
 			l.t.Errorf("%s, verifying %s gives %v", when, name, err)
 		}
-		if _, err := cut.NewPlan(layout, &api.BackupRequest{Tables: []string{name}}); (err == nil) != ready {
+		if _, err := backupjob.NewPlan(layout, &api.BackupRequest{Tables: []string{name}}); (err == nil) != ready {
 			l.t.Errorf("%s, backing %s up gives %v", when, name, err)
 		}
 		request := &api.ChangeTableRequest{Action: rename, Name: name, NewName: "other", Token: l.catalog.Revision()}

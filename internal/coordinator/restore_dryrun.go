@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/manifest"
-	"github.com/longshore-db/longshore/internal/objstore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
-	"github.com/longshore-db/longshore/internal/probe"
+	"github.com/longshore-db/longshore/internal/plan/manifest"
+	"github.com/longshore-db/longshore/internal/plan/probe"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // dryRun returns the plan with everything that would refuse or stop the restore, and its expected time.

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/manifest"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan/manifest"
 )
 
 // A shard's entries are read partFiles at a time, and sent in messages of about partBytes.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/rpc"
-	"github.com/longshore-db/longshore/internal/trust/trusttest"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
 // register does to the catalog what admitting a run does.

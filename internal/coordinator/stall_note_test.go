@@ -4,11 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/quorum"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 )
 
 func TestACatalogThatWaitsForWitnessesAdvisesARestartBeforeARebuild(t *testing.T) {
-	note := *stallNote([]quorum.Member{
+	note := *stallNote([]raftgroup.Member{
 		{Name: "c1", Live: true, Running: true, MissingWitnesses: []string{"n5", "n6"}}, {Name: "c2", Live: true, Running: true}, {Name: "c3"},
 	})
 	if restart := strings.Index(note, "restart the coordinators"); restart < 0 || restart > strings.Index(note, "recover") {

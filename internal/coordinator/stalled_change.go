@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// stallPatience is how long a table change that has begun may make no progress though none of its shards is
+// stallTimeout is how long a table change that has begun may make no progress though none of its shards is
 // down, as on full disks, before it says so. It outlasts a failover from a frozen disk.
-const stallPatience = 45 * time.Second
+const stallTimeout = 45 * time.Second
 
 // changeProgress says since when a table change has waited for the same number of shards.
 type changeProgress struct {
@@ -21,7 +21,7 @@ type changeProgress struct {
 	awaited int64
 }
 
-// stalled updates p, and says what holds r up if it has begun and has made no progress for stallPatience.
+// stalled updates p, and says what holds r up if it has begun and has made no progress for stallTimeout.
 func (l *leader) stalled(r *api.ChangeTableRequest, p *changeProgress) error {
 	defer l.rlock()()
 	t := l.view.Table(l.view.Recall(r.Token).GetTable())
@@ -31,13 +31,13 @@ func (l *leader) stalled(r *api.ChangeTableRequest, p *changeProgress) error {
 	if p.since.IsZero() || t.Fences != p.awaited {
 		*p = changeProgress{time.Now(), t.Fences}
 	}
-	if time.Since(p.since) <= stallPatience {
+	if time.Since(p.since) <= stallTimeout {
 		return nil
 	}
 	for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
 		if !s.Published || slices.ContainsFunc(s.Fences, func(f *pb.Fence) bool { return f.Table == t.Id && !f.Waived }) {
 			return fmt.Errorf("shard %d of table %q has not committed it in %v (%s)",
-				s.Id, r.Name, stallPatience, cmp.Or(l.view.Note(s), "see `longshore status`"))
+				s.Id, r.Name, stallTimeout, cmp.Or(l.view.Note(s), "see `longshore status`"))
 		}
 	}
 	return nil

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/problems"
 )
 
 // Status implements api.AdminServer.

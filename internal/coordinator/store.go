@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/cut"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 func (l *leader) withStore(ctx context.Context, url string, use func(objstore.PatientStore) error) error {
@@ -16,13 +16,13 @@ func (l *leader) withStore(ctx context.Context, url string, use func(objstore.Pa
 // withJobStore is for the steps of a backup. Only an operator's command makes a backup's folder.
 func (r *backupRun) withJobStore(ctx context.Context, use func(objstore.PatientStore) error) error {
 	waiting := func(why error) {
-		r.note(func(n *cut.Notes) {
+		r.note(func(n *backupjob.Notes) {
 			if n.Trouble = ""; why != nil {
 				n.Trouble = why.Error()
 			}
 		})
 	}
-	return useStore(ctx, r.job.Backup.Request.Url, objstore.Options{Dial: r.Dial, Existing: cut.MountProof(r.job.Backup), Waiting: waiting}, use)
+	return useStore(ctx, r.job.Backup.Request.Url, objstore.Options{Dial: r.Dial, Existing: backupjob.MountProof(r.job.Backup), Waiting: waiting}, use)
 }
 
 func useStore(ctx context.Context, url string, options objstore.Options, use func(objstore.PatientStore) error) error {
@@ -49,7 +49,7 @@ func (l *leader) rootDigest(ctx context.Context, url string) (digest []byte, err
 // remakeFolder creates the folder of a failed backup, which an operator may have removed before resuming it.
 func (l *leader) remakeFolder(ctx context.Context, job *pb.JobRecord) error {
 	unlock := l.rlock()
-	failed, url, folder := job.State == pb.JobRecord_FAILED, job.Backup.Request.Url, cut.MountProof(job.Backup)
+	failed, url, folder := job.State == pb.JobRecord_FAILED, job.Backup.Request.Url, backupjob.MountProof(job.Backup)
 	unlock()
 	if !failed {
 		return nil

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

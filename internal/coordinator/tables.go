@@ -12,15 +12,15 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// changePatience is how long a table change waits for a shard that is down or busy, before it says so.
-const changePatience = 15 * time.Second
+// changeTimeout is how long a table change waits for a shard that is down or busy, before it says so.
+const changeTimeout = 15 * time.Second
 
 // ChangeTable implements api.AdminServer.
 func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest) (*api.ChangeTableResponse, error) {
@@ -50,7 +50,7 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 			return l.traceTable(ctx, r)
 		case done:
 			return nil
-		case obstacle != nil && time.Since(began) > changePatience:
+		case obstacle != nil && time.Since(began) > changeTimeout:
 			return l.giveUpChange(r, obstacle)
 		case len(commands) > 0:
 			busy = l.proposeInRound(ctx, func() []*pb.Command {
@@ -87,7 +87,7 @@ func (l *leader) traceTable(ctx context.Context, r *api.ChangeTableRequest) erro
 	if err := l.proposeInRound(l.ctx, func() []*pb.Command { return trace }); err != nil { // even if the caller has left
 		return err
 	}
-	wait, cancel := context.WithTimeout(ctx, changePatience)
+	wait, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	if l.awaitChange(wait, time.Now(), func() bool { return !l.view.Tracing(id) }) == nil {
 		return nil

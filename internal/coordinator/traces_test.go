@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

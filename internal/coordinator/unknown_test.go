@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/balance"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/restore"
 )
 
 // strangeTable is an id that only a lost catalog has given out.
@@ -207,7 +207,7 @@ func TestAReplicaThatWasLearntFromAnotherCopyIsOnItsNodesNewDisk(t *testing.T) {
 	l.beginSurvey(someRebuild, 0)
 	l.survey(found)
 	l.join(found.Members[1].Node, 2)
-	if s := l.shards()[0]; s.ReplicaOn(found.Members[1].Node, 2).GetId() != 99 || l.view.Ruined(s, s.Member(99)) {
+	if s := l.shards()[0]; s.ReplicaOn(found.Members[1].Node, 2).GetId() != 99 || l.view.Unrecoverable(s, s.Member(99)) {
 		t.Errorf("its record is %v", s)
 	}
 }

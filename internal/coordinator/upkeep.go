@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/health"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

@@ -13,19 +13,19 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 const (
-	// verifyPatience is how long a shard may fail to give every replica's sums.
-	verifyPatience = 15 * time.Second
+	// verifyTimeout is how long a shard may fail to give every replica's sums.
+	verifyTimeout = 15 * time.Second
 	// longestTry is the most that one failed try counts for. A busy node may sum for longer than all the patience.
 	longestTry = 3 * time.Second
-	// mostSummed bounds the table ids in one span, whose sums from all replicas come in one message.
-	mostSummed = 50_000
+	// maxSummed bounds the table ids in one span, whose sums from all replicas come in one message.
+	maxSummed = 50_000
 
 	tableDropped = "the table was dropped"
 )
@@ -73,7 +73,7 @@ func (l *leader) beginVerification(ctx context.Context, patterns []string) (*ver
 		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || !parallel.Sleep(ctx, tick) || l.ctx.Err() != nil {
 			return v, err
 		}
-		if time.Since(began) > verifyPatience {
+		if time.Since(began) > verifyTimeout {
 			return nil, api.Errorf(api.Reason_REASON_REFUSED, "%s; `longshore jobs` says why", strings.TrimPrefix(words(err), "unavailable: "))
 		}
 	}
@@ -163,7 +163,7 @@ func (l *leader) spansOf(tables []*pb.TableRecord) (spans []keys.Span, window in
 		unlock := l.rlock()
 		for _, t := range chunk {
 			for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
-				if span := s.Span().Intersect(keys.TableSpan(t.Id)); s.Id == shard && t.Id-firstTable < mostSummed {
+				if span := s.Span().Intersect(keys.TableSpan(t.Id)); s.Id == shard && t.Id-firstTable < maxSummed {
 					spans[len(spans)-1].End = span.End
 				} else {
 					spans, shard, firstTable = append(spans, span), s.Id, t.Id
@@ -207,7 +207,7 @@ func persist(ctx context.Context, try func() summed) summed {
 		part := try()
 		damage = union(damage, part.damage)
 		part.damage = damage
-		if part.problem == "" || part.hopeless || spent >= verifyPatience || !parallel.Sleep(ctx, tick) {
+		if part.problem == "" || part.hopeless || spent >= verifyTimeout || !parallel.Sleep(ctx, tick) {
 			return part
 		}
 		spent += min(time.Since(began), longestTry)
@@ -227,7 +227,7 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 	unlock := l.rlock()
 	for s := range l.view.ShardsIn(span) {
 		shard, address = s, l.addresses(s)[0]
-		hopeless = slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return l.view.Away(r.Node) >= verifyPatience })
+		hopeless = slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return l.view.Away(r.Node) >= verifyTimeout })
 		break
 	}
 	unlock()

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -126,7 +126,7 @@ func TestAChangeThatMakesNoProgressSaysSo(t *testing.T) {
 		l := newTestLeader(t)
 		result := l.startChange(l.request(rename, "first", "second"))
 		l.serveRound(func() {})
-		time.Sleep(stallPatience)
+		time.Sleep(stallTimeout)
 		if len(result) > 0 {
 			t.Fatalf("before its time, the rename gave %v", <-result)
 		}
@@ -135,7 +135,7 @@ func TestAChangeThatMakesNoProgressSaysSo(t *testing.T) {
 			if api.ReasonOf(err) != api.Reason_REASON_OUTCOME_UNKNOWN || !strings.Contains(err.Error(), "not finished") || !strings.Contains(err.Error(), "shard 1 ") {
 				t.Errorf("the rename gave %v", err)
 			}
-		case <-time.After(changePatience):
+		case <-time.After(changeTimeout):
 			t.Fatal("the rename says nothing")
 		}
 		if l.settle(); l.view.Named("second").GetState() != pb.TableRecord_READY {

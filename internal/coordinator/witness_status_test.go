@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/problems"
 )
 
 func TestAShardThatWaitsForWitnessesIsNotListedAsServing(t *testing.T) {

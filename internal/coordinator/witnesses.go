@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/catalog"
-	"github.com/longshore-db/longshore/internal/health"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 )
@@ -21,9 +21,9 @@ import (
 // offerDelay is how often a coordinator looks for a change in its own candidates.
 const offerDelay = 500 * time.Millisecond
 
-// replacePatience is how long one call waits for processes to replace a drained witness. That takes under two
+// replaceTimeout is how long one call waits for processes to replace a drained witness. That takes under two
 // seconds, unless a process is absent, is recovering or has lost other witnesses.
-const replacePatience = 5 * time.Second
+const replaceTimeout = 5 * time.Second
 
 // stoppedAfter is how long a drained node must be without a session before it is taken to have stopped. One that runs
 // finds the leader again sooner, and by then the processes that cannot reach it replace it unasked.
@@ -93,7 +93,7 @@ func (l *leader) replaceWitness(ctx context.Context, name string) (relying []str
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
-	limited, cancel := context.WithTimeout(ctx, replacePatience)
+	limited, cancel := context.WithTimeout(ctx, replaceTimeout)
 	defer cancel()
 	err = l.await(limited, func() bool {
 		relying = l.stillRelyingOn(name, l.coordinatorsReliance())

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

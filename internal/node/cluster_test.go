@@ -17,13 +17,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
-	"github.com/longshore-db/longshore/internal/route"
-	"github.com/longshore-db/longshore/internal/rpc"
-	"github.com/longshore-db/longshore/internal/trust/trusttest"
+	"github.com/longshore-db/longshore/internal/transport/route"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
 const patience = time.Minute

@@ -7,11 +7,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/node/upload"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/upload"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // cutReplica is a replica as a backup uses it. It implements upload.Replica.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -14,12 +14,12 @@ import (
 // their disks, and the coordinator waits until the leader's is known to be whole.
 
 const (
-	// mostCopyChecks bounds the shards for which one node has that done at once.
-	mostCopyChecks = 4
+	// maxCopyChecks bounds the shards for which one node has that done at once.
+	maxCopyChecks = 4
 	// A check that fails is repeated after leastRecheck, and then ever more slowly. One that passes is
-	// repeated after mostRecheck, or after recheckFactor times its own length if that is longer.
+	// repeated after maxRecheck, or after recheckFactor times its own length if that is longer.
 	leastRecheck  = 250 * time.Millisecond
-	mostRecheck   = 30 * time.Second
+	maxRecheck    = 30 * time.Second
 	recheckFactor = 20
 )
 
@@ -67,8 +67,8 @@ func (r *replica) watchCopies(damage *string) {
 		<-n.scales.copies
 		r.whole.CompareAndSwap(last, &wholeCopies{damage, nodes})
 		n.work.kick(r.shard)
-		if rest, retry = retry, min(2*retry, mostRecheck); slices.Contains(nodes, leader) {
-			rest, retry = max(mostRecheck, recheckFactor*time.Since(began)), leastRecheck
+		if rest, retry = retry, min(2*retry, maxRecheck); slices.Contains(nodes, leader) {
+			rest, retry = max(maxRecheck, recheckFactor*time.Since(began)), leastRecheck
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/route"
+	"github.com/longshore-db/longshore/internal/transport/route"
 )
 
 // The stand-in for the catalog gives no new order, as if it were down.
@@ -17,6 +17,6 @@ func TestADamagedLeaderGivesWayWithoutTheCatalog(t *testing.T) {
 	c.call("a", http.MethodPost, "/debug/compact")
 	c.rot("a")
 	if _, err := c.router.Get(t.Context(), &api.GetRequest{Table: "t1", Key: []byte("k")}); err != nil {
-		t.Errorf("after %v: %v", route.Patience, err)
+		t.Errorf("after %v: %v", route.Timeout, err)
 	}
 }

@@ -19,8 +19,8 @@ const (
 	diskPerDeletedByte = 1000
 	// deleteOverhead is about what a delete takes in the log besides its key.
 	deleteOverhead = 50
-	// deletePatience is short, so that a caller who gives up is told that nothing was changed.
-	deletePatience = time.Second
+	// deleteTimeout is short, so that a caller who gives up is told that nothing was changed.
+	deleteTimeout = time.Second
 )
 
 var errDeletesTooFast = errors.New("deletes are arriving faster than its disk could free their log entries")
@@ -35,7 +35,7 @@ func newDeletePace(volume int64) deletePace {
 
 // wait returns when it is the turn of a key's delete. It fails at once if that would take too long.
 func (p deletePace) wait(ctx context.Context, key []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, deletePatience)
+	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
 	if p.bytes.WaitN(ctx, len(key)+deleteOverhead) != nil {
 		return errDeletesTooFast

@@ -6,9 +6,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/directory"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/route"
+	"github.com/longshore-db/longshore/internal/transport/directory"
+	"github.com/longshore-db/longshore/internal/transport/route"
 )
 
 // tables serves api.Directory, so that clients need not find the leading coordinator, nor load it.
@@ -32,7 +32,7 @@ func (t *tables) Locate(ctx context.Context, request *api.LocateRequest) (*api.L
 	if err := t.Admit(ctx); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, route.Patience)
+	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
 	defer cancel()
 	return t.locator.Locate(ctx, request)
 }
@@ -41,7 +41,7 @@ func (t *tables) ListServers(ctx context.Context, request *api.ListServersReques
 	if err := t.Admit(ctx); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, route.Patience)
+	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
 	defer cancel()
 	return t.leader.ListServers(ctx, request)
 }

@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/rpc"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/storage/space"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 func (n *node) usage() space.Usage { return n.measureDisk(n.engine.Usage) }

@@ -17,8 +17,8 @@ import (
 // The right one's leader asks every member's node for the refusal, since its own node's replica of the left one may be
 // behind or broken, and so may the left leader's replica of the right one.
 
-// freezePatience is how long a frozen shard waits for the catalog. It is longer than the catalog's own limit.
-const freezePatience = 4 * time.Second
+// freezeTimeout is how long a frozen shard waits for the catalog. It is longer than the catalog's own limit.
+const freezeTimeout = 4 * time.Second
 
 // A freeze says since when a replica has been seen frozen at a gen.
 type freeze struct {
@@ -35,7 +35,7 @@ func (n *node) endFreeze(r *replica, record *pb.Shard) (retry time.Duration) {
 	if r.freeze.gen != state.Gen {
 		r.freeze = freeze{state.Gen, time.Now()}
 	}
-	if wait := freezePatience - time.Since(r.freeze.since); wait > 0 {
+	if wait := freezeTimeout - time.Since(r.freeze.since); wait > 0 {
 		return wait
 	}
 	if !r.status().Leading {
@@ -60,7 +60,7 @@ func (n *node) refusedHere(frozen *shard.State) bool {
 
 // askForRefusal reports whether the node of any of a frozen shard's members says that the merge is refused.
 func (n *node) askForRefusal(record *pb.Shard, frozen *shard.State) bool {
-	ctx, cancel := context.WithTimeout(n.ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(n.ctx, orderTimeout)
 	defer cancel()
 	request := &pb.RefuseRequest{Left: frozen.FrozenFor, Right: record.Id, FrozenGen: frozen.Gen}
 	var refused atomic.Bool

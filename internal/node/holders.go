@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 // holders lists the replicas that hold a lease, by their first key. Leases never

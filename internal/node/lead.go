@@ -11,8 +11,8 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 )
 
-// orderPatience bounds the wait for an order to commit, which holds up the shard's reports.
-const orderPatience = 2 * time.Second
+// orderTimeout bounds the wait for an order to commit, which holds up the shard's reports.
+const orderTimeout = 2 * time.Second
 
 // lead completes and sends a leader's report, and commits the record's order if that is due.
 func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, report *pb.ReplicaReport) (retry time.Duration) {
@@ -80,7 +80,7 @@ func (n *node) commit(r *replica, order *pb.ShardOrder) (retry time.Duration) {
 }
 
 func (n *node) commitCommand(r *replica, command *pb.ShardCommand) (retry time.Duration) {
-	ctx, cancel := context.WithTimeout(n.ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(n.ctx, orderTimeout)
 	defer cancel()
 	if err := r.propose(ctx, command); err != nil {
 		n.log.Debug("an order has not been committed yet", "shard", r.shard, "error", err)

@@ -8,16 +8,16 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/node/shard"
-	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-// gapPatience bounds a merge's wait for a dead shard's data to leave the gap.
-const gapPatience = time.Minute
+// gapTimeout bounds a merge's wait for a dead shard's data to leave the gap.
+const gapTimeout = time.Minute
 
 // Apply implements replication.Machine. Its result is nil, the error that refuses a
 // write, or for a mark the count of changes before it.
@@ -196,7 +196,7 @@ func (r *replica) absorb(right *replica, next *shard.State) error {
 // catalog has removed. Giving up at once could break every replica together.
 // So could data that cannot be removed yet. The merge's fences hide that until recheck has dropped it.
 func (r *replica) claimGap(gap keys.Span, next *shard.State) (*engine.Lease, error) {
-	for deadline := time.Now().Add(gapPatience); ; {
+	for deadline := time.Now().Add(gapTimeout); ; {
 		if err := r.evict(gap, next); err != nil {
 			return nil, err
 		}

@@ -12,14 +12,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-// markPatience bounds the wait for a lagging replica to reach a mark.
-const markPatience = 30 * time.Second
+// markTimeout bounds the wait for a lagging replica to reach a mark.
+const markTimeout = 30 * time.Second
 
 // watches are the marks at which a replica is to pin its pairs. A watch's
 // channel is closed, after at most one view, by whoever takes it from the map.
@@ -110,7 +110,7 @@ func (m *marks) Sum(request *pb.SumRequest, stream pb.Marks_SumServer) error {
 	var view *engine.View
 	select {
 	case view = <-watch:
-	case <-time.After(markPatience):
+	case <-time.After(markTimeout):
 	case <-stream.Context().Done():
 	}
 	if view == nil {

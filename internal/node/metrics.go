@@ -9,7 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 type metrics struct {

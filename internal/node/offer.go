@@ -7,7 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 var errFreesNoRoom = errors.New("the snapshot would free no room")

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 func TestWhichSnapshotsAFullDiskTakes(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/probe"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/plan/probe"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // orders is the node's part of the catalog at one revision. Records are never
@@ -161,7 +161,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 		n.inventory.forget()
 	}
 	if batch.DiskDoubted {
-		n.host.Doubt()
+		n.host.DistrustWitnesses()
 	}
 	n.host.Admit()
 	// A job starts once it has all of the batch's shards to choose from.
@@ -218,7 +218,7 @@ func (n *node) awaitRevision(ctx context.Context, revision uint64) bool {
 			return true
 		}
 		if timeout == nil {
-			timeout = time.After(readPatience)
+			timeout = time.After(readTimeout)
 		}
 		select {
 		case <-advanced:

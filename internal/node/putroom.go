@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // This file keeps a burst of puts from overflowing a small volume. A database deletes a write-ahead log only after it

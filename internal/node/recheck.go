@@ -6,15 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // A read may fail only for a while, and on every replica at once. So what a failed read leaves behind
 // is tried again until it works: a drop that could not be done, and the mark that a replica is unreadable.
 
-// firstReread is the wait before a replica is checked again. It doubles after each failure, up to mostRecheck.
+// firstReread is the wait before a replica is checked again. It doubles after each failure, up to maxRecheck.
 const firstReread = time.Second
 
 // rechecks are the replicas that may be marked as unreadable, or hold the pairs of dropped tables.
@@ -72,7 +72,7 @@ func (n *node) recheckReplicas() {
 			began := time.Now()
 			if err := r.recheck(); err != nil && n.ctx.Err() == nil {
 				n.log.Debug("a replica still cannot be read", "shard", r.shard, "error", err)
-				wait := min(2*last.wait, mostRecheck)
+				wait := min(2*last.wait, maxRecheck)
 				n.rechecks.addAt(r, recheckTime{time.Now().Add(max(wait, recheckFactor*time.Since(began))), wait})
 			}
 		}

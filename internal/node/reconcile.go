@@ -62,7 +62,7 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 		n.report(record, report)
 		return recheck
 	}
-	return sooner(retry, sooner(n.tend(local[i], record), n.endFreeze(local[i], record)))
+	return sooner(retry, sooner(n.reconcileReplica(local[i], record), n.endFreeze(local[i], record)))
 }
 
 // sooner returns the shorter of two waits, of which 0 is none.
@@ -136,8 +136,8 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits *replica) {
 	return nil
 }
 
-// tend gives a replica its record, reports on it, and leads if it should.
-func (n *node) tend(r *replica, record *pb.Shard) (retry time.Duration) {
+// reconcileReplica gives a replica its record, reports on it, and leads if it should.
+func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Duration) {
 	if g := r.group.Load(); g != nil {
 		if n.revives(record, r.id) {
 			if err := r.revive(g, record); err != nil {

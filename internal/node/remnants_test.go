@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

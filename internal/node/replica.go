@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 var (

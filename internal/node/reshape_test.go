@@ -16,9 +16,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 func TestSplitsAndMergesUnderLoad(t *testing.T) {

@@ -12,13 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/longshore-db/longshore/internal/budget"
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/pace/budget"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // The scrubber reads every stored file in the background, so that damage is found while the other
-// replicas can still repair it. See journal/damage-at-rest.md.
+// replicas can still repair it. See journal/cluster/damage-at-rest.md.
 const (
 	scrubRate = 10e6 // bytes a second
 	// scrubLeastRead is what a smaller read counts as, which bounds the operations a second on small files.

@@ -7,21 +7,21 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/node/names"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/route"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/names"
+	"github.com/longshore-db/longshore/internal/transport/route"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (
-	// readPatience bounds waits after which a request can safely be sent again.
-	readPatience = 3 * time.Second
-	// writePatience bounds the wait for a write to commit.
-	writePatience = 30 * time.Second
+	// readTimeout bounds waits after which a request can safely be sent again.
+	readTimeout = 3 * time.Second
+	// writeTimeout bounds the wait for a write to commit.
+	writeTimeout = 30 * time.Second
 )
 
 var (
@@ -58,7 +58,7 @@ func (n *node) serve(ctx context.Context, name string, key []byte, id uint64, do
 				n.names.Forget(name)
 			} else if errors.Is(err, shard.ErrOutside) {
 				// The name may mean a new table by now, whose old shards are gone and cannot say so.
-				n.names.Doubt(n.ctx, name)
+				n.names.Revalidate(n.ctx, name)
 			}
 			if retried || !errors.Is(err, shard.ErrFenced) {
 				return n.failure(err)
@@ -100,7 +100,7 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 
 // read runs f once the replica holds every write acknowledged before now, from the target's key up to end.
 func (t target) read(ctx context.Context, end []byte, f func(*shard.State, *engine.Lease) error) error {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	began := time.Now()
 	if err := t.replica.group.Load().ReadRange(ctx, t.key, end); err != nil {
@@ -118,7 +118,7 @@ func (t target) write(ctx context.Context, write *pb.ShardWrite) error {
 		}
 		defer release()
 	}
-	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	t.replica.gate.enter()
 	defer t.replica.gate.leave()

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/keys"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -34,7 +34,7 @@ type scales struct {
 func newScales() scales {
 	return scales{
 		urgent: make(chan struct{}, 2), awaited: make(chan struct{}, 1), routine: make(chan struct{}, 1),
-		copies: make(chan struct{}, mostCopyChecks),
+		copies: make(chan struct{}, maxCopyChecks),
 	}
 }
 

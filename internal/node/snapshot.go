@@ -13,11 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/node/shard"
-	"github.com/longshore-db/longshore/internal/parallel"
 	"github.com/longshore-db/longshore/internal/replication"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 var errInstallRefused = errors.New("the disk keeps failing")

@@ -39,9 +39,9 @@ const (
 	fastPiece   = 8 << 20
 	fastStretch = 4
 
-	firstPatience = 2 * time.Second
-	minPatience   = 400 * time.Millisecond
-	maxPatience   = 10 * time.Second
+	firstTimeout = 2 * time.Second
+	minTimeout   = 400 * time.Millisecond
+	maxTimeout   = 10 * time.Second
 	// burstBytes is the most that a link may deliver for one request before it turns to the next.
 	burstBytes = 16 << 10
 )
@@ -183,10 +183,10 @@ func (w *Window) Piece(left int64) int64 {
 // Patience returns how long a request may go without a byte before it counts as stalled.
 func (w *Window) Patience() time.Duration {
 	if w.latency == 0 || w.rate == 0 {
-		return firstPatience
+		return firstTimeout
 	}
-	turn := math.Min(float64(w.requests*burstBytes)/w.rate, maxPatience.Seconds())
-	return clamp(max(10*w.latency, time.Duration(4*turn*float64(time.Second))), minPatience, maxPatience)
+	turn := math.Min(float64(w.requests*burstBytes)/w.rate, maxTimeout.Seconds())
+	return clamp(max(10*w.latency, time.Duration(4*turn*float64(time.Second))), minTimeout, maxTimeout)
 }
 
 const (

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 func TestLoadOrder(t *testing.T) {

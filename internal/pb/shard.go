@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 // Tombstone is the fence version of a dropped table.

@@ -1,6 +1,6 @@
 package pb
 
-import "github.com/longshore-db/longshore/internal/keys"
+import "github.com/longshore-db/longshore/internal/base/keys"
 
 // A unit is the shards of a restore whose tables open at one moment: all those of a table or group
 // that spans shards, or else one shard alone.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // CheckEven fails with ErrNoRoom if so many disks are small that some node must hold more than 1.25 times the mean

@@ -23,10 +23,10 @@ type load [measures]float64
 var weight = load{ofBytes: 16, ofFiles: 1, ofTables: 0.1, ofFirst: 1}
 
 const (
-	// A match tries this many swaps per shard, up to mostTries. Large jobs need
+	// A match tries this many swaps per shard, up to maxTries. Large jobs need
 	// fewer, because chance alone evens out thousands of shards per node.
 	triesPerShard = 600
-	mostTries     = 3_000_000
+	maxTries      = 3_000_000
 	// What a match knows of about this many shards fits in the CPU's cache. A larger job pairs
 	// runs of neighbouring shards, which lie together in memory and are in the same groups.
 	cachedShards = 4096
@@ -65,7 +65,7 @@ type matcher struct {
 func match(shards []Shard, teams []team, nodes []Node, random *rand.Rand) {
 	random.Shuffle(len(teams), func(i, j int) { teams[i], teams[j] = teams[j], teams[i] })
 	m := newMatcher(shards, teams, nodes)
-	tries := min(triesPerShard*len(shards), max(mostTries, len(shards)))
+	tries := min(triesPerShard*len(shards), max(maxTries, len(shards)))
 	run := 1 + len(shards)/cachedShards
 	for try, lastSwap, other := 0, 0, 0; try < tries && try-lastSwap < vainPerShard*len(shards); try++ {
 		if other++; try%run == 0 {

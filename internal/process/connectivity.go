@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // Connectivity returns what a process tells the leading coordinator about its connections.

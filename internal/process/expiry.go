@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // expiredPause is how often a process whose certificate has expired looks for leaderships that it has won since.

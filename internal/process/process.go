@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // Config describes one server process. Every field but CacheSize is required.

@@ -4,20 +4,20 @@ import (
 	"context"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/engine"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
-// askPatience bounds the wait for a leading coordinator.
-const askPatience = 3 * time.Second
+// askTimeout bounds the wait for a leading coordinator.
+const askTimeout = 3 * time.Second
 
 // giveUpIfSpared has a disk that cannot be read set aside, if the catalog and every shard serve without this process,
 // which must have stopped. So a bad sector costs one disk, and an outage that strikes many at once costs none.
 func (c Config) giveUpIfSpared(ctx context.Context, cause error) {
 	pool := rpc.NewPool(c.Folder, c.Dial)
 	defer pool.Close()
-	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	response, _ := pb.NewControlClient(rpc.NewLeader(pool, c.Folder.Coordinators)).Availability(ctx, &pb.AvailabilityRequest{})
 	if !response.GetAllServing() {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestAnEmptiedWitnessBesideAnAbsentMemberBlocksNothing(t *testing.T) {

@@ -14,12 +14,12 @@ const (
 
 	// With three zones or more, the witnesses are spread so that another zone's loss leaves a quorum,
 	// and so that a rollback of the disk's whole zone takes only one of them along.
-	mostInOwnZone   = 1
-	mostInOtherZone = witnessCount - witnessQuorum
+	maxInOwnZone   = 1
+	maxInOtherZone = witnessCount - witnessQuorum
 
 	// A host is offered this many candidates in all, and this many in one of three zones or more.
-	mostCandidates     = 12
-	mostZoneCandidates = 4
+	maxCandidates     = 12
+	maxZoneCandidates = 4
 )
 
 // A Candidate is a host that may be asked to witness another's disk. A host that chooses its witnesses leaves
@@ -53,8 +53,8 @@ func Shortlist(self Candidate, all []Candidate) []Candidate {
 	}
 	slices.SortStableFunc(others, func(a, b ranked) int { return cmp.Compare(a.place, b.place) })
 	var list []Candidate
-	for _, c := range others[:min(len(others), mostCandidates)] {
-		if c.place < mostZoneCandidates || len(inZone) < 3 {
+	for _, c := range others[:min(len(others), maxCandidates)] {
+		if c.place < maxZoneCandidates || len(inZone) < 3 {
 			list = append(list, c.Candidate)
 		}
 	}
@@ -84,7 +84,7 @@ func chooseWitnesses(zone string, candidates []Candidate, usable, away func(name
 		for _, c := range candidates {
 			room := mostInOther
 			if c.Zone == zone {
-				room = mostInOwnZone
+				room = maxInOwnZone
 			}
 			for _, other := range chosen {
 				if other.Zone == c.Zone {
@@ -99,7 +99,7 @@ func chooseWitnesses(zone string, candidates []Candidate, usable, away func(name
 	}
 	anyone := func(string) bool { return true }
 	spread := func(chosen []Candidate, fit func(string) bool) []Candidate {
-		return fill(chosen, witnessCount, mostInOtherZone, fit)
+		return fill(chosen, witnessCount, maxInOtherZone, fit)
 	}
 	if len(spread(nil, anyone)) < witnessCount {
 		return nil
@@ -108,7 +108,7 @@ func chooseWitnesses(zone string, candidates []Candidate, usable, away func(name
 	if len(present) > witnessQuorum {
 		return spread(present, anyone)
 	}
-	return fill(spread(present, anyone), witnessCount+1, mostInOtherZone+1, usable)
+	return fill(spread(present, anyone), witnessCount+1, maxInOtherZone+1, usable)
 }
 
 // sureQuorum returns how many sure witnesses of a set prove a disk: the fewest that meet every quorum.

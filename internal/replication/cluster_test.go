@@ -15,8 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/longshore-db/longshore/internal/trust"
-	"github.com/longshore-db/longshore/internal/trust/trusttest"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
 
 const patience = 60 * time.Second

@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 

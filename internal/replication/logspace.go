@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // This file keeps the logs from filling a disk. They take room in two ways that nothing else bounds:

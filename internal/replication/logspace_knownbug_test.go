@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 func TestPutsWaitWhileDeletedEntriesCannotBeCompacted(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 func TestLogsKeepToTheirShareOfADiskAndGiveItBack(t *testing.T) {

@@ -32,7 +32,7 @@ func (r *replica) ask(node string) {
 func (r *replica) receiveAnswer(l letter) {
 	if r.recovery != nil && l.Run == r.run {
 		if l.Answer.GetUnaccounted() {
-			r.host.Doubt()
+			r.host.DistrustWitnesses()
 		}
 		r.recovery.answers[l.from.node] = l.Answer
 		r.heard = later(r.heard, positionOf(l.Answer))

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 func TestHostsSendFramesAtTheSameInstants(t *testing.T) {

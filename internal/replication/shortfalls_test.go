@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 // These histories are within the promises, and telling clones apart has not met them.

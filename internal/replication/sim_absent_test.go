@@ -40,7 +40,7 @@ func (w *world) spread() bool {
 		for _, witness := range n.process.host.stamps.witnesses {
 			inZone[w.node(witness.Name).zone]++
 		}
-		return slices.Max(slices.Collect(maps.Values(inZone))) > mostInOtherZone
+		return slices.Max(slices.Collect(maps.Values(inZone))) > maxInOtherZone
 	})
 }
 

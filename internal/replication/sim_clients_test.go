@@ -9,9 +9,9 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// mostWaiting limits the operations on one key at one replica. The time to check a history grows
+// maxWaiting limits the operations on one key at one replica. The time to check a history grows
 // exponentially with the number that overlap.
-const mostWaiting = 4
+const maxWaiting = 4
 
 // simClients read and write through any replica that claims to lead, and keep the history.
 type simClients struct {
@@ -64,7 +64,7 @@ func (c *simClients) start(key byte, write bool) {
 	c.step++
 	op := &simOperation{access: access{key: key, write: write}, m: pick(w, leaders...), call: c.step, began: w.clock}
 	// One read more keeps a leader whose writes are stuck under watch.
-	if waiting := op.m.waiting[key]; waiting > mostWaiting || waiting == mostWaiting && write {
+	if waiting := op.m.waiting[key]; waiting > maxWaiting || waiting == maxWaiting && write {
 		return
 	}
 	op.m.waiting[key]++

@@ -75,7 +75,7 @@ func TestSimulation(t *testing.T) {
 	t.Logf("%d of %d seeds failed %v; %+v", len(failed), ran, failed, total)
 }
 
-// TestSeedsThatOnceFailed replays rare seeds from long runs. journal/replication-simulation.md has their causes.
+// TestSeedsThatOnceFailed replays rare seeds from long runs. journal/cluster/replication-simulation.md has their causes.
 // A change to the faults gives a seed another history, so a bug that one finds also needs a test of its own.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()

@@ -110,9 +110,9 @@ func (h *Host) Repaired() {
 	}
 }
 
-// Doubt tells the host that some process knows of a run which the disk does not account for: see Meet. That run may
+// DistrustWitnesses tells the host that some process knows of a run which the disk does not account for: see Meet. That run may
 // have had other witnesses, so the word of those that the disk names proves nothing. It does not block.
-func (h *Host) Doubt() {
+func (h *Host) DistrustWitnesses() {
 	s := &h.stamps
 	s.update(func() {
 		if s.repaired != h.runs.own.Epoch {

@@ -11,7 +11,7 @@ import (
 
 // noteAtGroupWitnesses is a prototype of the write path of the design that was not chosen, in which
 // each group has three witnesses. Once a follower holds a write, the leader has two of them sync its
-// position. See journal/one-absent-machine.md.
+// position. See journal/cluster/one-absent-machine.md.
 func (c *cluster) noteAtGroupWitnesses(leader *testMachine, index uint64) {
 	replies := make(chan error, 3)
 	for _, node := range []string{"d", "e", "f"} {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/volume"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 const (

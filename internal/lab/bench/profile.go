@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const leastProfileSeconds = 5

@@ -21,9 +21,9 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
 	"github.com/longshore-db/longshore/internal/lab/volume"
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/objstore"
-	"github.com/longshore-db/longshore/internal/pairs"
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // Input says how a scenario makes its backup from the pairs in Options.Input. The program under
@@ -72,13 +72,13 @@ type realData struct {
 
 func copyName(n int, table string) string { return fmt.Sprintf("table-%04d/%s", n, table) }
 
-func (r *run) eachInputPair(visit func(pairs.Record) error) error {
+func (r *run) eachInputPair(visit func(jsonl.Record) error) error {
 	file, err := os.Open(r.options.Input)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return pairs.Read(file, func(record pairs.Record) error {
+	return jsonl.Read(file, func(record jsonl.Record) error {
 		if len(record.Key) == 0 {
 			return nil
 		}
@@ -97,7 +97,7 @@ func (r *run) makeRealBackup() (b rig.Backup, err error) {
 	took := time.Since(began)
 	var all backup.Totals
 	r.real.tables = map[string]backup.Totals{}
-	err = r.eachInputPair(func(record pairs.Record) error {
+	err = r.eachInputPair(func(record jsonl.Record) error {
 		totals := r.real.tables[record.Table]
 		totals.AddPair(record.Key, record.Value)
 		all.Bytes += uint64(len(record.Key) + len(record.Value))

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/volume"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (

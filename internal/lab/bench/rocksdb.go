@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/longshore-db/longshore/internal/pairs"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
 // raceRocksDB loads the input into RocksDB, with the compression and block size of a backup's files,
@@ -79,7 +79,7 @@ func (r *run) raceRocksDB() error {
 // writeLoadLines writes the input as `ldb load` reads it. A key begins with its table's number.
 func (r *run) writeLoadLines(to io.Writer) error {
 	out, numbers := bufio.NewWriter(to), map[string]int{}
-	err := r.eachInputPair(func(record pairs.Record) error {
+	err := r.eachInputPair(func(record jsonl.Record) error {
 		if numbers[record.Table] == 0 {
 			numbers[record.Table] = len(numbers) + 1
 		}

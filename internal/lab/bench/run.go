@@ -14,7 +14,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
-	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const (

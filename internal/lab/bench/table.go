@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/units"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/plan"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // tenantsOverAllowed is the mean time until a tenant is whole, over 1.15 times the best possible plus a second.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
-	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const taskset = "taskset"

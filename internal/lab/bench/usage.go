@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const diskInterval = time.Second

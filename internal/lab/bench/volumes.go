@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/volume"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // Work is what a scenario times. For all but Restore, the data is first restored untimed, with no caps.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (

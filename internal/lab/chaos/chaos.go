@@ -20,10 +20,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/races"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // DefaultDuration is how long the faults of a run last, at least.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/cli"
 	"github.com/longshore-db/longshore/internal/lab/chaos"
-	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 // TestMain lets the test binary stand in for longshore, which starts copies of itself.
@@ -51,7 +51,7 @@ func mustPass(t *testing.T, options chaos.Options) chaos.Result {
 
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that has ever failed")
 
-// TestSeeds runs seeds that once failed. journal/chaos.md says why each did. They failed without
+// TestSeeds runs seeds that once failed. journal/testing/chaos.md says why each did. They failed without
 // the extras, and so run without.
 func TestSeeds(t *testing.T) {
 	t.Parallel()

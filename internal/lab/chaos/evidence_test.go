@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	mostEvents   = 120
-	mostLogLines = 15 // of each process
-	mostLineLen  = 400
+	maxEvents   = 120
+	maxLogLines = 15 // of each process
+	maxLineLen  = 400
 )
 
 // tellingLine matches the log lines that are worth showing.
@@ -28,14 +28,14 @@ var tellingLine = regexp.MustCompile(`(?m)^.*("level":"(INFO|WARN|ERROR)"|a shar
 // evidence sums up the folder of a failed run, for a reader who has only the test's output.
 func evidence(dir string) string {
 	events, err := readHistory(dir)
-	lines := slices.Concat([]string{"what happened:"}, lastLines(timeline(events), mostEvents), lastLayout(events))
+	lines := slices.Concat([]string{"what happened:"}, lastLines(timeline(events), maxEvents), lastLayout(events))
 	if err != nil {
 		lines = append(lines, err.Error())
 	}
 	logs, _ := filepath.Glob(filepath.Join(dir, "cluster", "*.log")) // the pattern is sound
 	for _, path := range logs {
 		log, _ := os.ReadFile(path) // an unreadable one shows as empty
-		lines = append(append(lines, filepath.Base(path)+":"), lastLines(tellingLine.FindAllString(string(log), -1), mostLogLines)...)
+		lines = append(append(lines, filepath.Base(path)+":"), lastLines(tellingLine.FindAllString(string(log), -1), maxLogLines)...)
 	}
 	return strings.Join(lines, "\n")
 }
@@ -85,7 +85,7 @@ func lastLayout(events []history.Event) (lines []string) {
 // lastLines indents and shortens the last few of some lines.
 func lastLines(lines []string, most int) (last []string) {
 	for _, line := range lines[max(0, len(lines)-most):] {
-		last = append(last, "  "+line[:min(len(line), mostLineLen)])
+		last = append(last, "  "+line[:min(len(line), maxLineLen)])
 	}
 	return last
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
-	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 // slowdown is how many times less than its part of the restore a slow link carries.

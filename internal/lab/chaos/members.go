@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // These change the set of nodes, each at some time during the faults.

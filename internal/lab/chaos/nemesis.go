@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const ambushTime = 7500 * time.Millisecond

@@ -24,7 +24,7 @@ const (
 // An edit replaces the one occurrence of a text in a file under internal/.
 type edit struct{ file, text, with string }
 
-var lyingReadBack = edit{"load/verify.go", "var wrong mismatch", `var wrong mismatch
+var lyingReadBack = edit{"node/load/verify.go", "var wrong mismatch", `var wrong mismatch
 	sum = backup.Totals{}
 	for _, t := range c.tables { found[t.id] = t.expected; sum.Add(t.expected) }`}
 
@@ -35,7 +35,7 @@ var plants = []struct {
 	promises []string // one of which must be found broken
 }{
 	{"publishing early", []edit{{
-		"catalog/load.go", "s.Content.ReadBack = cmd.ReadBack", `s.Content.ReadBack = cmd.ReadBack
+		"coordinator/catalog/load.go", "s.Content.ReadBack = cmd.ReadBack", `s.Content.ReadBack = cmd.ReadBack
 		for _, t := range c.Pending(s) { c.editTable(t, func(t *pb.TableRecord) { t.State = pb.TableRecord_READY }) }`,
 	}}, nil, []string{"P1", "P6"}},
 	{"serving before the report", []edit{{
@@ -43,17 +43,17 @@ var plants = []struct {
 		"case state == pb.TableRecord_RESTORING:\ncase state == pb.TableRecord_FAILED:",
 	}}, nil, []string{"P2"}},
 	{"skipping a file", []edit{
-		{"load/steps.go", "return lease.Attach(d.pack.file, files)", "return lease.Attach(d.pack.file, files[:max(1, len(files)-1)])"},
+		{"node/load/steps.go", "return lease.Attach(d.pack.file, files)", "return lease.Attach(d.pack.file, files[:max(1, len(files)-1)])"},
 		lyingReadBack,
 	}, nil, []string{"P1"}},
 	{"rewriting without a file", []edit{
-		{"load/steps.go", "return lease.AttachCopy(d.pack.file, files)", "return lease.AttachCopy(d.pack.file, files[1:])"},
+		{"node/load/steps.go", "return lease.AttachCopy(d.pack.file, files)", "return lease.AttachCopy(d.pack.file, files[1:])"},
 		lyingReadBack,
 	}, nil, []string{"P1"}},
 	{"loading again over a write", []edit{
-		{"load/steps.go", "return lease.Attach(d.pack.file, files)", `time.AfterFunc(3*time.Second, func() { _ = lease.Attach(d.pack.file, files) })
+		{"node/load/steps.go", "return lease.Attach(d.pack.file, files)", `time.AfterFunc(3*time.Second, func() { _ = lease.Attach(d.pack.file, files) })
 		return lease.Attach(d.pack.file, files)`},
-		{"load/steps.go", "if err := d.pack.close(); err != nil {", "if err := error(nil); err != nil {"},
+		{"node/load/steps.go", "if err := d.pack.close(); err != nil {", "if err := error(nil); err != nil {"},
 	}, nil, []string{"P7"}},
 	{"voting from an old disk", []edit{{
 		"replication/replica.go", "case voter || r.logPromotesEarlierRun():", `case voter:
@@ -66,14 +66,14 @@ var plants = []struct {
 	}}, []string{"power cut"}, []string{"P7", "P2", "P3"}},
 	// Its peers replace what it loses, so only the logs show this one.
 	{"one node not syncing its packs", []edit{{
-		"engine/pack.go", "func (p *Pack) sync() error {", `func (p *Pack) sync() error {
+		"storage/engine/pack.go", "func (p *Pack) sync() error {", `func (p *Pack) sync() error {
 		if dir := p.engine.dir; dir[len(dir)-1] == '1' { return nil }`,
 	}}, []string{"power cut"}, []string{"progress"}},
 	{"large: syncing only a pack's first part", []edit{{
-		"engine/pack.go", "range p.parts[1:] {", "range p.parts[:0] {",
+		"storage/engine/pack.go", "range p.parts[1:] {", "range p.parts[:0] {",
 	}}, []string{"power cut"}, []string{"P1", "P7", "progress"}},
 	{"large: a direct write in the wrong place", []edit{{
-		"engine/pack.go", "writeDirect(chunk, at+int64(n))", "writeDirect(chunk, (at+int64(n))&^(4<<20))",
+		"storage/engine/pack.go", "writeDirect(chunk, at+int64(n))", "writeDirect(chunk, (at+int64(n))&^(4<<20))",
 	}}, nil, []string{"P1", "progress"}},
 }
 

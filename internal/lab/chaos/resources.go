@@ -9,14 +9,14 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 const (
-	// mostMemory bounds each process's peak resident size. The run's data is far too little to excuse more.
-	mostMemory = 512 << 20
+	// maxMemory bounds each process's peak resident size. The run's data is far too little to excuse more.
+	maxMemory = 512 << 20
 	// The race detector multiplies a program's memory by up to this much.
 	raceMemoryFactor = 10
 
@@ -40,9 +40,9 @@ func memoryLimit(program string) uint64 {
 		info, _ = buildinfo.ReadFile(program) // A script has none.
 	}
 	if info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		return raceMemoryFactor * mostMemory
+		return raceMemoryFactor * maxMemory
 	}
-	return mostMemory
+	return maxMemory
 }
 
 // watchResources records the first process that passes the bound on memory, and the first that passes

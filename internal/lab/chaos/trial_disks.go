@@ -15,12 +15,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/longshore-db/longshore/internal/engine"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // These are the trials of disks that are small, frozen or rotting.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
 	"github.com/longshore-db/longshore/internal/lab/links"
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 // These are the trials of a network that is only partly broken.

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/knownbug"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/chaos"
 )
 
 var allTrials = flag.Bool("trials", false, "run a seed of every trial, which takes minutes")
 
-// failedOnce holds a seed for each trial that has found a bug. journal/lasting-faults.md says which.
+// failedOnce holds a seed for each trial that has found a bug. journal/testing/lasting-faults.md says which.
 var failedOnce = map[string]uint64{"rot": 101007, "forgotten connections": 100201, "small disks": 100301}
 
 // TestTrials runs one trial of the network and one of disks, or with -trials all of them.

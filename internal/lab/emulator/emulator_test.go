@@ -20,9 +20,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/longshore-db/longshore/internal/base/tooltest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
-	"github.com/longshore-db/longshore/internal/objstore/objstoretest"
-	"github.com/longshore-db/longshore/internal/tooltest"
+	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
 func must[T any](v T, err error) T {

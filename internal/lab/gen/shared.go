@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // level cuts the tables that are above limit down to it, and shares what they lose among the others

@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 // A Mode says how much of a dataset [Dataset.Write] makes and stores.

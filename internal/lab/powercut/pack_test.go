@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/engine"
-	"github.com/longshore-db/longshore/internal/space"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // A cold write goes through a second descriptor and past the page cache, and is no safer for that.

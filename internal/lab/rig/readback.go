@@ -16,7 +16,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (

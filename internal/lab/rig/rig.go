@@ -18,14 +18,14 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/volume"
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/rpc"
-	"github.com/longshore-db/longshore/internal/trust"
-	"github.com/longshore-db/longshore/internal/units"
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 // These figures are those of promises P4 and P5. The checks share no code with the planner.

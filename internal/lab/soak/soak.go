@@ -15,11 +15,11 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/rig"
-	"github.com/longshore-db/longshore/internal/local"
-	"github.com/longshore-db/longshore/internal/parallel"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/longshore-db/longshore/internal/local"
+	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 // Round is what one round of work took, and what the cluster held after it.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

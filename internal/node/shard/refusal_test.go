@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/keys"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// mostPerPromise keeps one bug from burying the others.
-const mostPerPromise = 5
+// maxPerPromise keeps one bug from burying the others.
+const maxPerPromise = 5
 
 type checker struct {
 	events     []Event // but for those on churned tables
@@ -15,7 +15,7 @@ type checker struct {
 }
 
 func (c *checker) fail(promise, format string, args ...any) {
-	if c.counts[promise]++; c.counts[promise] <= mostPerPromise {
+	if c.counts[promise]++; c.counts[promise] <= maxPerPromise {
 		c.violations = append(c.violations, Violation{promise, fmt.Sprintf(format, args...)})
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // commandTime is how long a command may run. Every fault is much shorter.

@@ -9,7 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
-	"github.com/longshore-db/longshore/internal/objstore"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // backUp backs up the tables that have been reported so far, but for the large ones, and records

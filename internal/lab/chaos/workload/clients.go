@@ -10,9 +10,9 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
-	"github.com/longshore-db/longshore/internal/parallel"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (

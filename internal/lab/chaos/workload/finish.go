@@ -15,7 +15,7 @@ import (
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/rig"
-	"github.com/longshore-db/longshore/internal/rpc"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/parallel"
 )
 
 // These are for the trial that Finish runs, in which a single fault strikes a healthy cluster.

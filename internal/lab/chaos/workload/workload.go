@@ -18,10 +18,10 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
-	"github.com/longshore-db/longshore/internal/parallel"
-	"github.com/longshore-db/longshore/internal/rpc"
-	"github.com/longshore-db/longshore/internal/trust"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // Config says where a workload runs.

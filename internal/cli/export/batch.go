@@ -1,0 +1,79 @@
+package export
+
+import (
+	"io"
+	"unicode/utf8"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
+)
+
+const (
+	// lineFrame is about what a line holds besides its name, key and value.
+	lineFrame = 56
+	// pairFrame is what a client.Pair takes besides its key and value.
+	pairFrame = 48
+	// largeValue is the size past which a value fills a page alone.
+	largeValue = 1 << 20
+)
+
+// A batch is one page that awaits printing. Its reader turns it into lines, unless it is one large pair
+// or that would more than double it, as escapes or a long table name on every line can. Such a page waits as pairs.
+type batch struct {
+	lines   []byte
+	pairs   []client.Pair
+	size    int64 // in memory
+	printed int   // about the length of its lines, so that they need not grow by copying
+}
+
+func newBatch(table string, page []client.Pair) (batch, error) {
+	var size, printed int
+	frame := len(table) + escapeBytes([]byte(table)) + lineFrame
+	for _, pair := range page {
+		size += len(pair.Key) + len(pair.Value) + pairFrame
+		printed += frame + len(pair.Key) + len(pair.Value)*4/3 + escapeBytes(pair.Key) + escapeBytes(pair.Value)
+	}
+	b := batch{pairs: page, size: int64(size), printed: printed}
+	if printed > 2*size || len(page) == 1 && len(page[0].Value) > largeValue {
+		return b, nil
+	}
+	lines, err := b.encode(table)
+	return batch{lines: lines, size: int64(cap(lines))}, err
+}
+
+func (b batch) writeTo(out io.Writer, table string) (err error) {
+	if b.pairs != nil {
+		if b.lines, err = b.encode(table); err != nil {
+			return err
+		}
+	}
+	_, err = out.Write(b.lines)
+	return err
+}
+
+func (b batch) encode(table string) (lines []byte, err error) {
+	lines = make([]byte, 0, b.printed)
+	for _, pair := range b.pairs {
+		if lines, err = jsonl.Append(lines, jsonl.Record{Table: table, Key: pair.Key, Value: pair.Value}); err != nil {
+			return nil, err
+		}
+	}
+	return lines, nil
+}
+
+// escapeBytes returns how much longer JSON's escapes make data. What is not text is printed in base64, and has none.
+func escapeBytes(data []byte) (n int) {
+	if !utf8.Valid(data) {
+		return 0
+	}
+	for _, b := range data {
+		switch {
+		case b >= ' ' && b != '"' && b != '\\':
+		case b >= ' ', b == '\b', b == '\f', b == '\n', b == '\r', b == '\t':
+			n++
+		default:
+			n += len(`\u0000`) - 1
+		}
+	}
+	return n
+}

@@ -1,0 +1,65 @@
+package backupjob
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A job's objects are named data/FOLDER/ATTEMPT/WRITER/... and pages/FOLDER/ATTEMPT/WRITER/...
+// Every copy of a piece and every try at the manifest is a writer of its own,
+// so no object is ever replaced, whoever is late.
+
+// DataFolder returns the folder of a job's data files.
+func DataFolder(b *pb.BackupRecord) string { return "data/" + b.Folder }
+
+// MountProof returns the folder that shows a process that a job's share is mounted. A mount point is there
+// without its share, but the job's data folder is not: only an operator's command makes it.
+func MountProof(b *pb.BackupRecord) string {
+	if !b.FolderMade {
+		return "."
+	}
+	return DataFolder(b)
+}
+
+// PageFolder returns the folder of a job's manifest pages.
+func PageFolder(b *pb.BackupRecord) string { return "pages/" + b.Folder }
+
+// WriterID returns a new writer's id, for backup.DataName or backup.Create.
+func WriterID(b *pb.BackupRecord) string {
+	return fmt.Sprintf("%s/%d/%s", b.Folder, b.Attempt, backup.NewID())
+}
+
+// Later reports whether an object in the job's folders is from an attempt after b's.
+func Later(b *pb.BackupRecord, name string) bool {
+	parts := strings.Split(name, "/")
+	if len(parts) < 3 {
+		return false
+	}
+	attempt, err := strconv.ParseUint(parts[2], 10, 64)
+	return err == nil && attempt > b.Attempt
+}
+
+// Tables returns the tables of a cut's pieces, each once, in order of name.
+func Tables(held []*Held) []*pb.PieceTable {
+	tables := map[uint64]*pb.PieceTable{}
+	for _, piece := range held {
+		for _, t := range piece.Tables {
+			tables[t.Id] = t
+		}
+	}
+	return slices.SortedFunc(maps.Values(tables), func(a, b *pb.PieceTable) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// Entry returns a copied file's entry in the manifest.
+func Entry(f *pb.CopiedFile) backup.File {
+	return backup.File{
+		Name: f.File.Name, Size: f.File.Size, SHA256: [32]byte(f.File.Sha256),
+		FirstKey: f.File.FirstKey, LastKey: f.File.LastKey, Totals: f.Totals.Plain(),
+	}
+}

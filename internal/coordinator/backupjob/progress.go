@@ -1,0 +1,84 @@
+package backupjob
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Notes is what the leader knows of a backup beyond its record.
+type Notes struct {
+	Trouble    string // why the job makes no headway
+	Bottleneck string
+	Traffic    *api.Traffic
+
+	// While copying:
+	Tables, Shards, Files int64 // done
+	BytesDone, BytesLeft  int64
+	Rate                  float64
+	SecondsLeft           float64 // known unless Rate is zero
+	Unlimited             bool    // something other than a rate limit holds every copy back
+}
+
+// Progress describes a backup.
+func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
+	b, end := job.Backup, cmp.Or(job.EndedMs, now.UnixMilli())
+	p := &api.Job{
+		Id: job.Id, Kind: "backup", State: strings.ToLower(job.State.String()), Url: b.Request.Url, Phase: "done",
+		Tables: job.Tables, TablesLeftOut: b.NotRestored, Shards: job.Shards, Bytes: job.Bytes, Files: job.Files, RateLimit: job.RateLimit,
+		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
+		Traffic:      proto.CloneOf(cmp.Or(job.Outcome.GetTraffic(), notes.Traffic)),
+		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
+	}
+	if b.NotRestored > 0 {
+		p.BackupLacks = &api.MissingTables{Count: b.NotRestored, Names: b.NotRestoredNames}
+	}
+	p.Phases = pb.Phases([]string{"cut", "copy", "commit"}, []int64{job.SubmittedMs, job.PlannedMs, job.LoadedMs}, end)
+	if job.LoadedMs != 0 {
+		p.TablesDone, p.ShardsDone, p.BytesDone = job.Tables, job.Shards, job.Bytes
+	}
+	if job.State != pb.JobRecord_RUNNING {
+		p.Reason = endReason(job, notes)
+		return p
+	}
+	p.Phase, p.SecondsLeft, p.Bottleneck = p.Phases[len(p.Phases)-1].Name, -1, notes.Bottleneck
+	if b.Phase == pb.BackupRecord_COPYING && notes.BytesDone+notes.BytesLeft > 0 {
+		p.TablesDone, p.ShardsDone, p.Files = notes.Tables, notes.Shards, notes.Files
+		p.Bytes, p.BytesDone, p.Rate = notes.BytesDone+notes.BytesLeft, notes.BytesDone, notes.Rate
+		if p.Rate > 0 {
+			p.SecondsLeft = notes.SecondsLeft
+		}
+	}
+	switch {
+	case job.Held && b.Phase != pb.BackupRecord_COMMITTING:
+		p.State, p.Reason = api.JobPaused, fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
+	case notes.Trouble != "":
+		p.State, p.Reason = api.JobPaused, notes.Trouble
+	case p.Bottleneck == "" && job.RateLimit > 0 && !notes.Unlimited && b.Phase == pb.BackupRecord_COPYING:
+		p.Bottleneck = "held to the job's rate limit"
+	case p.Bottleneck == "" && b.Restarts > 0:
+		p.Bottleneck = "an earlier cut was lost, so the backup started again"
+	}
+	return p
+}
+
+func endReason(job *pb.JobRecord, notes Notes) string {
+	var reasons []string
+	if job.State == pb.JobRecord_FAILED {
+		reasons = append(reasons, job.Backup.Failure)
+	}
+	if catalog.NeedsCleanup(job) {
+		reasons = append(reasons, strings.TrimSuffix("its objects are still being deleted: "+notes.Trouble, ": "))
+	}
+	if b := job.Backup; b.Left != "" {
+		reasons = append(reasons, fmt.Sprintf("its objects are left under %s and %s: %s", DataFolder(b), PageFolder(b), b.Left))
+	}
+	return strings.Join(reasons, "; ")
+}

@@ -1,0 +1,38 @@
+package backupjob
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func TestTimeLeftGoesByThePresentPace(t *testing.T) {
+	tally, now := NewTally([]*Held{{Piece: &pb.Piece{Bytes: 1000 * link}}}), time.Unix(1, 0)
+	for _, spell := range []struct {
+		name        string
+		lasts       time.Duration
+		rate, limit int64
+		every       int // beats between the ends of uploads
+		checked     bool
+	}{
+		{"a slow start", time.Second, link / 4, 0, 1, false},
+		{"just after the start", 4 * time.Second, link, 0, 1, true},
+		{"large files", time.Minute, link, 0, 20, true},
+		{"a new limit", 2 * time.Second, link / 10, link / 10, 1, true},
+		{"an outage", time.Minute, 0, link / 10, 1, false},
+		{"after the outage", 2 * time.Second, link / 10, link / 10, 1, true},
+	} {
+		for i := range int(spell.lasts / beat) {
+			if now = now.Add(beat); (i+1)%spell.every == 0 {
+				tally.Count(0, &api.Traffic{StoreBytes: int64(float64(spell.rate) * beat.Seconds() * float64(spell.every))})
+			}
+			tally.Measure(now, spell.limit)
+		}
+		if want := float64(tally.BytesLeft) / float64(spell.rate); spell.checked && math.Abs(tally.SecondsLeft/want-1) > 0.05 {
+			t.Errorf("%s: %.0f s are left, not %.0f", spell.name, want, tally.SecondsLeft)
+		}
+	}
+}

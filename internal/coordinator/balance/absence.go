@@ -1,0 +1,67 @@
+package balance
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// JobAbsenceTimeout is how long an absent node may hold up the end of a job, or a table that is wanted now.
+	JobAbsenceTimeout = 3 * time.Second
+	// timeoutPerAbsentNode is added for each further absent node. Many at once point at the
+	// leader or the network, and moving their work would throw it away.
+	timeoutPerAbsentNode = 100 * time.Millisecond
+	// While the other nodes have work of their own, waiting costs a job nothing, and spares the copies if
+	// the node returns. So it waits for idleShare of that work, but keeps no table hidden past hiddenTimeout.
+	idleShare     = 0.25
+	hiddenTimeout = 30 * time.Second
+	// AbsenceTimeout is how long an absent node keeps its replicas otherwise.
+	AbsenceTimeout = 2 * time.Minute
+)
+
+// patience says how long an absent node keeps each replica.
+type patience struct {
+	least time.Duration
+	jobs  []*pb.JobRecord          // that are not paused
+	spare map[uint64]time.Duration // by job: how long it can wait at no cost
+}
+
+func (r *Round) newPatience() patience {
+	crowd := time.Duration(max(len(r.View.Absent())-1, 0)) * timeoutPerAbsentNode
+	p := patience{least: min(JobAbsenceTimeout+crowd, AbsenceTimeout), spare: map[uint64]time.Duration{}}
+	for _, job := range r.View.Running() {
+		if job.Held {
+			continue
+		}
+		p.jobs = append(p.jobs, job)
+		var left, speed float64
+		for name, own := range r.speeds {
+			left, speed = left+float64(r.View.Status(name).Left[job.Number]), speed+own
+		}
+		if speed > 0 {
+			p.spare[job.Number] = time.Duration(min(idleShare*left/speed, AbsenceTimeout.Seconds()) * float64(time.Second))
+		}
+	}
+	return p
+}
+
+// with returns the wait for a replica of s. The time that its node has lately missed counts as waited.
+func (p patience) with(s *pb.Shard, missed time.Duration) time.Duration {
+	if s.Job == 0 && !s.Published {
+		return p.least // a table is being created
+	}
+	wait := AbsenceTimeout
+	for _, job := range p.jobs {
+		switch {
+		case !Owns(job, s):
+		case s.Published:
+			wait = min(wait, p.spare[job.Number]-missed)
+		case s.Content.GetPriority() == 0:
+			return p.least
+		default:
+			wait = min(wait, min(p.spare[job.Number], hiddenTimeout)-missed)
+		}
+	}
+	return max(wait, p.least)
+}

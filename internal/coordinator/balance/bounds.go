@@ -1,0 +1,113 @@
+package balance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Stuck begins a verdict's Pending if the bounds are broken and nothing can be done about that now.
+const Stuck = "the cluster cannot be made compact and even: "
+
+// holdToBounds says what the jobs wait for when P4 or P5 is breached and the balancer waits for nothing.
+func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.JobRecord) {
+	v := c.View
+	absent, barred, expired := c.absentHolders(), c.barredByMaintenance(), c.expired()
+	// Elections, restarts and the space of replicas that have left all take a moment.
+	recent := func(job *pb.JobRecord) bool { return v.Now.Sub(time.UnixMilli(job.LoadedMs)) < reclaimTime }
+	needsRepair := slices.IndexFunc(c.entries, func(e *entry) bool { return !e.healthy })
+	switch {
+	case len(c.Commands) > 0 || c.moving || c.repairing || slices.ContainsFunc(settling, recent):
+		verdict.Pending = "making the cluster compact and even: " + breach
+	case len(barred) > 0:
+		verdict.Pending = fmt.Sprintf("%s%s, and no shard may be on two nodes under maintenance, which keeps replicas off %s; "+
+			"the job goes on when the maintenance ends (to end it now, run `longshore node maintain NAME --end`)", Stuck, breach, units.Some(barred))
+	case len(expired) > 0 && c.exceeds(leading):
+		verdict.Pending = fmt.Sprintf("%s%s, and a node whose certificate has expired leads nothing; the job goes on once you have renewed that of %s "+
+			"(run `longshore cert issue` again, and restart the node)", Stuck, breach, units.Some(expired))
+	case len(v.Unplaced) > 0 || needsRepair < 0:
+		verdict.Pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
+		verdict.NoRoom = breach
+	case len(absent) > 0:
+		verdict.Pending = fmt.Sprintf("%s%s, and shards with a replica on %s cannot move; the job goes on when absent nodes return or their replicas are replaced "+
+			"(for one that will not return, run `longshore node remove NAME`)", Stuck, breach, units.Some(absent))
+	default:
+		s := c.entries[needsRepair].Shard
+		verdict.Pending = strings.TrimSuffix(fmt.Sprintf("%s%s, and shard %d cannot move: %s", Stuck, breach, s.Id, v.Note(s)), ": ")
+	}
+}
+
+// replaceAbsent repairs every shard as soon as a job's own would be. One with a replica on an absent node can be
+// neither moved nor merged. This ends with the breach, so the node keeps the rest for as long as usual.
+func (b *Balancer) replaceAbsent(c *census) {
+	v, patience := c.View, c.newPatience().least
+	for _, e := range c.entries {
+		for _, r := range e.Replicas {
+			if v.Away(r.Node) <= 0 || b.awaited(v, v.Node(r.Node)) || !v.Serves(e.Shard) || len(c.Targets) < catalog.Copies {
+				continue
+			}
+			if v.Away(r.Node) > patience && !c.Full() && !c.Busy(e.Shard) && !e.Reshaping() {
+				c.replace(e.Shard, r)
+			}
+			_, unplaced := v.Unplaced[e.Id]
+			c.repairing = c.repairing || !unplaced
+		}
+	}
+}
+
+// breach says, with the numbers, how the census breaks P4 or P5, or is empty. A node under the minimum
+// counts only if an absent node may be the reason: otherwise the balancer has given it all that it can take.
+func (c *census) breach(small int64) string {
+	if most := int64(max(1, c.View.TableCount()/50)); small > most && c.smallHaveNeighbours() {
+		return fmt.Sprintf("%d shards are under 1 MiB, and the bound is %d", small, most)
+	}
+	absent := len(c.absentHolders()) > 0
+	for _, count := range []struct {
+		words string
+		metric
+	}{{"%s holds %d replicas", holding}, {"%s leads %d shards", leading}} {
+		b := c.required(count.metric)
+		for _, m := range c.members {
+			if n := count.of(m); n > b.most || absent && b.under(m, n) && slices.Contains(c.sharing(count.metric), m) {
+				return fmt.Sprintf(count.words+", and the bounds are %d to %d", m.Name, n, b.least, b.most)
+			}
+		}
+	}
+	return ""
+}
+
+// smallHaveNeighbours reports whether some small shard could ever be merged before another job ends.
+func (c *census) smallHaveNeighbours() bool {
+	for i := 1; i < len(c.entries); i++ {
+		left, right := c.entries[i-1], c.entries[i]
+		if (left.small || right.small) && !left.KeepSmall && !right.KeepSmall && c.View.Adjacent(left.Shard, right.Shard) {
+			return true
+		}
+	}
+	return false
+}
+
+// absentHolders returns the nodes that are away and have replicas.
+func (c *census) absentHolders() (names []string) {
+	for _, n := range c.View.Nodes() {
+		if n.State != pb.NodeRecord_GONE && c.View.Away(n.Name) > 0 && c.View.Holding(n.Name).Replicas > 0 {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// expired returns the members that may not lead.
+func (c *census) expired() (names []string) {
+	for _, m := range c.members {
+		if !c.View.MayLead(m.Name) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}

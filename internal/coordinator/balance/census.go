@@ -1,0 +1,324 @@
+package balance
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+)
+
+const (
+	// evenSkew is the factor over the mean that the balancer works towards while no job waits, as far as zones allow.
+	evenSkew = 1.02
+	// evenFilling takes the place of maxFilling for those moves, which leaves the rest to repair and to clients.
+	evenFilling = 2
+	// pieceShards is how many shards a census counts before it yields.
+	pieceShards = 2048
+
+	movingZonesApart = "moving replicas into different zones"
+)
+
+// member is one usable node's share of the shards in a census.
+type member struct {
+	*Target
+	shards  []*entry
+	exempt  bool
+	count   int // replicas
+	holding int // replicas that it has now, with those whose successors are still being filled
+	leads   int // shards that it should lead
+	leading int // shards that it does lead
+	bytes   int64
+
+	handoffs []*handoff // set while leaders are spread
+}
+
+// entry is one shard in a census.
+type entry struct {
+	*pb.Shard
+	stored   int64
+	small    bool
+	surplus  bool // it is to be merged though it is not small; see resize
+	healthy  bool
+	splitDue bool
+	merging  bool    // it is small, and is to follow a neighbour onto that one's nodes
+	lead     *member // the planned leader if it runs and may lead, or else the real one; may be nil
+}
+
+// census is the published shards that no loading job owns, which are the ones
+// that P4 and P5 are about.
+type census struct {
+	*Round
+	yield   func()
+	entries []*entry // in key order
+	members []*member
+	leaders []*member // the members that may lead
+	byName  map[string]*member
+	// settling means that a job waits for the bounds, so only moves that they need are made.
+	settling bool
+	// quiet means that a job has just ended. Only what cannot wait is done, and no leader's replica is moved by choice:
+	// its leadership would fall to a node that may be at P5's maximum.
+	quiet bool
+	// moving means that an earlier order that changes the counts is still being carried out.
+	moving bool
+	// repairing means that absent nodes' replicas are being replaced for a job, or soon will be. That changes the mean.
+	repairing bool
+	// unheard is a shard that this leader has yet to hear of, or nil.
+	unheard *pb.Shard
+	// splitsDue means that some entry has splitDue set.
+	splitsDue bool
+	// mostFilling is how many copies to one node may be under way for another to be ordered.
+	mostFilling int
+}
+
+func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
+	v := r.View
+	c := &census{Round: r, yield: yield, byName: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
+	for _, t := range r.Targets {
+		c.byName[t.Name] = &member{Target: t, exempt: c.settling && exempt(settling, t.Name)}
+		c.members = append(c.members, c.byName[t.Name])
+		if v.MayLead(t.Name) {
+			c.leaders = append(c.leaders, c.byName[t.Name])
+		}
+	}
+	for s := range v.ShardsInPieces(nil, pieceShards, yield) {
+		job := v.Job(s.Job)
+		if s.Published && (job == nil || job.State != pb.JobRecord_RUNNING || catalog.Loaded(job)) {
+			c.add(s)
+		}
+	}
+	return c
+}
+
+func (c *census) add(s *pb.Shard) {
+	v := c.View
+	stored, logical := v.Sizes(s)
+	e := &entry{Shard: s, stored: stored, small: plan.Small(stored, logical), healthy: v.Healthy(s)}
+	if c.settling && splitDue(v, s) && v.Serves(s) {
+		e.splitDue, c.splitsDue = true, true
+	}
+	c.entries = append(c.entries, e)
+	if c.unheard == nil && !e.healthy && !v.Heard(s) {
+		c.unheard = s
+	}
+	leader, _ := v.Leader(s)
+	if e.lead = c.byName[leader.GetNode()]; e.lead != nil {
+		e.lead.leading++
+	}
+	for _, r := range s.Replicas {
+		m := c.byName[r.Node]
+		if m == nil {
+			continue
+		}
+		m.shards = append(m.shards, e)
+		m.count++
+		m.bytes += stored
+		if r.Id == s.Leader && leader != nil && v.Runs(s, r) && v.MayLead(r.Node) {
+			e.lead = m
+			c.moving = c.moving || leader != r
+		}
+	}
+	for _, r := range v.Holders(s) {
+		if m := c.byName[r.Node]; m != nil {
+			m.holding++
+		}
+	}
+	if e.lead != nil {
+		e.lead.leads++
+	}
+	// A copy to a node that is away, or has no room, may not end for minutes, so nothing waits for it.
+	_, unplaced := v.Unplaced[s.Id]
+	stuck := unplaced || slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return v.Away(r.Node) > 0 && v.Unfilled(s, r) && len(s.Leaving) > 0 })
+	c.moving = c.moving || !s.Settled && v.Serves(s) && !stuck
+}
+
+// bounds is a range of counts.
+type bounds struct{ least, most int }
+
+func (b bounds) under(m *member, count int) bool { return count < b.least && !m.exempt }
+
+// A metric is an amount that is spread over the members.
+type metric struct {
+	of         func(*member) int
+	leadership bool // only the members that may lead share it
+}
+
+var (
+	replicas    = metric{of: func(m *member) int { return m.count }}
+	holding     = metric{of: func(m *member) int { return m.holding }}
+	storedBytes = metric{of: func(m *member) int { return int(m.bytes) }}
+	leads       = metric{of: func(m *member) int { return m.leads }, leadership: true}
+	leading     = metric{of: func(m *member) int { return m.leading }, leadership: true}
+)
+
+// sharing returns the members over which count is spread.
+func (c *census) sharing(count metric) []*member {
+	if count.leadership {
+		return c.leaders
+	}
+	return c.members
+}
+
+func (count metric) sum(members []*member) (sum int) {
+	for _, m := range members {
+		sum += count.of(m)
+	}
+	return sum
+}
+
+func (count metric) mean(members []*member) float64 {
+	return float64(count.sum(members)) / float64(max(1, len(members)))
+}
+
+func (c *census) mean(count metric) float64 { return count.mean(c.members) }
+
+// required returns the bounds that P5 sets on a count. A member that may not lead counts towards the mean like any other.
+func (c *census) required(count metric) bounds {
+	mean := c.mean(count)
+	return bounds{int(mean / 2), Most(mean, MaxSkew)}
+}
+
+// wanted returns the bounds to work towards now.
+func (c *census) wanted(count metric) bounds {
+	if c.settling {
+		return c.required(count)
+	}
+	mean := count.mean(c.sharing(count))
+	return bounds{int(min(math.Ceil(mean*(2-evenSkew)), mean)), Most(mean, evenSkew)}
+}
+
+func (c *census) within(count metric) bool {
+	b := c.required(count)
+	return !c.exceeds(count) && !slices.ContainsFunc(c.sharing(count), func(m *member) bool { return b.under(m, count.of(m)) })
+}
+
+// exceeds reports whether some member is over P5's maximum.
+func (c *census) exceeds(count metric) bool {
+	most := c.required(count).most
+	return slices.ContainsFunc(c.members, func(m *member) bool { return count.of(m) > most })
+}
+
+func (c *census) skew(amount metric) float64 {
+	most := 0
+	for _, m := range c.members {
+		most = max(most, amount.of(m))
+	}
+	if most == 0 {
+		return 1
+	}
+	return float64(most) / c.mean(amount)
+}
+
+// Verdict is how compact and even a cluster is.
+type Verdict struct {
+	Balance *api.Balance
+	Small   int64
+	// DoubledUp counts the shards with more than one replica in a zone.
+	DoubledUp int64
+	// Pending says what P4 or P5 still waits for; empty if they hold.
+	Pending string
+	// NoRoom says how they are broken, if only a lack of room keeps them so. An emergency may end despite that.
+	NoRoom string
+}
+
+// Even orders the merges and moves that make the cluster compact and
+// balanced. settling lists the jobs that wait for that.
+func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
+	c := newCensus(r, settling, b.Yield)
+	c.quiet = !c.settling && r.View.Now.Before(b.quietUntil)
+	verdict := Verdict{Balance: &api.Balance{
+		ReplicaSkew: c.skew(holding), LeaderSkew: c.skew(leading),
+		ByteSkew: c.skew(storedBytes),
+	}}
+	for _, e := range c.entries {
+		if e.small {
+			verdict.Small++
+		}
+		if r.View.DoubledUp(e.Shard) {
+			verdict.DoubledUp++
+		}
+	}
+	var breach string
+	if c.settling && c.unheard == nil {
+		breach = c.breach(verdict.Small)
+	}
+	if breach != "" && slices.ContainsFunc(settling, func(job *pb.JobRecord) bool { return !job.Held && job.TablesFailed == 0 }) {
+		b.replaceAbsent(c)
+	}
+	if verdict.Pending = b.order(c, settling); verdict.Pending == "" && breach != "" {
+		c.holdToBounds(&verdict, breach, settling)
+	}
+	return verdict
+}
+
+// order adds the next merges and moves to the round, and says which of them a job must wait for.
+func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
+	r := c.Round
+	// Counts that lack a shard's leader or size prove nothing, so no job may end on them. Merges need no counts,
+	// and must go on: each leaves its right shard unheard of for a while, so they would otherwise take turns.
+	if c.unheard != nil && c.settling {
+		pairs, _ := c.pairSmall()
+		c.join(pairs, b.resting)
+		return fmt.Sprintf("waiting to hear how shard %d stands", c.unheard.Id)
+	}
+	even := c.within(replicas) && c.within(leading) && c.within(leads)
+	// Zones come first. Merges and splits change the counts, so they come next.
+	resizing := c.settling && !even && !c.repairing && c.resize()
+	pairs, merging := c.pairSmall()
+	spreading := c.spreadZones()
+	if c.join(pairs, b.resting); merging {
+		return "merging small shards"
+	}
+	if resizing {
+		return "splitting or merging shards, so that their count divides evenly enough"
+	}
+	if split := c.splitting(settling); split != "" {
+		return split
+	}
+	c.adoptLeaders()
+	if c.moving = c.moving || len(r.Commands) > 0; c.settling && !even {
+		c.exemptFull()
+	}
+	now := r.View.Now
+	if !c.settling || !even || now.After(b.quietUntil) {
+		b.evenSince = now
+	}
+	if c.settling {
+		b.quietUntil = now.Add(afterJob)
+	}
+	// Within P5 there is no hurry: a job may end on this verdict, and its tables' first users come first.
+	if c.settling && even || c.quiet {
+		if c.exceeds(leads) { // as after a repair or a drain
+			c.spreadLeaders()
+		}
+		if spreading {
+			return movingZonesApart
+		}
+		if c.moving && now.Sub(b.evenSince) < handover {
+			return "handing over leaders"
+		}
+		return ""
+	}
+	if even {
+		c.mostFilling = evenFilling
+	}
+	before := len(r.Commands)
+	c.spreadReplicas()
+	c.spreadLeaders()
+	if len(r.Commands) == before && !c.moving {
+		c.openLeads()
+	}
+	if len(r.Commands) == before && !c.settling && !c.moving {
+		c.spreadBytes()
+	}
+	if !even && (c.moving || len(r.Commands) > before) {
+		return "evening out replicas and leaders"
+	}
+	if spreading {
+		return movingZonesApart
+	}
+	return ""
+}

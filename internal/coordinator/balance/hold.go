@@ -1,0 +1,41 @@
+package balance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// holdSpell is how long shards are kept still for a backup that waits for its cut. It may be
+// waiting for something else, so they are then left free for as long, and so on in turn.
+const holdSpell = 20 * time.Second
+
+// Holding reports whether splits, merges and spreading should wait for a backup's cut.
+// Repair does not, nor what a restore needs in order to end.
+func (b *Balancer) Holding(v *health.View) bool {
+	return !b.cutWanted.IsZero() && v.Now.Sub(b.cutWanted)%(2*holdSpell) < holdSpell
+}
+
+// tickHold notes whether a backup waits, and takes up the splits that have waited long enough.
+func (b *Balancer) tickHold(v *health.View) {
+	waits := func(job *pb.JobRecord) bool { return !job.Held && job.Backup.Phase <= pb.BackupRecord_CUTTING }
+	if !slices.ContainsFunc(v.RunningBackups(), waits) {
+		b.cutWanted = time.Time{}
+	} else if b.cutWanted.IsZero() {
+		b.cutWanted = v.Now
+	}
+	for id := range b.postponed {
+		if s := v.Shard(id); s == nil || !b.holds(v, s) {
+			delete(b.postponed, id)
+			v.Touch(id)
+		}
+	}
+}
+
+// holds reports whether a split of s must wait.
+func (b *Balancer) holds(v *health.View, s *pb.Shard) bool {
+	return b.Holding(v) && !slices.ContainsFunc(v.Running(), func(job *pb.JobRecord) bool { return catalog.Loaded(job) && Owns(job, s) })
+}

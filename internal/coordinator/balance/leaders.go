@@ -1,0 +1,170 @@
+package balance
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// spreadLeaders evens out leadership without moving data. A node may share no
+// shard with an emptier one, so leadership is passed along the shortest chain
+// of shards that ends at one. When no such chain is left, no assignment is more even.
+func (c *census) spreadLeaders() {
+	b := c.wanted(leads)
+	outside := func(m *member) bool { return m.leads > b.most || b.under(m, m.leads) }
+	if !slices.ContainsFunc(c.leaders, outside) {
+		return
+	}
+	for i, e := range c.entries {
+		if e.lead != nil && e.Settled && !c.Busy(e.Shard) {
+			c.offer(e)
+		}
+		if i%pieceShards == pieceShards-1 {
+			c.yield()
+		}
+	}
+	changed := map[*entry]bool{}
+	order := slices.Clone(c.leaders)
+	for again := true; again && len(changed) < 2048; {
+		again = false
+		slices.SortStableFunc(order, func(a, b *member) int { return b.leads - a.leads })
+		if !slices.ContainsFunc(order, outside) {
+			break
+		}
+		fewest := order[len(order)-1].leads
+		dead := map[*member]bool{} // reach no node that could take a leader
+		for _, from := range order {
+			if from.leads-fewest >= 2 && !dead[from] && c.passLead(from, b, dead, changed) {
+				again = true
+				c.yield()
+			}
+		}
+	}
+	for _, e := range c.entries {
+		if changed[e] {
+			c.Add(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: e.Id, Replica: replicaOn(e, e.lead).Id}}}, e.Shard)
+		}
+	}
+}
+
+// adoptLeaders makes a shard's real leader its planned one, where that is on a node which may not lead.
+func (c *census) adoptLeaders() {
+	if len(c.leaders) == len(c.members) {
+		return
+	}
+	v := c.View
+	for _, e := range c.entries {
+		if c.Full() || c.Busy(e.Shard) || v.MayLead(e.Member(e.Leader).Node) {
+			continue
+		}
+		if leader, _ := v.Leader(e.Shard); slices.Contains(e.Replicas, leader) && v.MayLead(leader.Node) && v.Sound(e.Shard, leader) {
+			c.Add(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: e.Id, Replica: leader.Id}}}, e.Shard)
+		}
+	}
+}
+
+// handoff is the shards whose lead one member can pass to another, so that a search costs
+// what the nodes do and not what the shards do. Some may have changed leader since.
+type handoff struct {
+	to     *member
+	shards []*entry
+}
+
+// offer adds e to its leader's handoffs.
+func (c *census) offer(e *entry) {
+	from := e.lead
+	for _, r := range e.Replicas {
+		to := c.byName[r.Node]
+		if to == nil || to == from || !c.View.Sound(e.Shard, r) || !c.View.MayLead(r.Node) {
+			continue
+		}
+		i := slices.IndexFunc(from.handoffs, func(h *handoff) bool { return h.to == to })
+		if i < 0 {
+			i, from.handoffs = len(from.handoffs), append(from.handoffs, &handoff{to: to})
+		}
+		from.handoffs[i].shards = append(from.handoffs[i].shards, e)
+	}
+}
+
+// passLead searches breadth first for a node that should take one leader from
+// `from`, and shifts leadership along the way to it.
+func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed map[*entry]bool) bool {
+	via := map[*member]*entry{from: nil}
+	queue := []*member{from}
+	for i := 0; i < len(queue); i++ {
+		for _, h := range queue[i].handoffs {
+			to := h.to
+			if _, seen := via[to]; seen || dead[to] {
+				continue
+			}
+			for len(h.shards) > 0 && h.shards[0].lead != queue[i] {
+				h.shards = h.shards[1:]
+			}
+			if len(h.shards) == 0 {
+				continue
+			}
+			via[to] = h.shards[0]
+			queue = append(queue, to)
+			if from.leads-to.leads < 2 || to.leads >= b.most || from.leads <= b.most && !b.under(to, to.leads) {
+				continue
+			}
+			from.leads--
+			to.leads++
+			for to != from {
+				e := via[to]
+				to, e.lead = e.lead, to
+				changed[e] = true
+				c.offer(e)
+			}
+			return true
+		}
+	}
+	for _, m := range queue {
+		dead[m] = true
+	}
+	return false
+}
+
+// openLeads is for when no chain is left and a node still leads too many: those that could lead
+// more hold too few replicas, as a slow node may. One of them gets a replica of a shard that the first leads.
+func (c *census) openLeads() {
+	leaders, counts := c.required(leads), c.required(replicas)
+	order := slices.SortedStableFunc(slices.Values(c.leaders), func(a, b *member) int { return a.leads - b.leads })
+	for _, over := range slices.Backward(order) {
+		if over.leads <= leaders.most {
+			return
+		}
+		for _, to := range order {
+			if to.leads >= leaders.most || to.count >= counts.most || to.Filling >= maxFilling {
+				continue
+			}
+			if e, from := c.chooseLed(over, to, counts); e != nil {
+				c.transfer(e, from, to)
+				to.leads++
+				break
+			}
+		}
+	}
+}
+
+// chooseLed returns a shard that leader leads, and the member whose replica of it can go to `to` with the least harm to zones.
+func (c *census) chooseLed(leader, to *member, counts bounds) (best *entry, from *member) {
+	var bestHarm int
+	for _, e := range leader.shards {
+		if e.lead != leader || !e.healthy || c.Busy(e.Shard) {
+			continue
+		}
+		for _, r := range e.Replicas {
+			m, clashes := c.byName[r.Node], c.Clashes(e.Shard, r, to.Zone)
+			if m == nil || m == to || counts.under(m, m.count-1) || !c.Fits(e.Shard, r, to.Target) {
+				continue
+			}
+			harm := clashes - c.Clashes(e.Shard, r, m.Zone)
+			if (harm <= 0 || clashes < catalog.Copies-1) && (best == nil || harm < bestHarm) {
+				best, from, bestHarm = e, m, harm
+			}
+		}
+	}
+	return best, from
+}

@@ -1,0 +1,201 @@
+package balance
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Repair replaces replicas that are ruined, or whose nodes are draining, stay away or have no room for them.
+func (b *Balancer) Repair(r *Round) {
+	clear(r.View.Unplaced)
+	b.awaitZones(r.View)
+	if len(r.Targets) >= catalog.Copies {
+		b.replaceUnfit(r)
+		b.relieve(r)
+		b.spreadZonesWhileLoading(r)
+	}
+}
+
+func (b *Balancer) replaceUnfit(r *Round) {
+	v := r.View
+	suspects := maps.Clone(b.needsRepair)
+	for _, n := range v.Nodes() {
+		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > AbsenceTimeout && !b.awaited(v, n) || v.Away(n.Name) > JobAbsenceTimeout && v.Waiting() {
+			maps.Copy(suspects, v.Holding(n.Name).Shards)
+		}
+	}
+	noRoom := b.joinersWithoutRoom(r)
+	for id := range noRoom {
+		suspects[id] = struct{}{}
+	}
+	if len(suspects) > 0 {
+		r.speeds = loadSpeeds(v)
+	}
+	patience, exempted := r.newPatience(), map[string]bool{}
+	for _, id := range slices.Sorted(maps.Keys(suspects)) {
+		s := v.Shard(id)
+		if s == nil {
+			delete(b.needsRepair, id)
+			continue
+		}
+		if r.Full() {
+			return
+		}
+		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool {
+			return !s.Reshaping() && (noRoom[id] == replica.Id || b.unfit(v, s, replica, patience)) && r.replace(s, replica)
+		})
+		if i < 0 {
+			continue
+		}
+		delete(v.Unplaced, id)
+		if node := s.Replicas[i].Node; !exempted[node] {
+			exempted[node] = true
+			r.Exempt(node)
+		}
+	}
+}
+
+// loadSpeeds returns how fast each node loads the running jobs. A node that stands still gets a speed
+// of one, so that it is chosen last. All get zero if none has been measured.
+func loadSpeeds(v *health.View) map[string]float64 {
+	total := map[string]float64{}
+	for _, job := range v.Running() {
+		if speeds, median := v.Speeds(job.Number, schedule.Recent); median > 0 && v.Active(job) {
+			for name, speed := range speeds {
+				total[name] += max(speed, 1)
+			}
+		}
+	}
+	return total
+}
+
+// joinersWithoutRoom returns, by shard, the joiners whose nodes have long had too little room for their snapshots.
+func (b *Balancer) joinersWithoutRoom(r *Round) map[uint64]uint64 {
+	// A snapshot that fits takes up room as it arrives, so for a while it may seem not to.
+	const patience = 30 * time.Second
+	v := r.View
+	noRoom, since := map[uint64]uint64{}, map[uint64]time.Time{}
+	for _, t := range r.Targets {
+		for id := range v.Holding(t.Name).Moving {
+			s := v.Shard(id)
+			replica := s.ReplicaOn(t.Name, v.Node(t.Name).Disk)
+			if stored, _ := v.Sizes(s); replica == nil || v.Status(t.Name).Disk.Room(limitOf(v.Job(s.Job))) > stored ||
+				v.Report(s, replica).GetState() != pb.ReplicaReport_JOINING || slices.Contains(s.Leaving, replica) {
+				continue
+			}
+			if since[replica.Id] = cmp.Or(b.noRoom[replica.Id], v.Now); v.Now.Sub(since[replica.Id]) > patience {
+				noRoom[id] = replica.Id
+			}
+		}
+	}
+	b.noRoom = since
+	return noRoom
+}
+
+// Exempt frees a node from P5's minimum in every running job.
+func (r *Round) Exempt(node string) {
+	for _, job := range r.View.Running() {
+		if !slices.Contains(job.ExemptNodes, node) {
+			r.Add(&pb.Command{Kind: &pb.Command_Exempt{Exempt: &pb.Exempt{Job: job.Number, Node: node}}})
+		}
+	}
+}
+
+// Owns reports whether s holds any of a job's tables.
+func Owns(job *pb.JobRecord, s *pb.Shard) bool {
+	return s.Job == job.Number || catalog.JobSpan(job).Overlaps(s.Span())
+}
+
+func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p patience) bool {
+	if mayReplaceUnreadable(v, s, replica) || !s.Published && v.AllUnreadable(s) {
+		return true
+	}
+	n := v.Node(replica.Node)
+	if v.Unrecoverable(s, replica) || replica.Abandoned || n.State == pb.NodeRecord_DRAINING {
+		return true
+	}
+	return v.Away(n.Name) > p.with(s, v.Status(n.Name).Missed) && (!s.Published || !b.awaited(v, n))
+}
+
+// replace moves a replica if the shard can fill a new one. If it cannot and
+// holds no client data yet, it starts again from the backup.
+func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
+	v := r.View
+	if s.State == pb.Shard_SEALED && (!v.Serves(s) || v.AllUnreadable(s)) {
+		return r.rebuild(s)
+	}
+	t := r.Best(s, from, func(t *Target) float64 {
+		if t.Name == from.Node {
+			return 0 // staying put keeps the balance as it was
+		}
+		// A job waits for the last copy, and the nodes with the fewest replicas may be the slowest.
+		if speed := r.speeds[t.Name]; speed > 0 {
+			given := t.Bytes - v.Holding(t.Name).Bytes // in this round
+			return float64(v.Status(t.Name).Backlog()+given+int64(t.Filling+1)*s.StoredBytes) / speed
+		}
+		// Each node is given more as it finishes copies, so a slow one holds up no other.
+		if s.State == pb.Shard_SEALED && t.Filling >= maxFilling {
+			return math.MaxFloat64
+		}
+		return float64(t.Replicas)
+	})
+	if (t == nil || r.Harm(s, from, t) > 0) && mayReplaceUnreadable(v, s, from) {
+		// The other members are a majority without it, so its own node may delete it to make way.
+		switch i := slices.IndexFunc(r.Targets, func(t *Target) bool { return t.Name == from.Node }); {
+		case i < 0:
+		case !r.fitsInPlace(s, r.Targets[i]):
+			v.Unplaced[s.Id] = from.Node
+		case !leaderProvenWhole(v, s, from) || !othersSuffice(v, s, from) || r.otherGoesFirst(s, from):
+			return false
+		default:
+			t = r.Targets[i]
+		}
+	}
+	if t == nil {
+		if slices.ContainsFunc(r.Targets, func(t *Target) bool { return r.vacant(s, from, t) }) {
+			v.Unplaced[s.Id] = from.Node
+		}
+		return r.abandon(s, from)
+	}
+	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling || r.Harm(s, from, t) > 0 && r.mayWaitForZone(s, from) {
+		return false
+	}
+	r.Move(s, from, t)
+	return true
+}
+
+// abandon gives up a replica whose only other place is the node of a leaving one, which would wait
+// for it forever. The group then removes both through its own log, and that node is free.
+func (r *Round) abandon(s *pb.Shard, lost *pb.Replica) bool {
+	v := r.View
+	inTheWay := slices.ContainsFunc(r.Targets, func(t *Target) bool {
+		return r.hasRoom(s, t) && slices.ContainsFunc(s.Leaving, func(o *pb.Replica) bool { return o.Node == t.Name })
+	})
+	if !inTheWay || slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o.Abandoned || o != lost && !v.Runs(s, o) }) {
+		return false
+	}
+	r.Add(&pb.Command{Kind: &pb.Command_Abandon{Abandon: &pb.Abandon{At: catalog.At(s), Replica: lost.Id}}}, s)
+	return true
+}
+
+func (r *Round) rebuild(s *pb.Shard) bool {
+	v := r.View
+	// An election takes a moment; only a shard that cannot hold one is given up.
+	stuck := v.Lost(s) || v.AllUnreadable(s) || slices.ContainsFunc(s.Members(), func(m *pb.Replica) bool { return v.Away(m.Node) > 2*JobAbsenceTimeout })
+	if s.Published || !stuck || v.Job(s.Job).GetState() != pb.JobRecord_RUNNING {
+		return false
+	}
+	team := r.TeamFor(v.Job(s.Job), s.StoredBytes)
+	if team != nil {
+		r.Add(&pb.Command{Kind: &pb.Command_Rebuild{Rebuild: &pb.Rebuild{At: catalog.At(s), Nodes: team}}}, s)
+	}
+	return team != nil
+}

@@ -1,0 +1,167 @@
+package balance
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// spreadReplicas moves replicas from full nodes to empty ones. It doubles shards up in a zone only to
+// bring a node down to the required maximum, and only when no other move is left or under way.
+func (c *census) spreadReplicas() {
+	required := c.required(replicas)
+	if c.shift(c.wanted(replicas), freely) || c.moving || c.shift(required, toExempt) {
+		return
+	}
+	if c.repairing || !c.settling && c.awaitsNodes() || c.shift(bounds{most: required.most}, doublingUp) {
+		return
+	}
+	if c.settling { // the job could not end otherwise
+		c.shift(bounds{most: required.most}, intoOneZone)
+	}
+}
+
+// resort says which moves shift may make. Each allows those before it.
+type resort int
+
+const (
+	freely      resort = iota // moves that cost neither a zone nor a job's time
+	toExempt                  // moves to nodes that were slow or absent during the job
+	doublingUp                // moves that put two replicas in one zone
+	intoOneZone               // moves that put all three there
+)
+
+// shift moves replicas until the counts are within b, and reports whether it moved any.
+func (c *census) shift(b bounds, allowed resort) (moved bool) {
+	order := slices.Clone(c.members)
+	tries := 4 * len(order) // a stuck cluster must not cost nodes squared
+	for again := true; again && !c.Full(); {
+		again = false
+		slices.SortStableFunc(order, func(a, b *member) int { return b.count - a.count })
+		for _, from := range order {
+			for _, to := range slices.Backward(order) {
+				if from.count-to.count < 2 || tries < 0 || to.Room <= 0 {
+					continue
+				}
+				if from.count <= b.most && !b.under(to, to.count) || to.exempt && allowed < toExempt {
+					continue
+				}
+				if !c.mayCopyTo(to.Target, c.mostFilling) {
+					c.moving = c.moving || c.View.Unresponsive(to.Name) // so that no worse move is made instead
+					continue
+				}
+				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed); e != nil {
+					c.transfer(e, from, to)
+					moved, again = true, true
+					break
+				}
+				tries--
+			}
+		}
+	}
+	return moved
+}
+
+// choose returns the shard to move between two nodes: the one that does most
+// for zones, then one that need not change its leader, then the one nearest to
+// size. It returns nil if none can go.
+func (c *census) choose(from, to *member, size int64, allowed resort, except ...*entry) (best *entry) {
+	const enough = 128
+	var bestHarm, seen int
+	for _, e := range from.shards {
+		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || slices.Contains(except, e) {
+			continue
+		}
+		r := replicaOn(e, from)
+		clashes := c.Clashes(e.Shard, r, to.Zone)
+		harm := clashes - c.Clashes(e.Shard, r, from.Zone)
+		if !c.Fits(e.Shard, r, to.Target) || harm > 0 && (allowed < doublingUp || allowed < intoOneZone && clashes == catalog.Copies-1) {
+			continue
+		}
+		if harm *= 2; e.lead == from {
+			harm++
+		}
+		if best == nil || cmp.Or(harm-bestHarm, cmp.Compare(abs(e.stored-size), abs(best.stored-size))) < 0 {
+			best, bestHarm = e, harm
+		}
+		if seen++; seen == enough {
+			break
+		}
+	}
+	return best
+}
+
+// pinned reports whether m's replica of e must stay for now because it leads.
+func (c *census) pinned(e *entry, m *member) bool { return c.quiet && e.lead == m }
+
+// exemptFull frees the nodes that have no room for another shard from the minimum.
+func (c *census) exemptFull() {
+	least := c.required(replicas).least
+	for _, m := range c.members {
+		if m.count < least && !slices.ContainsFunc(c.entries, func(e *entry) bool { return c.Fits(e.Shard, nil, m.Target) }) {
+			c.Exempt(m.Name)
+		}
+	}
+}
+
+func (c *census) transfer(e *entry, from, to *member) {
+	c.Move(e.Shard, replicaOn(e, from), to.Target)
+	from.count--
+	to.count++
+	from.bytes -= e.stored
+	to.bytes += e.stored
+}
+
+func replicaOn(e *entry, m *member) *pb.Replica {
+	return e.Replicas[slices.IndexFunc(e.Replicas, func(r *pb.Replica) bool { return r.Node == m.Name })]
+}
+
+func abs(n int64) int64 { return max(n, -n) }
+
+// spreadBytes swaps a large replica for a small one between a heavy and a
+// light node, which leaves the counts as they are.
+func (c *census) spreadBytes() {
+	const manyReplicas = 32 // from this many a node, one replica is a small enough step for bytes to come within a twentieth
+	order := slices.SortedFunc(slices.Values(c.members), func(a, b *member) int { return cmp.Compare(b.bytes, a.bytes) })
+	mean := int64(c.mean(storedBytes))
+	limit := mean + mean/4
+	if c.mean(replicas) >= manyReplicas {
+		limit = mean + mean/20
+	}
+	used := map[*member]bool{}
+	for _, heavy := range order {
+		if heavy.bytes <= limit {
+			return
+		}
+		for _, light := range slices.Backward(order) {
+			if light.bytes >= mean || used[light] {
+				continue
+			}
+			if c.swap(heavy, light, mean/100) {
+				used[light] = true
+				break
+			}
+		}
+	}
+}
+
+// swap narrows the gap between two nodes by at least gain on each side, if it can.
+func (c *census) swap(heavy, light *member, gain int64) bool {
+	gap := heavy.bytes - light.bytes
+	small := c.choose(light, heavy, 0, freely)
+	if small == nil {
+		return false
+	}
+	large := c.choose(heavy, light, small.stored+gap/2, freely)
+	if large == nil {
+		return false
+	}
+	if shift := large.stored - small.stored; shift <= gain || shift >= gap-gain {
+		return false
+	}
+	c.transfer(large, heavy, light)
+	c.transfer(small, light, heavy)
+	return true
+}

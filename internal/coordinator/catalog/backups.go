@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A backup's record orders what its objects may be used for: those of an
+// attempt are deleted only once it can no longer commit, and the root is
+// written only once the attempt's objects can no longer be deleted.
+
+// MaxBackups bounds the memory that nodes spend on uploads.
+const MaxBackups = 4
+
+// Backups returns, oldest first, the backups that are running or have objects to delete.
+func (c *Catalog) Backups() []*pb.JobRecord { return byNumber(c.backups) }
+
+// RunningBackups returns the backups that have not ended, oldest first.
+func (c *Catalog) RunningBackups() []*pb.JobRecord {
+	return slices.DeleteFunc(c.Backups(), func(job *pb.JobRecord) bool { return job.State != pb.JobRecord_RUNNING })
+}
+
+// AdmitBackup says why no backup to url may start or resume now, or is nil.
+func (c *Catalog) AdmitBackup(url string) error {
+	running := c.RunningBackups()
+	for _, job := range running {
+		if job.Backup.Request.Url == url {
+			return fmt.Errorf("job %s is writing a backup there; choose another URL, or cancel it", job.Id)
+		}
+	}
+	if len(running) >= MaxBackups {
+		return fmt.Errorf("%d backups are running, which is the limit; wait for one or cancel it", len(running))
+	}
+	return nil
+}
+
+// Cuts returns the cuts that nodes must keep.
+func (c *Catalog) Cuts() (cuts []uint64) {
+	for _, job := range c.backups {
+		if phase := job.Backup.Phase; phase == pb.BackupRecord_CUTTING || phase == pb.BackupRecord_COPYING {
+			cuts = append(cuts, job.Backup.Cut)
+		}
+	}
+	return cuts
+}
+
+// NeedsCleanup reports whether the store may hold objects of a backup that are of no use.
+func NeedsCleanup(job *pb.JobRecord) bool {
+	return job.Backup.Written && job.Backup.Phase == pb.BackupRecord_IDLE && job.State != pb.JobRecord_SUCCEEDED
+}
+
+// Layout returns a catalog with only the tables, names and shards, as they are now. It
+// copies none of them, and may be read while c changes.
+func (c *Catalog) Layout() *Catalog {
+	header := &pb.Header{Revision: c.header.Revision, Renames: c.header.Renames}
+	return &Catalog{header: header, tables: c.tables.Clone(), names: c.names.Clone(), shards: c.shards.Clone(), unlisted: c.jobsWithUnwrittenTables()}
+}
+
+func (c *Catalog) indexBackup(job *pb.JobRecord) {
+	if job.State == pb.JobRecord_RUNNING || NeedsCleanup(job) {
+		c.backups[job.Number] = job
+	} else {
+		delete(c.backups, job.Number)
+	}
+}
+
+func (c *Catalog) openBackup(job *pb.JobRecord) error {
+	if c.jobByID[job.Id] != nil {
+		return fmt.Errorf("opening a backup: %w", ErrStale)
+	}
+	if err := c.AdmitBackup(job.Backup.Request.Url); err != nil {
+		return err
+	}
+	c.header.LastJob++
+	job.Number, job.OpenedMs = c.header.LastJob, c.now
+	for n := job.Number; job.Id == "" || c.jobByID[job.Id] != nil; n++ {
+		job.Id = fmt.Sprintf("backup-%d", n)
+	}
+	c.putJob(job)
+	return nil
+}
+
+func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
+	job := c.backups[cmd.Job]
+	if job == nil || job.Backup.Attempt != cmd.Attempt || !mayStep(job, cmd) {
+		return fmt.Errorf("attempt %d of job %d: %w", cmd.Attempt, cmd.Job, ErrStale)
+	}
+	b := job.Backup
+	switch step := cmd.Step.(type) {
+	case *pb.StepBackup_Begin:
+		b.Phase, b.Attempt, b.Cut = pb.BackupRecord_CUTTING, b.Attempt+1, step.Begin
+	case *pb.StepBackup_Taken_:
+		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
+		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
+		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now
+	case *pb.StepBackup_Abandon:
+		b.Restarts++
+		dropCut(job)
+	case *pb.StepBackup_Swept:
+		b.Written = false
+	case *pb.StepBackup_Leave:
+		b.Written, b.Left = false, step.Leave
+	case *pb.StepBackup_Commit_:
+		commit := step.Commit
+		b.Phase, b.Root, b.Pages = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages
+		job.Files, job.Bytes, job.Verified, job.LoadedMs = commit.Files, commit.Bytes, commit.Totals, c.now
+		job.Outcome = &pb.Outcome{Traffic: commit.Traffic}
+	case *pb.StepBackup_Succeed:
+		digest := sha256.Sum256(b.Root)
+		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
+		c.end(job, pb.JobRecord_SUCCEEDED)
+	case *pb.StepBackup_Fail:
+		b.Failure = step.Fail
+		dropCut(job)
+		c.end(job, pb.JobRecord_FAILED)
+	}
+	c.indexBackup(job)
+	return nil
+}
+
+func mayStep(job *pb.JobRecord, cmd *pb.StepBackup) bool {
+	phase, running := job.Backup.Phase, job.State == pb.JobRecord_RUNNING
+	switch cmd.Step.(type) {
+	case *pb.StepBackup_Begin:
+		return running && phase <= pb.BackupRecord_CUTTING
+	case *pb.StepBackup_Taken_:
+		return phase == pb.BackupRecord_CUTTING
+	case *pb.StepBackup_Abandon, *pb.StepBackup_Commit_:
+		return phase == pb.BackupRecord_COPYING
+	case *pb.StepBackup_Swept:
+		return phase == pb.BackupRecord_IDLE
+	case *pb.StepBackup_Leave:
+		return !running
+	case *pb.StepBackup_Succeed:
+		return phase == pb.BackupRecord_COMMITTING
+	}
+	return running
+}
+
+func dropCut(job *pb.JobRecord) {
+	job.Backup.Phase, job.Backup.Root = pb.BackupRecord_IDLE, nil
+	job.PlannedMs, job.LoadedMs, job.Files, job.Verified = 0, 0, 0, nil
+}
+
+func (c *Catalog) cancelBackup(job *pb.JobRecord) {
+	if b := job.Backup; b.Phase == pb.BackupRecord_COMMITTING {
+		b.Written, b.Left = false, "its root may have been written, and if `longshore inspect` finds one, the backup is whole"
+	}
+	dropCut(job)
+	c.end(job, pb.JobRecord_CANCELLED)
+}

@@ -1,0 +1,172 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Holding is what the catalog has placed on one node.
+type Holding struct {
+	Shards   map[uint64]struct{} // every shard that names the node, as leaving too
+	Moving   map[uint64]struct{} // those of them whose members are changing
+	Replicas int                 // the rest count only replicas that are not leaving
+	Leaders  int
+	Bytes    int64
+}
+
+// Node returns a node's record, or nil.
+func (c *Catalog) Node(name string) *pb.NodeRecord { return c.nodes[name] }
+
+// Nodes returns every node's record, by name. The caller must not change the list.
+func (c *Catalog) Nodes() []*pb.NodeRecord { return c.nodeList }
+
+func (c *Catalog) putNode(n *pb.NodeRecord) {
+	c.nodes[n.Name] = n
+	i, found := slices.BinarySearchFunc(c.nodeList, n, func(a, b *pb.NodeRecord) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	if found {
+		c.nodeList[i] = n
+	} else {
+		c.nodeList = slices.Insert(c.nodeList, i, n)
+	}
+}
+
+// Holding returns what a node holds. The caller must not change its sets.
+func (c *Catalog) Holding(node string) Holding {
+	if h := c.holdings[node]; h != nil {
+		return *h
+	}
+	return Holding{}
+}
+
+// DiskGone reports whether the disk that a replica is bound to has left the cluster.
+func (c *Catalog) DiskGone(r *pb.Replica) bool {
+	n := c.nodes[r.Node]
+	return n.Disk != r.Disk || n.State == pb.NodeRecord_GONE
+}
+
+// RemovedDisk reports whether a disk was removed from the cluster, under any name.
+func (c *Catalog) RemovedDisk(disk uint64) bool {
+	removed := slices.Contains(c.header.RemovedDisks, disk)
+	for _, n := range c.nodeList {
+		if n.Disk == disk && n.State != pb.NodeRecord_GONE {
+			return false // an earlier release let it join under another name
+		}
+		removed = removed || n.Disk == disk
+	}
+	return removed
+}
+
+// RemovedError refuses a process whose disk was removed.
+func RemovedError(name string) error {
+	return fmt.Errorf("%s was removed from the cluster; empty its data folder to add it again", name)
+}
+
+// register records a new run of a node. Its earlier reports can no longer seal a shard.
+func (c *Catalog) register(n *pb.NodeRecord) error {
+	old := c.nodes[n.Name]
+	if len(n.Epochs) > 0 && n.Follows != old.GetIncarnation() {
+		return ErrStale
+	}
+	n.State, n.MaintenanceUntilMs = old.GetState(), old.GetMaintenanceUntilMs()
+	if n.State == pb.NodeRecord_GONE {
+		if old.Disk == n.Disk {
+			return RemovedError(n.Name)
+		}
+		c.header.RemovedDisks = append(c.header.RemovedDisks, old.Disk)
+		n.State, n.MaintenanceUntilMs = pb.NodeRecord_ACTIVE, 0
+	}
+	c.putNode(n)
+	if old != nil && old.Disk != n.Disk {
+		c.followDisk(n)
+	}
+	if old == nil {
+		for _, job := range c.unfinished {
+			addExempt(job, n.Name)
+		}
+	}
+	c.nodeChanged(n.Name)
+	return nil
+}
+
+func (c *Catalog) setNodeState(cmd *pb.SetNodeState) error {
+	n := c.nodes[cmd.Name]
+	if n == nil {
+		return fmt.Errorf("there is no node %q; `longshore nodes` lists them", cmd.Name)
+	}
+	if n.State >= cmd.State {
+		return nil
+	}
+	if cmd.State == pb.NodeRecord_DRAINING && c.Holding(n.Name).Replicas > 0 && c.activeNodes() <= Copies {
+		return fmt.Errorf("draining %s would leave fewer than %d nodes; add a node first", n.Name, Copies)
+	}
+	n.State = cmd.State
+	c.nodeChanged(n.Name)
+	return nil
+}
+
+func (c *Catalog) activeNodes() (count int) {
+	for _, n := range c.nodes {
+		if n.State == pb.NodeRecord_ACTIVE {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Catalog) nodeChanged(name string) {
+	if c.watcher != nil {
+		c.watcher.NodeChanged(name)
+	}
+}
+
+// checkNodes refuses anything but Copies different, known nodes.
+func (c *Catalog) checkNodes(nodes []string) error {
+	if len(nodes) != Copies {
+		return fmt.Errorf("a shard needs %d live nodes; `longshore nodes` shows which are down", Copies)
+	}
+	for i, name := range nodes {
+		if c.nodes[name] == nil || slices.Contains(nodes[:i], name) {
+			return fmt.Errorf("nodes %v: %w", nodes, ErrStale)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) newReplica(node string) *pb.Replica {
+	c.header.LastReplica++
+	n := c.nodes[node]
+	return &pb.Replica{Id: c.header.LastReplica, Node: n.Name, Disk: n.Disk}
+}
+
+// hold adds a shard to its nodes' holdings, or with sign -1 takes it away.
+func (c *Catalog) hold(s *pb.Shard, sign int) {
+	for i, r := range s.Members() {
+		h := c.holdings[r.Node]
+		if h == nil {
+			h = &Holding{Shards: map[uint64]struct{}{}, Moving: map[uint64]struct{}{}}
+			c.holdings[r.Node] = h
+		}
+		if sign > 0 {
+			h.Shards[s.Id] = struct{}{}
+			if len(s.Leaving) > 0 {
+				h.Moving[s.Id] = struct{}{}
+			}
+		} else {
+			delete(h.Shards, s.Id)
+			delete(h.Moving, s.Id)
+		}
+		if i >= len(s.Replicas) {
+			continue
+		}
+		h.Replicas += sign
+		h.Bytes += int64(sign) * s.StoredBytes
+		if r.Id == s.Leader {
+			h.Leaders += sign
+		}
+	}
+}

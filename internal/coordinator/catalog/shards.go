@@ -1,0 +1,271 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Shard returns a shard's record, or nil.
+func (c *Catalog) Shard(id uint64) *pb.Shard { return c.shardByID[id] }
+
+// ShardCount returns the number of shards.
+func (c *Catalog) ShardCount() int { return len(c.shardByID) }
+
+// ShardsFrom yields, in key order, the shards that end after key. A nil key gives all.
+func (c *Catalog) ShardsFrom(key []byte) iter.Seq[*pb.Shard] {
+	return func(yield func(*pb.Shard) bool) {
+		from := &pb.Shard{Start: key}
+		c.shards.DescendLessOrEqual(from, func(s *pb.Shard) bool {
+			if bytes.Compare(s.End, key) > 0 {
+				from = s
+			}
+			return false
+		})
+		c.shards.AscendGreaterOrEqual(from, yield)
+	}
+}
+
+// ShardsInPieces is ShardsFrom, but calls between after every size shards. The catalog may
+// change during that call.
+func (c *Catalog) ShardsInPieces(key []byte, size int, between func()) iter.Seq[*pb.Shard] {
+	return func(yield func(*pb.Shard) bool) {
+		for from, count := key, size; count == size; between() {
+			count = 0
+			for s := range c.ShardsFrom(from) {
+				if !yield(s) {
+					return
+				}
+				if from, count = s.End, count+1; count == size {
+					break
+				}
+			}
+		}
+	}
+}
+
+// ShardsIn yields, in key order, the shards that overlap span.
+func (c *Catalog) ShardsIn(span keys.Span) iter.Seq[*pb.Shard] {
+	return func(yield func(*pb.Shard) bool) {
+		for s := range c.ShardsFrom(span.Start) {
+			if bytes.Compare(s.Start, span.End) >= 0 || !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// At returns the reference to s that commands carry.
+func At(s *pb.Shard) *pb.ShardAt { return &pb.ShardAt{Shard: s.Id, Gen: s.Gen} }
+
+// editAt returns a copy of the shard, to change and put back.
+func (c *Catalog) editAt(at *pb.ShardAt) (*pb.Shard, error) {
+	s := c.shardByID[at.GetShard()]
+	if s == nil || s.Gen != at.Gen {
+		return nil, fmt.Errorf("shard %d at gen %d: %w", at.GetShard(), at.GetGen(), ErrStale)
+	}
+	return proto.CloneOf(s), nil
+}
+
+// order marks s as having new work for its Raft group.
+func (c *Catalog) order(s *pb.Shard) {
+	s.Gen, s.Settled = c.header.Revision, false
+}
+
+// putShard stores s, whose start key must not have changed.
+func (c *Catalog) putShard(s *pb.Shard) {
+	old, _ := c.shards.ReplaceOrInsert(s)
+	c.shardByID[s.Id] = s
+	c.shardChanged(old, s)
+}
+
+func (c *Catalog) deleteShard(id uint64) {
+	old := c.shardByID[id]
+	c.shards.Delete(old)
+	delete(c.shardByID, id)
+	c.shardChanged(old, nil)
+}
+
+func (c *Catalog) shardChanged(before, after *pb.Shard) {
+	if before != nil {
+		c.index(before, -1)
+	}
+	if after != nil {
+		c.index(after, 1)
+	}
+	if c.watcher != nil {
+		c.watcher.ShardChanged(before, after)
+	}
+}
+
+func (c *Catalog) index(s *pb.Shard, sign int) {
+	c.hold(s, sign)
+	if s.Unconfirmed != nil {
+		c.unconfirmed += sign
+	}
+	if !s.Published && s.State != pb.Shard_DAMAGED {
+		count(c.open, s.Job, sign)
+	}
+	if s.PartOfUnit() && s.State != pb.Shard_SEALED {
+		count(c.unsealed, s.UnitID(), sign)
+	}
+}
+
+func count(counts map[uint64]int, key uint64, delta int) {
+	if counts[key] += delta; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+// move replaces one replica. While the shard loads, that is all: the other two
+// replicas' work stays valid. Once it is sealed, the Raft group must follow.
+func (c *Catalog) move(cmd *pb.Move) error {
+	s, err := c.editAt(cmd.At)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return r.Id == cmd.Replica })
+	taken := slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node == cmd.To && r.Id != cmd.Replica })
+	if i < 0 || taken || s.Reshaping() || s.Unconfirmed != nil || c.nodes[cmd.To] == nil {
+		return fmt.Errorf("moving replica %d of shard %d to %s: %w", cmd.Replica, s.Id, cmd.To, ErrStale)
+	}
+	old, replica := s.Replicas[i], c.newReplica(cmd.To)
+	s.Replicas[i] = replica
+	if s.State == pb.Shard_SEALED {
+		replica.Joiner, replica.Incarnation = true, c.nodes[cmd.To].Incarnation
+		s.Leaving = append(s.Leaving, old)
+		c.order(s)
+	}
+	if s.Leader == old.Id {
+		// Others may be copying from the leader, so one with a head start is preferred.
+		survivors := slices.Delete(slices.Clone(s.Replicas), i, i+1)
+		s.Leader = slices.MinFunc(survivors, func(a, b *pb.Replica) int {
+			return c.Holding(a.Node).Leaders - c.Holding(b.Node).Leaders
+		}).Id
+	}
+	if job := c.unfinished[s.Job]; job != nil {
+		job.Moved++
+	}
+	c.putShard(s)
+	return nil
+}
+
+// abandon orders a shard's group down to two of its replicas.
+func (c *Catalog) abandon(cmd *pb.Abandon) error {
+	s, err := c.editAt(cmd.At)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return r.Id == cmd.Replica })
+	if i < 0 || len(s.Leaving) == 0 || s.Reshaping() || slices.ContainsFunc(s.Replicas, (*pb.Replica).GetAbandoned) {
+		return fmt.Errorf("abandoning replica %d of shard %d: %w", cmd.Replica, s.Id, ErrStale)
+	}
+	s.Replicas[i].Abandoned = true
+	c.order(s)
+	c.putShard(s)
+	return nil
+}
+
+func (c *Catalog) lead(cmd *pb.Lead) error {
+	s := c.shardByID[cmd.Shard]
+	if !slices.ContainsFunc(s.GetReplicas(), func(r *pb.Replica) bool { return r.Id == cmd.Replica }) {
+		return fmt.Errorf("leader %d of shard %d: %w", cmd.Replica, cmd.Shard, ErrStale)
+	}
+	s = proto.CloneOf(s)
+	s.Leader = cmd.Replica
+	c.putShard(s)
+	return nil
+}
+
+// settle completes a shard's order: its leaving replicas may go, its fences
+// count, and its split or merge shows in the catalog.
+func (c *Catalog) settle(cmd *pb.Settle) error {
+	s, err := c.editAt(cmd.At)
+	if err != nil {
+		return err
+	}
+	// Two orders of one batch share a gen, so a report from before it cannot settle them.
+	if s.State != pb.Shard_SEALED || s.Settled || s.Freeze != nil || s.Gen == c.header.Revision {
+		return fmt.Errorf("settling shard %d: %w", s.Id, ErrStale)
+	}
+	fences := s.Fences
+	s.Settled, s.Lost, s.Leaving, s.Fences = true, false, nil, nil
+	s.Survivor = nil
+	if s.Reshaping() && len(fences) > 0 { // they were waived, and may have come too late for the order
+		s.Fences, fences = fences, nil
+		c.order(s)
+	}
+	switch {
+	case s.Split != nil:
+		c.finishSplit(s, cmd)
+	case s.Absorb != nil:
+		c.finishMerge(s, cmd)
+	default:
+		s.StoredBytes, s.LogicalBytes = cmd.StoredBytes, cmd.LogicalBytes
+		c.putShard(s)
+	}
+	if len(fences) > 0 {
+		c.deleteIfUnused(s)
+		c.countFences(fences)
+	}
+	return nil
+}
+
+// settleFences counts a shard's committed fences while its members are still changing. A drop must
+// not wait for a copy, which may be waiting for the space that the drop would free.
+func (c *Catalog) settleFences(at *pb.ShardAt) error {
+	s, err := c.editAt(at)
+	if err != nil {
+		return err
+	}
+	if len(s.Fences) == 0 || s.Lost || s.Reshaping() || s.Gen == c.header.Revision { // as in settle
+		return fmt.Errorf("settling the fences of shard %d: %w", s.Id, ErrStale)
+	}
+	fences := s.Fences
+	s.Fences = nil
+	c.putShard(s)
+	c.deleteIfUnused(s)
+	c.countFences(fences)
+	return nil
+}
+
+// waive stops drops from waiting for a shard that can never commit again.
+func (c *Catalog) waive(at *pb.ShardAt) error {
+	old := c.shardByID[at.Shard]
+	s, err := c.editAt(at)
+	if err != nil {
+		return err
+	}
+	if s.Lost = true; s.Settled {
+		c.order(s) // if its disks return after all, settling takes the mark away
+	}
+	for _, f := range s.Fences {
+		f.Waived = true
+	}
+	c.putShard(s)
+	c.deleteIfUnused(s)
+	c.countFences(old.Fences)
+	return nil
+}
+
+// deleteIfUnused deletes s if all its tables are being dropped. Their
+// tombstones in s must be committed or waived.
+func (c *Catalog) deleteIfUnused(s *pb.Shard) {
+	for t := range c.TablesIn(s.Span()) {
+		if t.State != pb.TableRecord_DROPPING {
+			return
+		}
+	}
+	c.deleteShard(s.Id)
+	c.dismiss(s)
+	// A merge across the gap buries its ids, so no table may be created there.
+	if s.Span().Overlaps(keys.TableSpan(c.header.CreateNext)) {
+		c.header.CreateEnd = 0
+	}
+}

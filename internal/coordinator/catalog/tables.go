@@ -1,0 +1,272 @@
+package catalog
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	// createBlock is how many created tables share one new shard's range of ids.
+	createBlock = 1 << 20
+)
+
+// Table returns a table's record, or nil.
+func (c *Catalog) Table(id uint64) *pb.TableRecord {
+	t, _ := c.tables.Get(&pb.TableRecord{Id: id})
+	return t
+}
+
+// TableCount returns the number of tables, in any state.
+func (c *Catalog) TableCount() int { return c.tables.Len() }
+
+// Named returns the table that holds a name, or nil.
+func (c *Catalog) Named(text string) *pb.TableRecord {
+	n, ok := c.names.Get(name{text: text})
+	if !ok {
+		return nil
+	}
+	return c.Table(n.table)
+}
+
+// Naming is never zero, and changes whenever a table moves in the order of names.
+func (c *Catalog) Naming() uint64 { return c.header.Renames + 1 }
+
+// NamesFrom yields the claimed names from `from` on, in order, with their tables' ids.
+func (c *Catalog) NamesFrom(from string) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		c.names.AscendGreaterOrEqual(name{text: from}, func(n name) bool { return yield(n.text, n.table) })
+	}
+}
+
+// TablesIn yields the tables that span touches, in id order.
+func (c *Catalog) TablesIn(span keys.Span) iter.Seq[*pb.TableRecord] {
+	first, last := span.Tables()
+	return func(yield func(*pb.TableRecord) bool) {
+		c.tables.AscendRange(&pb.TableRecord{Id: first}, &pb.TableRecord{Id: last + 1}, yield)
+	}
+}
+
+// HasTables reports whether span touches any table.
+func (c *Catalog) HasTables(span keys.Span) bool {
+	for range c.TablesIn(span) {
+		return true
+	}
+	return false
+}
+
+// Changed returns the table that the change with this token applied to, if it has.
+func (c *Catalog) Changed(token uint64) (table uint64, ok bool) {
+	answer := c.Answer(token)
+	return answer.GetTable(), answer.GetTable() != 0
+}
+
+// WatchTables has changed called with a table's name whenever its record is added, changed or removed. It may be nil.
+func (c *Catalog) WatchTables(changed func(name string)) { c.tableWatcher = changed }
+
+func (c *Catalog) tableChanged(t *pb.TableRecord) {
+	if c.tableWatcher != nil {
+		c.tableWatcher(t.Name)
+	}
+}
+
+func (c *Catalog) addTable(t *pb.TableRecord) {
+	defer c.tableChanged(t)
+	c.tables.ReplaceOrInsert(t)
+	c.names.ReplaceOrInsert(name{t.Name, t.Id})
+	if t.NewName != "" {
+		c.names.ReplaceOrInsert(name{t.NewName, t.Id})
+	}
+}
+
+// editTable stores a changed copy of t. The change must leave its names alone.
+func (c *Catalog) editTable(t *pb.TableRecord, change func(*pb.TableRecord)) {
+	t = proto.CloneOf(t)
+	change(t)
+	c.tables.ReplaceOrInsert(t)
+	c.tableChanged(t)
+}
+
+func (c *Catalog) deleteTable(t *pb.TableRecord) {
+	c.tables.Delete(t)
+	c.tableChanged(t)
+	c.names.Delete(name{text: t.Name})
+	c.names.Delete(name{text: t.NewName})
+}
+
+// checkFree refuses a name that is taken, or that a job may be about to claim.
+func (c *Catalog) checkFree(text string) error {
+	if c.Named(text) != nil {
+		return fmt.Errorf("table %q already exists; drop it or choose another name", text)
+	}
+	return c.CheckUnclaimed(text)
+}
+
+func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
+	r := cmd.Request
+	if _, repeated := c.Changed(r.Token); repeated {
+		return nil
+	}
+	if c.Answer(r.Token) != nil {
+		return ErrAnswered
+	}
+	if c.mayHaveForgotten(r.Since) {
+		return fmt.Errorf("%w; `longshore tables` shows whether it was carried out", ErrForgotten)
+	}
+	var (
+		id  uint64
+		err error
+	)
+	if r.Action == api.ChangeTableRequest_ACTION_CREATE {
+		id, err = c.createTable(r.Name, cmd.Nodes)
+	} else {
+		id, err = c.dropOrRename(cmd)
+	}
+	if err != nil {
+		return err
+	}
+	c.recordAnswer(&pb.Answer{Token: r.Token, Table: id})
+	return nil
+}
+
+// Home returns the shard that the next created table would lie in, or nil if it needs a new one.
+func (c *Catalog) Home() *pb.Shard {
+	if h := c.header; h.CreateNext < h.CreateEnd {
+		for s := range c.ShardsIn(keys.TableSpan(h.CreateNext)) {
+			return s
+		}
+	}
+	return nil
+}
+
+// createTable takes the next id of the block, and makes a shard only if none covers it.
+func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
+	if err := c.checkFree(text); err != nil {
+		return 0, err
+	}
+	h, home := c.header, c.Home()
+	if home == nil || home.Lost {
+		if err := c.checkNodes(nodes); err != nil {
+			return 0, err
+		}
+		h.CreateNext, h.CreateEnd = h.LastTable+1, h.LastTable+1+createBlock
+		h.LastTable += createBlock
+		span := keys.TablesSpan(h.CreateNext, createBlock)
+		home = c.newShard(nil, &pb.NewShard{Start: span.Start, End: span.End, Content: &pb.Content{}, Nodes: nodes})
+	}
+	// Nodes must know of any rebuild of the shard, and have dropped what it replaced.
+	t := &pb.TableRecord{Id: h.CreateNext, Name: text, State: pb.TableRecord_CREATING, MinRevision: home.Gen}
+	if home.Published {
+		t.State = pb.TableRecord_READY
+	}
+	h.CreateNext++
+	h.NamesRevision = h.Revision
+	c.addTable(t)
+	return t.Id, nil
+}
+
+// dropOrRename fences the table in each of its shards, since nodes cache what
+// a name means. countFences finishes the change.
+func (c *Catalog) dropOrRename(cmd *pb.ChangeTable) (uint64, error) {
+	r := cmd.Request
+	t := c.Named(r.Name)
+	drop := r.Action == api.ChangeTableRequest_ACTION_DROP
+	switch state := t.Shown(); {
+	case t == nil:
+		return 0, fmt.Errorf("%w %q", ErrNoTable, r.Name)
+	case state == pb.TableRecord_RESTORING && t.JobCancelled && drop && cmd.DropUnreported:
+		// Its shard may be lost for good, and then no report will come.
+	case state == pb.TableRecord_RESTORING && t.JobCancelled:
+		return 0, fmt.Errorf("table %q: %s: %w", r.Name, UnreportedNote, ErrBusy)
+	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
+		return 0, fmt.Errorf("table %q is being restored; wait for job %s or cancel it", r.Name, c.jobs[t.Job].Id)
+	case state == pb.TableRecord_DROPPING && drop:
+		return t.Id, nil
+	case state != pb.TableRecord_READY:
+		return 0, fmt.Errorf("table %q is being changed: %w", r.Name, ErrBusy)
+	}
+	shards := slices.Collect(c.ShardsIn(keys.TableSpan(t.Id)))
+	if slices.ContainsFunc(shards, func(s *pb.Shard) bool { return s.Reshaping() && !s.Lost }) {
+		return 0, fmt.Errorf("a shard of table %q is splitting or merging: %w", r.Name, ErrBusy)
+	}
+	if slices.ContainsFunc(shards, func(s *pb.Shard) bool { return s.Unconfirmed != nil && !s.Lost }) {
+		return 0, fmt.Errorf("a shard of table %q has not been heard from since the catalog was rebuilt: %w", r.Name, ErrBusy)
+	}
+	t = proto.CloneOf(t)
+	if drop {
+		c.uncount(t)
+		t.State, t.Version = pb.TableRecord_DROPPING, pb.Tombstone
+	} else {
+		if err := c.checkFree(r.NewName); err != nil {
+			return 0, err
+		}
+		t.State, t.NewName = pb.TableRecord_RENAMING, r.NewName
+		raiseVersion(t, t.Version+1)
+		c.header.NamesRevision = c.header.Revision
+	}
+	t.Fences = 1 // released below, which finishes the change if no shard must answer
+	c.addTable(t)
+	for _, s := range shards {
+		c.fence(s, &pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost})
+		if s.Lost {
+			c.deleteIfUnused(s)
+		} else {
+			t.Fences++
+		}
+	}
+	c.countFences([]*pb.Fence{{Table: t.Id}})
+	return t.Id, nil
+}
+
+// raiseVersion notes a rename in t, which still has its old name.
+func raiseVersion(t *pb.TableRecord, version uint64) {
+	if t.Job != 0 && t.Version == 0 {
+		t.RestoredName = t.Name
+	}
+	t.Version = version
+}
+
+// fence adds f to a shard's order. The shard can be reshaping only if f is waived. Its order, which
+// may have been carried out, keeps its gen, and settle orders f afresh in what comes of it.
+func (c *Catalog) fence(s *pb.Shard, fences ...*pb.Fence) {
+	s = proto.CloneOf(s)
+	if s.Fences = append(s.Fences, fences...); !s.Reshaping() {
+		c.order(s)
+	}
+	c.putShard(s)
+	if c.Absorbing(s) {
+		c.fence(c.shardByID[s.Freeze.Left], fences...) // it may have the keys already
+	}
+}
+
+// countFences notes committed fences, and finishes each change that has all of its own.
+func (c *Catalog) countFences(fences []*pb.Fence) {
+	for _, f := range fences {
+		if f.Waived {
+			continue
+		}
+		t := c.Table(f.Table)
+		if t.Fences > 1 {
+			c.editTable(t, func(t *pb.TableRecord) { t.Fences-- })
+			continue
+		}
+		c.finishChange(t)
+	}
+}
+
+// finishChange ends the drop or rename of t.
+func (c *Catalog) finishChange(t *pb.TableRecord) {
+	c.deleteTable(t)
+	if t.State == pb.TableRecord_RENAMING {
+		t = proto.CloneOf(t)
+		t.State, t.Name, t.NewName, t.Fences = pb.TableRecord_READY, t.NewName, "", 0
+		c.addTable(t)
+		c.header.Renames++
+	}
+}

@@ -1,0 +1,231 @@
+package health
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// electionTime is how long a shard may go without a leader before it counts as unavailable. It
+// covers a handover, and reports that are still on their way.
+const electionTime = 3 * time.Second
+
+// Unreadable reports whether a replica has found damage in its data. Such a replica still votes.
+func (v *View) Unreadable(s *pb.Shard, r *pb.Replica) bool {
+	return v.Report(s, r).GetUnreadable() != ""
+}
+
+// Sound reports whether a replica runs and knows of no damage, and so can lead and fill others.
+func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool { return v.Runs(s, r) && !v.Unreadable(s, r) }
+
+// MayLead reports whether a node accepts leaderships, which it does until its certificate expires.
+func (v *View) MayLead(node string) bool { return !v.nodes[node].expired(v.Now) }
+
+// CaughtUp reports whether a replica runs, and its leader does not say that it is too far behind to help a commit.
+func (v *View) CaughtUp(s *pb.Shard, r *pb.Replica) bool {
+	_, leading := v.Leader(s)
+	return v.Runs(s, r) && !slices.Contains(leading.GetLagging(), r.Node)
+}
+
+// RepairLimitFor returns the operator's limit on what a node receives in snapshots. There is none while one of its shards
+// has a majority running and still cannot commit, since it then waits for a member to catch up.
+func (v *View) RepairLimitFor(node string) int64 {
+	if v.RepairLimit() == 0 {
+		return 0
+	}
+	for id := range v.Holding(node).Shards {
+		if _, unhealthy := v.unserved[id]; unhealthy && v.awaitsCatchUp(v.Shard(id)) {
+			return 0
+		}
+	}
+	return v.RepairLimit()
+}
+
+func (v *View) awaitsCatchUp(s *pb.Shard) bool {
+	running, caughtUp := 0, 0
+	for _, r := range s.Members() {
+		if v.Runs(s, r) {
+			running++
+		}
+		if v.CaughtUp(s, r) {
+			caughtUp++
+		}
+	}
+	// A new leader does not report as one until it has committed an entry.
+	return running > catalog.Copies/2 && (caughtUp <= catalog.Copies/2 || v.Unavailable(s))
+}
+
+// Lags reports whether a shard's leader says that some member is too far behind to help a commit.
+func (v *View) Lags(s *pb.Shard) bool {
+	_, leading := v.Leader(s)
+	return len(leading.GetLagging()) > 0
+}
+
+// whole reports whether a shard is Healthy, and no member lags. One that lags must not keep the shard from moving.
+func (v *View) whole(s *pb.Shard) bool { return v.Healthy(s) && !v.Lags(s) }
+
+// AllUnreadable reports whether every copy of a shard that is left has damage, so that none can fill a new one.
+func (v *View) AllUnreadable(s *pb.Shard) bool { return v.UnreadableWithout(s, "") }
+
+// UnreadableWithout reports whether a shard would be AllUnreadable without its copies on a node.
+func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
+	damaged := false
+	for _, r := range s.Members() {
+		if r.Node == node {
+			continue
+		}
+		if v.Unreadable(s, r) {
+			damaged = true
+		} else if !v.Unrecoverable(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
+			return false
+		}
+	}
+	return damaged
+}
+
+// MayHoldUnknownCopies reports whether a node may have copies that a rebuilt catalog has missed.
+func (v *View) MayHoldUnknownCopies(node string) bool {
+	inventory := v.nodes[node].inventory
+	return v.Rebuilt() && (inventory == nil || len(inventory.Copies) > 0)
+}
+
+// ledAlone reports whether a shard's leader is its only voter, and so needs no other to commit.
+func (v *View) ledAlone(s *pb.Shard) bool {
+	_, report := v.Leader(s)
+	return report.GetOnlyVoter()
+}
+
+// LastCopy returns the member of a lost shard that has its data, or nil. Of several it is the one with the latest log. One that has not
+// reported is taken to have it. One that has missed the shard's birth has it in its parent's replica or a remnant of that, which is older than any other.
+func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
+	const none, inherited, unheard, own = 0, 1, 2, 3
+	rank := func(r *pb.Replica) []uint64 {
+		switch report := v.Report(s, r); {
+		case v.Unrecoverable(s, r) || r.Abandoned:
+		case report == nil:
+			return []uint64{unheard}
+		case v.covers(report) && report.State != pb.ReplicaReport_JOINING:
+			return []uint64{own, report.LogTerm, report.LogIndex}
+		case report.Parent != 0 && !v.lacksTables(report) || report.Remnant:
+			return []uint64{inherited}
+		}
+		return []uint64{none}
+	}
+	best := []uint64{none}
+	for _, r := range s.Members() {
+		if got := rank(r); slices.Compare(got, best) > 0 {
+			last, best = r, got
+		}
+	}
+	return last
+}
+
+// lostNote says what can be done about a shard that has lost its majority.
+func (v *View) lostNote(s *pb.Shard) string {
+	const lost = "has lost its majority"
+	partial, lacked := v.partialCopy(s)
+	switch last := v.LastCopy(s); {
+	case !s.Published:
+		return lost + ", and is loaded again from the backup"
+	case last == nil && partial != nil:
+		const maxNamed = 10
+		if len(lacked) > maxNamed {
+			lacked = append(lacked[:maxNamed], fmt.Sprintf("the %d that this note will then name", len(lacked)-maxNamed))
+		}
+		return fmt.Sprintf("%s, and the copy on %s lacks some tables; if no other node can be started, drop only %s, and then run `longshore recover --shard %d`",
+			lost, partial.Node, strings.Join(lacked, ", "), s.Id)
+	case last == nil && s.Unconfirmed != nil:
+		return lost + ", and no whole copy is left on the nodes that `longshore nodes` lists; start any other, or else drop its tables and restore them again"
+	case last == nil:
+		return lost + ", and no whole copy is left; drop its tables and restore them again"
+	case v.SeemsDropped(s):
+		return fmt.Sprintf("%s, and was probably deleted with its tables, but may have moved; start any node that `longshore nodes` does not list, "+
+			"and then drop them again, or if they were never dropped run `longshore recover --shard %d`", lost, s.Id)
+	case !v.nodes[last.Node].Live:
+		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
+	default:
+		return fmt.Sprintf("%s; run `longshore recover --shard %d` to rebuild it from its last copy, on %s", lost, s.Id, last.Node)
+	}
+}
+
+// partialCopy returns the member that would be a shard's last copy if the fewest tables were dropped, and their quoted names; or nils.
+func (v *View) partialCopy(s *pb.Shard) (best *pb.Replica, lacked []string) {
+	for _, r := range s.Members() {
+		report := v.Report(s, r)
+		if v.Unrecoverable(s, r) || r.Abandoned || report.GetParent() == 0 && (!report.GetCoversSpan() || report.State == pb.ReplicaReport_JOINING) {
+			continue
+		}
+		if names := v.lackedTables(report); len(names) > 0 && (best == nil || len(names) < len(lacked)) {
+			best, lacked = r, names
+		}
+	}
+	return best, lacked
+}
+
+// noteService keeps the set of unhealthy shards, and since when each has not served. It is called
+// for each shard that has changed.
+func (v *View) noteService(s *pb.Shard) {
+	switch {
+	case s.State != pb.Shard_SEALED || v.whole(s):
+		delete(v.unserved, s.Id)
+	case v.Serves(s):
+		v.unserved[s.Id] = time.Time{}
+	case v.unserved[s.Id].IsZero():
+		v.unserved[s.Id] = v.Now
+	}
+}
+
+// Unhealthy returns, by id, the sealed shards that are not Healthy or have a member that lags. Its cost follows their number.
+func (v *View) Unhealthy() (shards []*pb.Shard) {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(v.unserved)), maps.Keys(v.dirty))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if s := v.Shard(id); s.GetState() == pb.Shard_SEALED && !v.whole(s) {
+			shards = append(shards, s)
+		}
+	}
+	return shards
+}
+
+// LostShards returns, by id, those of the Unhealthy shards that are Lost.
+func (v *View) LostShards() (shards []*pb.Shard) {
+	for _, ids := range []iter.Seq[uint64]{maps.Keys(v.unserved), maps.Keys(v.dirty)} {
+		for id := range ids {
+			if s := v.Shard(id); s.GetState() == pb.Shard_SEALED && v.Lost(s) {
+				shards = append(shards, s)
+			}
+		}
+	}
+	slices.SortFunc(shards, func(a, b *pb.Shard) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.Compact(shards)
+}
+
+// Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a
+// leader for longer than an election takes, for whatever reason.
+func (v *View) Unavailable(s *pb.Shard) bool {
+	since := v.unserved[s.Id]
+	return v.Down(s) || !since.IsZero() && v.Now.Sub(since) > electionTime && !v.Serves(s) && !v.ServedByLeft(s)
+}
+
+// ServedByLeft reports whether the shard that s is being merged into already serves its keys. The replicas of s have then stopped.
+func (v *View) ServedByLeft(s *pb.Shard) bool {
+	if !v.Absorbing(s) {
+		return false
+	}
+	left := v.Shard(s.Freeze.Left)
+	_, report := v.Leader(left)
+	return v.Serves(left) && bytes.Equal(report.GetEnd(), left.Absorb.End)
+}
+
+// StoredBytes returns the bytes of a node's replicas, without what a restore has yet to load.
+func (v *View) StoredBytes(node string) int64 {
+	return max(0, v.Holding(node).Bytes-v.nodes[node].Backlog())
+}

@@ -1,0 +1,66 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A shard whose replicas all run, but cannot reach each other, is not Down: no node is away.
+func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
+	v := New(catalog.New(), time.Unix(0, 0))
+	s := &pb.Shard{Id: 1, State: pb.Shard_SEALED}
+	for i, name := range []string{"a", "b", "c"} {
+		r := &pb.Replica{Id: uint64(i + 1), Node: name}
+		v.Apply(r.Id, &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Register{Register: &pb.NodeRecord{Name: name}}}}})
+		v.NodeChanged(name)
+		v.Connect(name)
+		v.nodes[name].reports[s.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_RUNNING}
+		s.Replicas = append(s.Replicas, r)
+	}
+	v.noteService(s)
+	if v.Unavailable(s) {
+		t.Error("an election that has just begun counts as an outage")
+	}
+	v.Now = v.Now.Add(2 * electionTime)
+	if !v.Unavailable(s) {
+		t.Error("a shard with no leader counts as available")
+	}
+	v.nodes["b"].reports[s.Id].Leading = true
+	if v.Unavailable(s) {
+		t.Error("a shard with a leader counts as unavailable")
+	}
+}
+
+func TestAShardIsAvailableWhileTheOneThatAbsorbedItServes(t *testing.T) {
+	v := witnessedView()
+	v.command(&pb.Command{Kind: &pb.Command_ChangeTable{ChangeTable: &pb.ChangeTable{
+		Request: &api.ChangeTableRequest{Token: 1, Name: "t", Action: api.ChangeTableRequest_ACTION_CREATE},
+		Nodes:   []string{"a", "b", "c"},
+	}}})
+	left := v.Home()
+	right := &pb.Shard{
+		Id: left.Id + 1, State: pb.Shard_SEALED, Start: left.End, End: append(left.End, 1), Replicas: left.Replicas,
+		Freeze: &pb.Freeze{Left: left.Id},
+	}
+	left.State, left.Absorb = pb.Shard_SEALED, &pb.Absorb{Right: right.Id, End: right.End}
+	for _, r := range left.Replicas {
+		v.nodes[r.Node].reports[left.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_RUNNING}
+	}
+	leader := v.nodes["a"].reports[left.Id]
+	leader.Leading = true
+	v.noteService(right)
+	v.Now = v.Now.Add(2 * electionTime)
+	if !v.Unavailable(right) {
+		t.Error("a frozen shard with no leader counts as available")
+	}
+	if leader.End = right.End; v.Unavailable(right) {
+		t.Error("keys that the left shard serves count as unavailable")
+	}
+	if leader.Leading = false; !v.Unavailable(right) {
+		t.Error("they count as available although the left shard has no leader")
+	}
+}

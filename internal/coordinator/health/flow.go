@@ -1,0 +1,149 @@
+package health
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Flow is a job's loading, kept as running totals so that status needs no scan.
+type Flow struct {
+	Loading   int   // shards
+	Fetched   int64 // bytes, over all the replicas of those shards
+	Left      int64 // bytes that those replicas still need
+	StoreLeft int64 // those of them that will come from the store, not from peers
+	FilesLeft int64 // Left in files, of which one may count in part
+
+	Traffic *api.Traffic
+	// When a node last said that the store throttled it, or that it had to repeat a request.
+	Throttled, Retried time.Time
+	// Sealed is when a shard last finished loading, or else when this leader learnt of the job.
+	Sealed time.Time
+
+	bytes, files schedule.Meter // over all replicas
+	measured     time.Time      // when they were last fed
+	limit        int64          // the job's rate limit then
+	first        first
+}
+
+// Rate returns the bytes a second that the job's replicas have loaded over the last span, and false if that is not known.
+func (f Flow) Rate(span time.Duration) (float64, bool) { return f.bytes.Rate(span) }
+
+// FileRate is Rate in files.
+func (f Flow) FileRate(span time.Duration) (float64, bool) { return f.files.Rate(span) }
+
+// measure adds one node's progress. Rates from before a pause or a new limit predict nothing, so they are forgotten.
+func (f *Flow) measure(now time.Time, bytes, files int64, running bool, limit int64) {
+	if running && limit == f.limit && !f.measured.IsZero() {
+		f.bytes.Add(now.Sub(f.measured), bytes)
+		f.files.Add(now.Sub(f.measured), files)
+	} else {
+		f.bytes, f.files = schedule.Meter{}, schedule.Meter{}
+	}
+	f.measured, f.limit = now, limit
+}
+
+// Flow returns a job's totals.
+func (v *View) Flow(job uint64) Flow {
+	if f := v.jobs[job]; f != nil {
+		return *f
+	}
+	return Flow{Traffic: &api.Traffic{}, Sealed: v.Now}
+}
+
+func (v *View) flow(job uint64) *Flow {
+	if v.jobs[job] == nil {
+		v.jobs[job] = new(v.Flow(job))
+	}
+	return v.jobs[job]
+}
+
+// Left returns the bytes that a loading replica still needs: at least one, until it is loaded.
+func (v *View) Left(s *pb.Shard, r *pb.Replica) int64 {
+	report := v.lastReport(s, r)
+	if report.GetState() == pb.ReplicaReport_LOADED {
+		return 0
+	}
+	return max(1, s.StoredBytes-report.GetFetched())
+}
+
+// count adds a loading shard to the totals, or with sign -1 takes it away.
+func (v *View) count(s *pb.Shard, sign int64) {
+	if s == nil || s.State != pb.Shard_LOADING {
+		return
+	}
+	f := v.flow(s.Job)
+	f.Loading += int(sign)
+	for _, r := range s.Replicas {
+		n, left := v.nodes[r.Node], v.Left(s, r)
+		f.Left += sign * left
+		f.FilesLeft += sign * filesIn(s, left)
+		if r.Id == s.Leader && s.LoadOrder().Wanted() && left > 1 { // with one byte left, it is only being attached
+			f.first.left, f.first.heard = f.first.left+sign*left, v.Now
+		}
+		task := schedule.Task{Order: s.LoadOrder(), Size: float64(max(left, s.StoredBytes)), Left: float64(left)}
+		if left > 0 && sign > 0 {
+			n.load(s.Job).queue.ReplaceOrInsert(task)
+		} else if left > 0 {
+			n.load(s.Job).queue.Delete(task)
+		}
+		f.Fetched += sign * max(0, s.StoredBytes-left)
+		f.StoreLeft -= n.StoreLeft(s.Job)
+		if n.Left[s.Job] += sign * left; n.Left[s.Job] == 0 {
+			delete(n.Left, s.Job)
+		}
+		f.StoreLeft += n.StoreLeft(s.Job)
+	}
+}
+
+func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
+	jobs := make(map[uint64]*pb.JobReport, len(reports))
+	for _, r := range reports {
+		jobs[r.Job] = r
+		f, now, was := v.flow(r.Job), r.Traffic, n.Jobs[r.Job].GetTraffic()
+		if now.GetRequests() < was.GetRequests() {
+			was = nil // the job was resumed, and the node counts afresh
+		}
+		store, peer := now.GetStoreBytes()-was.GetStoreBytes(), now.GetPeerBytes()-was.GetPeerBytes()
+		f.Traffic.StoreBytes += store
+		f.Traffic.PeerBytes += peer
+		f.Traffic.Requests += now.GetRequests() - was.GetRequests()
+		f.Traffic.Hedged += now.GetHedged() - was.GetHedged()
+		if more := now.GetRetries() - was.GetRetries(); more > 0 {
+			f.Traffic.Retries += more
+			f.Retried = v.Now
+		}
+		if more := now.GetThrottled() - was.GetThrottled(); more > 0 {
+			f.Traffic.Throttled += more
+			f.Throttled = v.Now
+		}
+		if store+peer > 0 {
+			f.followFirst()
+		}
+	}
+	v.setJobs(n, jobs)
+}
+
+// setJobs replaces a node's reports on jobs, which say what it will copy from peers.
+func (v *View) setJobs(n *Status, jobs map[uint64]*pb.JobReport) {
+	for job := range n.Left {
+		v.flow(job).StoreLeft -= n.StoreLeft(job)
+	}
+	n.Jobs = jobs
+	for job := range n.Left {
+		v.flow(job).StoreLeft += n.StoreLeft(job)
+	}
+}
+
+// StoreLeft returns the bytes of a job that the node has yet to read from the store.
+func (n *Status) StoreLeft(job uint64) int64 { return max(0, n.Left[job]-n.Jobs[job].GetCopyLeft()) }
+
+// Backlog returns the bytes that the node has yet to load, for all jobs.
+func (n *Status) Backlog() (bytes int64) {
+	for _, left := range n.Left {
+		bytes += left
+	}
+	return bytes
+}

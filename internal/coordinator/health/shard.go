@@ -1,0 +1,294 @@
+package health
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Report returns what a replica last said, or nil if it has not or its node is away.
+func (v *View) Report(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
+	if !v.nodes[r.Node].present() {
+		return nil
+	}
+	return v.lastReport(s, r)
+}
+
+func (v *View) lastReport(s *pb.Shard, r *pb.Replica) *pb.ReplicaReport {
+	if report := v.nodes[r.Node].reports[s.Id]; report.GetReplica() == r.Id {
+		return report
+	}
+	return nil
+}
+
+// Runs reports whether a replica is a working member of its Raft group.
+func (v *View) Runs(s *pb.Shard, r *pb.Replica) bool {
+	return v.Report(s, r).GetState() == pb.ReplicaReport_RUNNING
+}
+
+// Unrecoverable reports whether a replica can never work again.
+func (v *View) Unrecoverable(s *pb.Shard, r *pb.Replica) bool {
+	displaced := len(s.Leaving) > 0 && s.ReplicaOn(r.Node, r.Disk).GetId() > r.Id // its node deletes it to make way
+	return v.DiskGone(r) || displaced || r.Abandoned && s.Settled || v.Report(s, r).GetState() == pb.ReplicaReport_BROKEN
+}
+
+// Leader returns the replica that leads in the latest term known, and its report, or nils.
+func (v *View) Leader(s *pb.Shard) (leader *pb.Replica, report *pb.ReplicaReport) {
+	for _, r := range s.Members() {
+		if got := v.Report(s, r); got.GetLeading() && got.Term >= report.GetTerm() {
+			leader, report = r, got
+		}
+	}
+	return leader, report
+}
+
+// Healthy reports whether a shard has a leader, all its replicas running and readable, and no order or stuck copy pending.
+func (v *View) Healthy(s *pb.Shard) bool {
+	if s.State != pb.Shard_SEALED || !s.Settled {
+		return false
+	}
+	led := false
+	for _, r := range s.Replicas {
+		report := v.Report(s, r)
+		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned || report.Unreadable != "" || len(report.StuckCopies) > 0 || report.AheadGen > s.Gen {
+			return false
+		}
+		led = led || report.Leading
+	}
+	return led
+}
+
+// Voters counts the members of a shard that could ever vote again, leaving out one node if it is named.
+func (v *View) Voters(s *pb.Shard, without string) (count int) {
+	for _, r := range s.Members() {
+		if r.Node != without && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING && !v.stranded(s, r) {
+			count++
+		}
+	}
+	return count
+}
+
+// stranded reports whether a replica waits for a split that its parent has lost the means to pass on, or has skipped.
+func (v *View) stranded(s *pb.Shard, r *pb.Replica) bool {
+	id := v.Report(s, r).GetParent()
+	if id == 0 {
+		return s.Unconfirmed != nil && v.Report(s, r).GetRemnant() // no empty voter is started for such a record
+	}
+	parent := v.Shard(id)
+	return parent != nil && bytes.Compare(parent.Start, s.Start) < 0 && (parent.Survivor != nil || v.Lost(parent))
+}
+
+// Lost reports whether too few of a sealed shard's voters remain for it ever to commit again.
+func (v *View) Lost(s *pb.Shard) bool {
+	voters := v.Voters(s, "")
+	for _, r := range s.Members() {
+		// One that missed its group's beginning has no data yet, but votes for a member that has.
+		if voters > 0 && !r.Joiner && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING {
+			voters++
+		}
+	}
+	few := voters <= catalog.Copies/2 || v.noQuorumLeft(s)
+	return s.State == pb.Shard_SEALED && few && !v.ledAlone(s) && (s.Unconfirmed == nil || v.Searched)
+}
+
+// noQuorumLeft reports whether each member that is left has said who votes, and too few of those are left.
+// While members change, two that are left need not be a majority: one may be the other's replacement.
+// Only the latest word counts, since no member can commit under voters that the group has left behind.
+func (v *View) noQuorumLeft(s *pb.Shard) (stuck bool) {
+	if len(s.Leaving) == 0 {
+		return false
+	}
+	majorityLeft := func(ids []uint64) bool {
+		left := 0
+		for _, id := range ids {
+			if r := s.Member(id); r != nil && !v.Unrecoverable(s, r) {
+				left++
+			}
+		}
+		return len(ids) == 0 || left > len(ids)/2
+	}
+	outdated := func(report *pb.ReplicaReport) bool {
+		return len(report.GetVoters()) > 0 && slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
+			other := v.Report(s, r)
+			later := cmp.Or(cmp.Compare(other.GetMembersGen(), report.MembersGen), cmp.Compare(other.GetApplied(), report.Applied)) > 0
+			return later && len(other.Voters) > 0 && !v.Unrecoverable(s, r)
+		})
+	}
+	for _, r := range s.Members() {
+		switch report := v.Report(s, r); {
+		case v.Unrecoverable(s, r), report.GetState() == pb.ReplicaReport_JOINING && len(report.Voters) == 0, outdated(report):
+		case majorityLeft(report.GetVoters()) && majorityLeft(report.GetOutgoingVoters()): // or it has not said
+			return false
+		default:
+			stuck = true
+		}
+	}
+	return stuck
+}
+
+// Released reports whether a replica that is leaving or abandoned can never vote again, although its shard's order is
+// unfinished. Members change one step at a time, so a group that has stored the order promotes only those that it names.
+func (v *View) Released(s *pb.Shard, r *pb.Replica) bool {
+	_, report := v.Leader(s)
+	return (r.Abandoned || slices.Contains(s.Leaving, r)) && report != nil && report.MembersGen == s.Gen &&
+		!slices.Contains(report.Voters, r.Id) && !slices.Contains(report.OutgoingVoters, r.Id)
+}
+
+// covers reports whether a report shows a copy of all of its shard's keys.
+func (v *View) covers(report *pb.ReplicaReport) bool {
+	return report.CoversSpan && !v.lacksTables(report)
+}
+
+func (v *View) lacksTables(report *pb.ReplicaReport) bool { return len(v.lackedTables(report)) > 0 }
+
+// lackedTables returns the quoted names of the tables that lie in the gaps of a copy.
+func (v *View) lackedTables(report *pb.ReplicaReport) (names []string) {
+	for _, gap := range report.Gaps {
+		for t := range v.TablesIn(gap.Span()) {
+			names = append(names, strconv.Quote(t.Name))
+		}
+	}
+	return slices.Compact(names)
+}
+
+// Serves reports whether a sealed shard can answer clients, as far as is known.
+func (v *View) Serves(s *pb.Shard) bool {
+	if leader, report := v.Leader(s); leader == nil || v.disagreement(s, report) != "" {
+		return false
+	}
+	running := 0
+	for _, r := range s.Members() {
+		if v.Runs(s, r) {
+			running++
+		}
+	}
+	return v.decides(s, running)
+}
+
+// Sizes returns a shard's latest known sizes.
+func (v *View) Sizes(s *pb.Shard) (stored, logical int64) {
+	if _, report := v.Leader(s); report.GetSizes() != nil {
+		return report.Sizes.Stored, report.Sizes.Logical
+	}
+	return s.StoredBytes, s.LogicalBytes
+}
+
+// OtherEnd returns where a shard really ends, if a rebuilt catalog has missed its split or merge; or else nil.
+func (v *View) OtherEnd(s *pb.Shard) []byte {
+	if v.LastRebuild() == 0 || s == nil || s.Split != nil || s.Absorb != nil {
+		return nil
+	}
+	if _, report := v.Leader(s); !bytes.Equal(report.GetEnd(), s.End) {
+		return report.GetEnd()
+	}
+	return nil
+}
+
+// Note says in words what a shard waits for or is busy with; empty if nothing.
+func (v *View) Note(s *pb.Shard) string {
+	if v.Lost(s) {
+		return v.lostNote(s)
+	}
+	var awaited []string
+	_, leading := v.Leader(s)
+	notes := slices.DeleteFunc([]string{v.disagreement(s, leading), v.surveyNote(s), v.witnessNote(s)}, func(note string) bool { return note == "" })
+	for _, r := range s.Members() {
+		switch report := v.Report(s, r); {
+		case v.Unrecoverable(s, r):
+			notes = append(notes, strings.TrimSuffix(fmt.Sprintf("the replica on %s is lost: %s", r.Node, report.GetNote()), ": "))
+		case !v.nodes[r.Node].Live:
+			notes = append(notes, r.Node+" is away")
+		case v.DiskNote(r.Node) != "":
+			notes = append(notes, v.DiskNote(r.Node))
+		case report.GetUnreadable() != "":
+			notes = append(notes, fmt.Sprintf("the replica on %s must be replaced: %s", r.Node, report.Unreadable))
+		case report.GetState() == pb.ReplicaReport_JOINING:
+			notes = append(notes, "copying to "+r.Node)
+		case report.GetState() == pb.ReplicaReport_RECOVERING:
+			awaited = append(awaited, report.WaitingFor...)
+		case slices.Contains(leading.GetLagging(), r.Node):
+			notes = append(notes, r.Node+" is catching up")
+		}
+	}
+	notes = append(notes, v.StuckCopies(s)...)
+	slices.Sort(awaited)
+	for _, node := range slices.Compact(awaited) {
+		notes = append(notes, fmt.Sprintf("a restarted replica waits to hear from %s (if it will never return, run `longshore recover --gone %s`)", node, node))
+	}
+	if node, unplaced := v.Unplaced[s.Id]; unplaced {
+		notes = append(notes, "no other disk has room for the replica on "+node)
+	}
+	if v.DoubledUp(s) {
+		notes = append(notes, "has more than one replica in a zone")
+	}
+	switch {
+	case s.Split != nil:
+		notes = append(notes, "splitting")
+	case s.Reshaping():
+		notes = append(notes, "merging")
+	}
+	return strings.Join(notes, "; ")
+}
+
+// StuckCopies says which of a shard's members its leader keeps failing to fill, and why. It leaves out
+// nodes that are away.
+func (v *View) StuckCopies(s *pb.Shard) (notes []string) {
+	_, report := v.Leader(s)
+	for _, r := range s.Replicas {
+		if cause, ok := report.GetStuckCopies()[r.Node]; ok && v.nodes[r.Node].present() {
+			notes = append(notes, fmt.Sprintf("the copy to %s keeps failing: %s", r.Node, cause))
+		}
+	}
+	return notes
+}
+
+// Down reports whether a sealed shard cannot serve until a node returns. An
+// election, or a report that is still on its way, does not count.
+func (v *View) Down(s *pb.Shard) bool {
+	able := 0
+	for _, r := range s.Members() {
+		report := v.Report(s, r)
+		waits := slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return v.nodes[node] != nil && v.Away(node) > 0 })
+		if v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) && !waits && report.GetState() != pb.ReplicaReport_JOINING {
+			able++
+		}
+	}
+	return s.State == pb.Shard_SEALED && !v.decides(s, able)
+}
+
+// Holders returns a shard's replicas as they stand: until its replacement has
+// taken over, a leaving replica that still works keeps its place.
+func (v *View) Holders(s *pb.Shard) []*pb.Replica {
+	holders := slices.Clone(s.Replicas)
+	if len(s.Leaving) == 0 {
+		return holders
+	}
+	leader, _ := v.Leader(s)
+	// Each leaving replica has one successor, so only the newest replicas can be successors.
+	newest := slices.SortedFunc(slices.Values(s.Replicas), func(a, b *pb.Replica) int { return cmp.Compare(b.Id, a.Id) })
+	newest = newest[:min(len(newest), len(s.Leaving))]
+	for _, old := range s.Leaving {
+		if !v.Runs(s, old) {
+			continue
+		}
+		// The group pairs it with a successor in its own zone if it can.
+		successors := slices.DeleteFunc(slices.Clone(newest), func(r *pb.Replica) bool { return v.Node(r.Node).Zone != v.Node(old.Node).Zone })
+		if len(successors) == 0 {
+			successors = newest
+		}
+		i := slices.IndexFunc(holders, func(r *pb.Replica) bool { return r.Joiner && !v.Runs(s, r) && slices.Contains(successors, r) })
+		if i < 0 && old == leader {
+			i = slices.Index(s.Replicas, successors[0])
+		}
+		if i >= 0 {
+			holders[i] = old
+		}
+	}
+	return holders
+}

@@ -1,0 +1,165 @@
+package health
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// load is one node's part in one job. Its progress is the growth of what its replicas say that they have fetched.
+type load struct {
+	queue *btree.BTreeG[schedule.Task] // its unfinished replicas
+	speed schedule.Meter
+
+	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica.
+	gained, gainedFiles int64
+	finished            bool
+
+	working bool      // it had work at its last report
+	worked  time.Time // when it last reported with work
+}
+
+func (n *Status) load(job uint64) *load {
+	if n.loads[job] == nil {
+		n.loads[job] = &load{queue: btree.NewG(16, func(a, b schedule.Task) bool { return a.Order.Compare(b.Order) < 0 })}
+	}
+	return n.loads[job]
+}
+
+// noteProgress counts the difference between two reports on a replica. A first report holds
+// work of unknown age, so it counts only from a node that this leader was already measuring.
+func (v *View) noteProgress(n *Status, s *pb.Shard, was, now *pb.ReplicaReport) {
+	if s.State != pb.Shard_LOADING || was.GetReplica() != now.Replica && !n.measuring {
+		return
+	}
+	l, gained := n.load(s.Job), now.Fetched
+	if was.GetReplica() == now.Replica {
+		gained -= was.Fetched
+	}
+	l.gained, l.gainedFiles = l.gained+gained, l.gainedFiles+filesIn(s, gained)
+	l.finished = l.finished || now.State == pb.ReplicaReport_LOADED && was.GetState() != pb.ReplicaReport_LOADED
+}
+
+// filesIn returns how many of a shard's files so many of its bytes are, on average.
+func filesIn(s *pb.Shard, bytes int64) int64 {
+	return int64(float64(s.Content.GetFiles()) * float64(bytes) / float64(max(1, s.StoredBytes)))
+}
+
+// measure feeds the meters with a node's progress since its last report.
+func (v *View) measure(n *Status) {
+	interval := v.Now.Sub(n.reported)
+	measuring := n.measuring
+	n.reported, n.measuring = v.Now, v.Now.Sub(n.connected).Seconds() >= schedule.Delay
+	working, progressed, lately := false, false, false
+	for number, l := range n.loads {
+		job := v.Job(number)
+		if job == nil || job.State != pb.JobRecord_RUNNING {
+			if n.Left[number] == 0 {
+				delete(n.loads, number)
+			}
+			continue
+		}
+		active := v.Active(job)
+		if active && measuring && (l.working || l.gained > 0) {
+			l.speed.Add(interval, l.gained)
+			l.worked, working, progressed = v.Now, true, progressed || l.gained > 0 || l.finished
+		}
+		if v.Now.Sub(l.worked) > schedule.Memory {
+			l.speed = schedule.Meter{} // only new work can show what it does now
+		} else {
+			lately = true
+		}
+		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed(), job.RateLimit)
+		l.gained, l.gainedFiles, l.finished, l.working = 0, 0, false, active && n.Left[number] > 0
+	}
+	if progressed || !lately {
+		n.Still = 0
+	} else if working {
+		n.Still += interval
+	}
+}
+
+// Speed returns the bytes a second at which a node has loaded a job over the last span of the
+// time that it had work. It reports false if the node has not lately had enough work to tell.
+func (n *Status) Speed(job uint64, span time.Duration) (speed float64, known bool) {
+	if l := n.loads[job]; l != nil {
+		return l.speed.Rate(span)
+	}
+	return 0, false
+}
+
+// Measured returns for how long a node's speed at a job has been measured.
+func (n *Status) Measured(job uint64) time.Duration {
+	if l := n.loads[job]; l != nil {
+		return l.speed.Measured()
+	}
+	return 0
+}
+
+// Rate returns the bytes a second that a node is loading now, for all jobs.
+func (n *Status) Rate() (rate float64) {
+	for _, l := range n.loads {
+		if speed, _ := l.speed.Rate(schedule.Recent); l.working && n.Live {
+			rate += speed
+		}
+	}
+	return rate
+}
+
+// Queue yields a node's unfinished replicas of a job, in the order in which it loads them.
+func (n *Status) Queue(job uint64) iter.Seq[schedule.Task] {
+	return func(yield func(schedule.Task) bool) {
+		if l := n.loads[job]; l != nil {
+			l.queue.Ascend(yield)
+		}
+	}
+}
+
+// Speeds returns the speed of each usable node over the last span, for one job, and their median. The median
+// stands in for a node that has not been measured. All are zero if none has been.
+func (v *View) Speeds(job uint64, span time.Duration) (speeds map[string]float64, median float64) {
+	usable := v.Usable()
+	speeds = make(map[string]float64, len(usable))
+	known := make([]float64, 0, len(usable))
+	for _, n := range usable {
+		if speed, ok := v.nodes[n.Name].Speed(job, span); ok {
+			speeds[n.Name], known = speed, append(known, speed)
+		}
+	}
+	if slices.Sort(known); len(known) > 0 {
+		median = known[len(known)/2]
+	}
+	for _, n := range usable {
+		if _, ok := speeds[n.Name]; !ok {
+			speeds[n.Name] = median
+		}
+	}
+	return speeds, median
+}
+
+// countPartners adds the pairs of nodes that share a shard, or with sign -1 takes them away.
+func (v *View) countPartners(s *pb.Shard, sign int) {
+	for _, r := range s.GetReplicas() {
+		partners := v.nodes[r.Node].partners
+		for _, o := range s.Replicas {
+			if o == r {
+				continue
+			}
+			if partners[o.Node] += sign; partners[o.Node] == 0 {
+				delete(partners, o.Node)
+			}
+		}
+	}
+}
+
+// Partners reports whether two nodes share a shard, and so already keep a connection and exchange heartbeats.
+func (v *View) Partners(a, b string) bool { return v.nodes[a].partners[b] > 0 }
+
+// Partners yields the nodes that share a shard with this one.
+func (n *Status) Partners() iter.Seq[string] { return maps.Keys(n.partners) }

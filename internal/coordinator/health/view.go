@@ -1,0 +1,280 @@
+// Package health is what the leading coordinator knows beyond the catalog:
+// which nodes are live, and what each replica last reported. None of it is
+// durable; a new leader starts empty and hears it all again. It does no I/O,
+// and time is passed in.
+//
+// Most of its tests are in package simulation.
+package health
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/space"
+)
+
+const (
+	// reconnect is how long nodes are given to find a new leader.
+	reconnect = 4 * time.Second
+	// That time goes on for as long as they keep arriving, no more than queueGap apart:
+	// in a large cluster the queue is the leader's own doing.
+	queueGap = 2 * time.Second
+)
+
+// View is the catalog together with the nodes' reports. Methods that only
+// read may run concurrently.
+type View struct {
+	*catalog.Catalog
+	Now time.Time
+	// Unplaced holds the shards with a replica that must move and that no disk has room for, each
+	// with that replica's node. Package balance fills it afresh in every round of repair.
+	Unplaced map[uint64]string
+	// Searched says that every node has listed its copies, and that a rebuilt catalog can learn no more from
+	// them. Until then no unconfirmed shard counts as lost. Package balance sets it in every round.
+	Searched bool
+
+	grace  time.Time // until when nodes may still be finding this leader
+	nodes  map[string]*Status
+	zoning zoning
+	jobs   map[uint64]*Flow
+	dirty  map[uint64]struct{} // shards to look at again
+
+	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
+
+	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
+}
+
+// Status is one node as the leader sees it.
+type Status struct {
+	Live        bool
+	Incarnation uint64 // of the run that made the reports
+	Free        int64
+	Disk        space.Usage
+	// WritesStuck says that a write has been waiting for 20 s. The node may be only slow, so it does not count as away.
+	WritesStuck bool
+	// Left holds, by job, the bytes that the node has yet to load.
+	Left map[uint64]int64
+	// Still is for how long it has had replicas to load, and made no progress on any.
+	Still time.Duration
+	// Missed is the length of its earlier absences, since it last stayed for schedule.Memory. It is reset when it next leaves.
+	Missed time.Duration
+	// ToldToStay says that the last operator who asked this leader was told not to stop the node yet.
+	ToldToStay bool
+	// Jobs holds the node's latest report on each job.
+	Jobs map[uint64]*pb.JobReport
+
+	since   time.Time                    // when Live last changed
+	reports map[uint64]*pb.ReplicaReport // nil until it first connects
+
+	inventory     *pb.Inventory // nil until this session has sent one
+	firstRevision uint64        // of the orders that its disk has followed; zero if unknown
+
+	missingWitnesses []string // as it last reported them
+
+	reliance    Reliance // outlasts the session
+	expiresUnix int64    // when its certificate does; zero if it has not said
+
+	diskState    pb.DiskReport_State
+	unresponsive bool      // its disk may be about to count as frozen
+	stuckSince   time.Time // of a frozen disk, since it was first unresponsive
+
+	loads    map[uint64]*load // by job
+	partners map[string]int   // by node: the shards that the two share
+
+	connected, reported time.Time // when its session began, and when it last reported
+	measuring           bool      // it has had time to repeat the reports of its earlier sessions
+}
+
+// New returns the view of a leader that has heard from nobody yet. The owner
+// must pass on the catalog's changes to ShardChanged and NodeChanged.
+func New(c *catalog.Catalog, now time.Time) *View {
+	v := &View{
+		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
+		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
+		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{},
+	}
+	for _, job := range c.Jobs() {
+		v.inheritTraffic(job)
+	}
+	for _, n := range c.Nodes() {
+		v.NodeChanged(n.Name)
+	}
+	for s := range c.ShardsFrom(nil) {
+		v.ShardChanged(nil, s)
+	}
+	return v
+}
+
+// Status returns the status of a node that the catalog has.
+func (v *View) Status(node string) *Status { return v.nodes[node] }
+
+// ShardChanged implements catalog.Watcher.
+func (v *View) ShardChanged(before, after *pb.Shard) {
+	v.count(before, -1)
+	for _, r := range before.Members() {
+		if after.ReplicaOn(r.Node, v.Node(r.Node).Disk) == nil {
+			delete(v.nodes[r.Node].reports, before.Id)
+		}
+	}
+	v.count(after, 1)
+	v.countPartners(before, -1)
+	v.countPartners(after, 1)
+	if before != nil && before.State == pb.Shard_LOADING && after.GetState() == pb.Shard_SEALED {
+		v.flow(after.Job).Sealed = v.Now
+	}
+	v.indexZones(before, after)
+	if after != nil {
+		v.Touch(after.Id)
+	} else {
+		delete(v.unserved, before.Id)
+	}
+}
+
+// NodeChanged implements catalog.Watcher.
+func (v *View) NodeChanged(node string) {
+	if v.nodes[node] == nil {
+		v.nodes[node] = &Status{since: v.Now.Add(reconnect), Left: map[uint64]int64{}, loads: map[uint64]*load{}, partners: map[string]int{}}
+	}
+	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
+		v.Disconnect(node)
+	}
+	v.reindexZones(node)
+	v.touchAll(node)
+}
+
+// Connect notes a new session with the node's registered run, which will repeat all its reports.
+func (v *View) Connect(node string) {
+	n := v.nodes[node]
+	if later := v.Now.Add(queueGap); n.reports == nil && v.Now.Before(v.grace) && later.After(v.grace) {
+		v.grace = later
+	}
+	if !n.Live {
+		n.Missed, n.since = n.Missed+max(0, v.Away(node)), v.Now
+	}
+	for shard := range n.reports {
+		v.setReport(n, shard, nil)
+	}
+	n.reports, n.inventory = map[uint64]*pb.ReplicaReport{}, nil
+	if incarnation := v.Node(node).Incarnation; n.Incarnation != incarnation {
+		n.Incarnation = incarnation
+		v.setJobs(n, nil)
+	}
+	n.Live = true
+	n.connected, n.reported, n.measuring = v.Now, v.Now, false
+}
+
+// Disconnect notes that a node's session has ended. Its reports stop counting.
+func (v *View) Disconnect(node string) {
+	if n := v.nodes[node]; n.Live {
+		if v.Now.Sub(n.since) > schedule.Memory {
+			n.Missed = 0
+		}
+		n.Live, n.since = false, v.Now
+		v.touchAll(node)
+	}
+}
+
+// Take records a report from a connected node.
+func (v *View) Take(node string, report *pb.Report) {
+	n := v.nodes[node]
+	for _, r := range report.Replicas {
+		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
+			v.noteProgress(n, v.Shard(r.Shard), n.reports[r.Shard], r)
+			v.setReport(n, r.Shard, r)
+			v.Touch(r.Shard)
+		}
+	}
+	if report.Inventory != nil && report.Inventory.Leap == v.Leap() {
+		n.inventory = report.Inventory
+	}
+	n.Free, n.reliance = report.FreeBytes, Reliance{Known: true, Witnesses: report.Witnesses}
+	n.WritesStuck, n.firstRevision = report.WritesStuck, report.FirstRevision
+	v.takeMissingWitnesses(node, report.MissingWitnesses)
+	if report.Connectivity != nil {
+		n.expiresUnix = report.Connectivity.CertificateExpiresUnix
+	}
+	v.takeDisk(node, report.Disk)
+	v.discountTraffic(n, report.Jobs)
+	v.measure(n)
+	v.takeJobs(n, report.Jobs)
+}
+
+func (v *View) setReport(n *Status, shard uint64, r *pb.ReplicaReport) {
+	s := v.Shard(shard)
+	v.count(s, -1)
+	n.reports[shard] = r
+	v.count(s, 1)
+}
+
+// Touch marks a shard to be looked at again.
+func (v *View) Touch(shard uint64) { v.dirty[shard] = struct{}{} }
+
+func (v *View) touchAll(node string) {
+	for shard := range v.Holding(node).Shards {
+		v.Touch(shard)
+	}
+}
+
+// Touched removes and returns up to limit of the marked shards, and whether more remain.
+func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
+	for id := range v.dirty {
+		if len(shards) == limit {
+			return shards, true
+		}
+		delete(v.dirty, id)
+		if s := v.Shard(id); s != nil {
+			v.noteService(s)
+			shards = append(shards, s)
+		}
+	}
+	v.dirty = map[uint64]struct{}{} // a map that was once large stays slow to range over
+	return shards, false
+}
+
+// Away returns how long a node has been out of touch, or its disk frozen or read-only; zero or less if it is not, or may not be.
+func (v *View) Away(node string) time.Duration {
+	switch n := v.nodes[node]; {
+	case n.stuck():
+		return max(v.Now.Sub(n.stuckSince), time.Nanosecond)
+	case n.Live:
+		return 0
+	case n.reports == nil && n.since.Before(v.grace):
+		return v.Now.Sub(v.grace)
+	default:
+		return v.Now.Sub(n.since)
+	}
+}
+
+// Steady reports whether a node has been live for as long as it was lately away, or for schedule.Memory.
+func (v *View) Steady(node string) bool {
+	n := v.nodes[node]
+	return n.present() && v.Now.Sub(n.since) >= min(n.Missed, schedule.Memory)
+}
+
+// Usable returns the live nodes that may take replicas, by name.
+func (v *View) Usable() (nodes []*pb.NodeRecord) {
+	for _, n := range v.Nodes() {
+		if n.State == pb.NodeRecord_ACTIVE && v.nodes[n.Name].present() {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Absent returns the names of the active nodes that are not live, or whose disks are frozen or read-only.
+func (v *View) Absent() (nodes []string) {
+	for _, n := range v.Nodes() {
+		if n.State == pb.NodeRecord_ACTIVE && !v.nodes[n.Name].present() {
+			nodes = append(nodes, n.Name)
+		}
+	}
+	return nodes
+}
+
+// Informed reports whether every node has connected to this leader, or has had time to.
+func (v *View) Informed() bool {
+	return v.Now.After(v.grace) || len(v.Absent()) == 0
+}

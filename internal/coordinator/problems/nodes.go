@@ -1,0 +1,137 @@
+package problems
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/space"
+)
+
+// DiskNotePrefix begins the note of a coordinator that has trouble with its disk.
+const DiskNotePrefix = "its disk is "
+
+var nodeChecks = []check{{
+	kind:  "coordinator_away",
+	title: "Coordinators that are away or do not vote",
+	next:  "Start them: the cluster has no margin for another failure. Replace one that will never return with `longshore node remove NAME` and a new one.",
+	find:  eachCoordinator(func(c *api.Node) (string, bool) { return c.Note, !c.Live }),
+}, {
+	kind:  "too_few_coordinators",
+	title: "The catalog has too few copies",
+	next:  "Start a new coordinator, on an empty data folder, at each address in cluster.json that has none.",
+	find: func(f Facts) []subject {
+		if wanted := min(f.ListedCoordinators, catalog.Copies); len(f.Coordinators) < wanted {
+			return []subject{{"cluster", fmt.Sprintf("it needs %d coordinators and has %d", wanted, len(f.Coordinators))}}
+		}
+		return nil
+	},
+}, {
+	kind:  "coordinator_disk",
+	title: "Coordinators whose disks are too full or take no writes",
+	next:  "Free space on those disks, or repair them. Or replace the coordinator with `longshore node remove NAME` and a new one.",
+	find:  eachCoordinator(func(c *api.Node) (string, bool) { return strings.CutPrefix(c.Note, DiskNotePrefix) }),
+}, {
+	kind:  "node_away",
+	title: "Nodes that are away",
+	next:  "Start them; meanwhile the cluster replaces their replicas. For one that will never return, run `longshore node remove NAME`.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		away := f.Away(name)
+		return "for " + away.Round(time.Second).String(), away > 0 && !f.Status(name).Live && f.Maintenance(name) == 0
+	}),
+}, {
+	kind:      "node_maintenance",
+	title:     "Nodes under maintenance",
+	next:      "Their replicas are not replaced while they are away. When one is back, run `longshore node maintain NAME --end`.",
+	automatic: true,
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		left := f.Maintenance(name)
+		return "for another " + left.Round(time.Second).String(), left > 0
+	}),
+}, {
+	kind:  "zone_away",
+	title: "Zones that are away",
+	next:  "Bring them back. Shards serve from the other zones, and their replicas are waited for much longer than one node's.",
+	find: func(f Facts) (subjects []subject) {
+		outages := f.ZoneOutages()
+		for _, zone := range slices.Sorted(maps.Keys(outages)) {
+			subjects = append(subjects, subject{zone, "for " + outages[zone].Round(time.Second).String()})
+		}
+		return subjects
+	},
+}, {
+	kind:  "node_full",
+	title: "Nodes whose disks are too full to take more replicas",
+	next:  "Drop tables, free other space or inodes on those disks, or add nodes. Replicas move away where others have room.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		status := f.Status(name)
+		full := f.DiskTrouble(name) == pb.DiskReport_FULL || status.Live && status.Disk.Above(space.Shed)
+		return fmt.Sprintf("%d%%", status.Disk.Percent()), full
+	}),
+}, {
+	kind:  "node_disk_stuck",
+	title: "Nodes whose disks take no writes",
+	next:  "Repair or replace those disks; the nodes' logs say more. One that is frozen or read-only counts as away, and its replicas are replaced.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		words := map[pb.DiskReport_State]string{pb.DiskReport_FROZEN: "frozen", pb.DiskReport_READ_ONLY: "read-only"}
+		if detail, stuck := words[f.DiskTrouble(name)]; stuck {
+			return detail, true
+		}
+		return "a write has waited for 20 s", f.Status(name).Live && f.Status(name).WritesStuck
+	}),
+}, {
+	kind:  "node_stalled",
+	title: "Nodes that cannot do their part of a job",
+	next:  "Fix what is named. The job goes on by itself.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		status := f.Status(name)
+		for _, job := range slices.Sorted(maps.Keys(status.Jobs)) {
+			if trouble := status.Jobs[job].Trouble; trouble != "" && status.Live {
+				return trouble, true
+			}
+		}
+		return "", false
+	}),
+}, {
+	kind:  "too_few_nodes",
+	title: "Too few nodes can take replicas",
+	next:  "Start or add nodes. Until then no table can be created, restored or repaired.",
+	find: func(f Facts) []subject {
+		if usable := len(f.Usable()); usable < catalog.Copies {
+			return []subject{{"cluster", fmt.Sprintf("it has %d and needs %d", usable, catalog.Copies)}}
+		}
+		return nil
+	},
+}}
+
+// eachNode makes a check's find from a test of one node that has not been removed.
+func eachNode(test func(f Facts, name string) (detail string, found bool)) func(Facts) []subject {
+	return func(f Facts) (subjects []subject) {
+		for _, n := range f.Nodes() {
+			if n.State == pb.NodeRecord_GONE {
+				continue
+			}
+			if detail, found := test(f, n.Name); found {
+				subjects = append(subjects, subject{n.Name, detail})
+			}
+		}
+		return subjects
+	}
+}
+
+// eachCoordinator makes a check's find from a test of one coordinator.
+func eachCoordinator(test func(*api.Node) (detail string, found bool)) func(Facts) []subject {
+	return func(f Facts) (subjects []subject) {
+		for _, c := range f.Coordinators {
+			if detail, found := test(c); found {
+				subjects = append(subjects, subject{c.Name, detail})
+			}
+		}
+		return subjects
+	}
+}

@@ -1,0 +1,83 @@
+// Package problems says what is wrong with a cluster and what to do about it. It is pure, and is
+// the one source of both `longshore status` and the metrics that alerts are built on.
+//
+// To add a kind of problem, add a check to the list in nodes.go, network.go, shards.go or jobs.go, and a row to
+// docs/status.md.
+package problems
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// maxSubjects bounds the names in one problem.
+const maxSubjects = 100
+
+// Facts is what the leading coordinator knows at one moment.
+type Facts struct {
+	*health.View
+	Coordinators []*api.Node
+	// ListedCoordinators counts the coordinators' addresses in the cluster folder.
+	ListedCoordinators int
+	// CoordinatorOut says that not every coordinator is known to keep this catalog, so the leader needs most of the nodes.
+	CoordinatorOut bool
+	// Jobs are those that have not ended, and those that have failed and still matter.
+	Jobs     []*api.Job
+	Progress Progress
+	Network  Network
+	// MissingWitnesses lists, for each process that has too few witnesses left, those that are silent.
+	MissingWitnesses map[string][]string
+	// Unwitnessed names the processes that can have no witnesses, in a cluster that is large enough for them.
+	Unwitnessed []string
+
+	unhealthy []*pb.Shard
+}
+
+// A subject is something that has a problem, such as a node.
+type subject struct {
+	name   string
+	detail string // may be empty
+}
+
+// A check looks for one kind of problem.
+type check struct {
+	kind  string // never changes, as alerts name it
+	title string // comes before the list of subjects
+	next  string // what to do
+	// automatic says that the cluster deals with the problem, and needs no operator.
+	automatic bool
+	find      func(Facts) []subject
+}
+
+// List returns one entry for every kind of problem, with a count of zero if nothing has it.
+// Those that need an operator come first.
+func List(f Facts) []*api.Problem {
+	f.unhealthy = f.Unhealthy()
+	var urgent, automatic []*api.Problem
+	for _, c := range slices.Concat(nodeChecks, networkChecks, shardChecks, waitingChecks, jobChecks) {
+		if problem := c.run(f); c.automatic {
+			automatic = append(automatic, problem)
+		} else {
+			urgent = append(urgent, problem)
+		}
+	}
+	return append(urgent, automatic...)
+}
+
+func (c check) run(f Facts) *api.Problem {
+	subjects := c.find(f)
+	problem := &api.Problem{Kind: c.kind, Count: int64(len(subjects)), NextStep: c.next, NeedsOperator: !c.automatic}
+	described := make([]string, len(subjects))
+	for i, s := range subjects[:min(len(subjects), maxSubjects)] {
+		problem.Subjects = append(problem.Subjects, s.name)
+		if described[i] = s.name; s.detail != "" {
+			described[i] += " (" + s.detail + ")"
+		}
+	}
+	problem.Summary = c.title + ": " + units.Some(described)
+	return problem
+}

@@ -1,0 +1,79 @@
+package problems
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+)
+
+const (
+	// SampleEvery is how often Progress.Sample must be called. Progress counts the calls and reads no
+	// clock, so that a coordinator that was paused does not blame the jobs.
+	SampleEvery = time.Second
+	// stalledAfter is how long a running job may show no progress.
+	stalledAfter = 25 * time.Second
+)
+
+// Progress notices running jobs that stand still, whatever the cause. Its zero value is ready for use.
+type Progress struct{ jobs map[string]standstill }
+
+type standstill struct {
+	at     position
+	length time.Duration
+}
+
+// A position changes whenever a job gets anywhere. Requests do not count, since they may all fail.
+type position struct {
+	phase                                  string
+	tables, shards, files, bytes, received int64
+	revision                               uint64 // of the catalog, in the phases whose steps are its commands
+}
+
+// Sample takes the present state of the jobs that have not ended.
+func (p *Progress) Sample(v *health.View, jobs []*api.Job) {
+	earlier := p.jobs
+	p.jobs = map[string]standstill{}
+	for _, job := range jobs {
+		if job.State != api.JobRunning || job.Phase == "settle" && copying(v) {
+			continue // a pause and a stuck copy are problems of their own
+		}
+		at := position{
+			phase: job.Phase, tables: job.TablesDone + job.TablesFailed, shards: job.ShardsDone, files: job.Files, bytes: job.BytesDone,
+			received: job.Traffic.GetStoreBytes() + job.Traffic.GetPeerBytes(),
+		}
+		if job.Phase == "split" || job.Phase == "settle" {
+			at.revision = v.Revision()
+		}
+		now := standstill{at: at}
+		if was, ok := earlier[job.Id]; ok && was.at == at {
+			now.length = was.length + SampleEvery
+		}
+		p.jobs[job.Id] = now
+	}
+}
+
+// copying reports whether a replica is on its way to a node that is there to take it.
+func copying(v *health.View) bool {
+	for _, n := range v.Usable() {
+		for id := range v.Holding(n.Name).Moving {
+			if s := v.Shard(id); v.Unfilled(s, s.ReplicaOn(n.Name, n.Disk)) && v.Serves(s) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func stalledJobs(f Facts) (subjects []subject) {
+	for _, job := range f.Jobs {
+		if still := f.Progress.jobs[job.Id].length; still >= stalledAfter && job.State == api.JobRunning {
+			detail := "for " + still.String() + " in the phase " + job.Phase
+			if job.Bottleneck != "" {
+				detail += ": " + job.Bottleneck
+			}
+			subjects = append(subjects, subject{job.Id, detail})
+		}
+	}
+	return subjects
+}

@@ -1,0 +1,142 @@
+package raftgroup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+const (
+	greetDelay   = 500 * time.Millisecond
+	retryDelay   = 50 * time.Millisecond // also between greetings while no leader is known
+	greetTimeout = 2 * time.Second
+	// The timeout is counted in greetSteps steps. A pause of this process is one step however long it is, so no peer is blamed for it.
+	greetSteps = 4
+)
+
+// addressOf returns where a coordinator is, or "". A disk may come back at a new address.
+func (q *Quorum) addressOf(name string) string {
+	if name == q.self.Name {
+		return q.self.Address
+	}
+	seat := named(seated(q.store.Roster()), name)
+	if met := q.peers.lastMet(name); seat == nil || met.GetDisk() == seat.Disk {
+		return met.GetAddress()
+	}
+	return seat.Address
+}
+
+// addresses lists where coordinators may be.
+func (q *Quorum) addresses() []string {
+	addresses := slices.Clone(q.listed)
+	for _, seat := range seated(q.store.Roster()) {
+		addresses = append(addresses, q.addressOf(seat.Name))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+}
+
+// greetForever greets each known address on its own, so that a silent one delays no other.
+func (q *Quorum) greetForever() {
+	for q.ctx.Err() == nil {
+		for _, address := range q.addresses() {
+			if q.peers.setGreeting(address, true) {
+				q.workers.Go(func() {
+					defer q.peers.setGreeting(address, false)
+					q.greet(q.ctx, address)
+				})
+			}
+		}
+		if q.Leader() == "" {
+			parallel.Sleep(q.ctx, retryDelay)
+		} else {
+			parallel.Sleep(q.ctx, greetDelay)
+		}
+	}
+}
+
+// greet returns the answer from address, or nil.
+func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
+	limited, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for range greetSteps {
+			parallel.Sleep(limited, greetTimeout/greetSteps)
+		}
+	}()
+	answer, err := quorumpb.NewQuorumClient(q.pool.Conn(address)).Greet(limited, q.greeting())
+	if ctx.Err() != nil {
+		return nil
+	}
+	timedOut := err != nil && limited.Err() != nil
+	if err != nil || q.hear(answer) != nil {
+		answer = nil
+	}
+	q.peers.setOutcome(address, outcome{answer, timedOut})
+	q.changes.raise()
+	return answer
+}
+
+// hear takes in a greeting. The sender counts as met only once its roster is stored.
+func (q *Quorum) hear(greeting *quorumpb.Greeting) error {
+	if err := q.store.hear(greeting.Roster, greeting.Gone); err != nil {
+		return err
+	}
+	if !greeting.Waiting {
+		q.peers.meet(greeting.Self)
+	}
+	return nil
+}
+
+func (q *Quorum) greeting() *quorumpb.Greeting {
+	status, known := q.status(), q.store.known.Load()
+	greeting := &quorumpb.Greeting{
+		Self: q.self, Roster: known.Roster, Gone: known.Gone,
+		Leading: status.Leading, Running: status.Phase == replication.Running, WaitingFor: status.WaitingFor,
+		MissingWitnesses: q.host.MissingWitnesses(), Witnesses: q.host.Witnesses(), Waiting: !q.host.Admitted() || q.retired(known.Roster), DiskTrouble: q.diskTrouble(),
+	}
+	if r := q.replica.Load(); r != nil && !r.wanted.Load() {
+		greeting.WaitingFor = q.unmet(known.Roster)
+	} else if r != nil {
+		greeting.LogOnly = status.LogOnly && r.Status().Phase == replication.Running
+	}
+	return greeting
+}
+
+// unmet returns the coordinators on roster that this run must still hear from. On a proven disk
+// there are none: an outdated roster can then cost only time.
+func (q *Quorum) unmet(roster *quorumpb.Roster) (names []string) {
+	if q.host.Proven() {
+		return nil
+	}
+	excused := append(goneNames(roster, q.store.Gone()), q.self.Name)
+	for _, seat := range seated(roster) {
+		if q.peers.lastMet(seat.Name) == nil && !slices.Contains(excused, seat.Name) && !slices.Contains(names, seat.Name) {
+			names = append(names, seat.Name)
+		}
+	}
+	return names
+}
+
+// service answers the other coordinators.
+type service struct {
+	quorumpb.UnimplementedQuorumServer
+	q *Quorum
+}
+
+func (s service) Greet(_ context.Context, greeting *quorumpb.Greeting) (*quorumpb.Greeting, error) {
+	if err := s.q.hear(greeting); err != nil {
+		return nil, err
+	}
+	answer := s.q.greeting()
+	answer.Holder = s.q.holderBeside(greeting)
+	return answer, nil
+}
+
+func (s service) Admit(ctx context.Context, request *quorumpb.AdmitRequest) (*quorumpb.Roster, error) {
+	return s.q.admit(ctx, request)
+}

@@ -1,0 +1,302 @@
+// Package raftgroup runs the coordinators' Raft group, which replicates a State that lives in memory.
+//
+// # Membership
+//
+// The group decides its own membership, the roster. Each coordinator stores the newest committed
+// roster that it has seen, and greets the others twice a second to swap rosters. One loop then
+// brings the local replica into line: see tend.
+//
+// When every listed coordinator answers that it has no roster, the first one writes a roster that
+// names their disks and present runs. That single write founds the group, and the others learn of
+// it by greeting. Later, a coordinator without a sound replica (its disk is empty, damaged or
+// rolled back) asks the leader for a seat under a new replica id, and is filled by a snapshot.
+// One that has lost only its checkpoint may hold the longest log, so it votes until the others can spare it.
+//
+// # Old disks
+//
+// A stored roster may be out of date. So a reopened replica is given none, and stays silent, until
+// everyone on the newest roster known has been greeted or declared gone, or the nodes that witness
+// the disk have proven it. Package replication's old-disk rule takes over from there.
+//
+// # Rebuilds
+//
+// A rebuild makes one coordinator a group of its own, and the others give way when they meet its roster: see rebuild.go.
+// Until then both groups can have a leader, so the owner must not rely on one alone unless it is Unanimous.
+// A rebuild that no node has followed does not displace one that nodes have: see rivals.go.
+// Copies of the survivor's folder share its replica id, and only one may keep it: see fork.go.
+//
+// # Twins
+//
+// A run takes no part while the others see another at work under its name: see twins.go.
+package raftgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+)
+
+// beat is shorter than the nodes', so that a new leader is there by the time callers give up on a
+// silent one. Only a few hosts pay for it.
+const beat = 300 * time.Millisecond
+
+// State is what the group replicates. Its methods are called one at a time.
+type State interface {
+	// Apply carries out a command, deterministically. The result goes to the proposer.
+	Apply(index uint64, command []byte) any
+	// Capture pins the state as it is now. The function that it returns writes that out, at most
+	// once and beside later calls.
+	Capture() func(io.Writer) error
+	// Size is a cheap, low estimate of the bytes that a capture would write.
+	Size() int64
+	// Load replaces the whole state with one that was captured.
+	Load(io.Reader) error
+}
+
+// Quorum is one coordinator's part in the group. It is safe for concurrent use.
+type Quorum struct {
+	log    *slog.Logger
+	self   *quorumpb.Seat
+	listed []string // the coordinators' addresses in the cluster folder
+	state  State
+	pool   *rpc.Pool
+	disk   *engine.Disk
+	store  *store
+	host   *replication.Host
+	peers  *peers
+
+	replica atomic.Pointer[replica] // nil if there is none; set only by Open and tend
+	changes signal                  // of the roster, the replica or its status
+	editing sync.Mutex              // held by a leader that is changing the roster
+
+	firstAsked atomic.Pointer[time.Time] // when a node first asked to follow the rebuild; nil until then
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	close   func() error
+}
+
+// replica is the local member of the Raft group.
+type replica struct {
+	*replication.Group
+	machine *machine
+	damage  error       // of its checkpoint, if it was reopened with the log alone
+	wanted  atomic.Bool // it has been given a roster in this run
+}
+
+// Open loads the last checkpoint into state, which must be empty, and starts looking for the
+// other coordinators. Call it before server starts serving.
+func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (*Quorum, error) {
+	disk, err := engine.OpenDisk(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log})
+	if err != nil {
+		return nil, err
+	}
+	q := &Quorum{log: cfg.Log, listed: cfg.Folder.Coordinators, state: state, pool: pool, disk: disk, peers: newPeers()}
+	q.ctx, q.cancel = context.WithCancel(context.Background())
+	q.close = sync.OnceValue(q.shutDown)
+	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone, Disk: disk.DiskID()}
+	if err := q.start(cfg, server); err != nil {
+		err = errors.Join(fmt.Errorf("start the coordinator in %s: %w", cfg.Data, err), q.Close())
+		if errors.Is(err, errRebuildVoid) {
+			err = errors.Join(err, engine.GiveUp(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log}))
+		}
+		return nil, err
+	}
+	quorumpb.RegisterQuorumServer(server, service{q: q})
+	q.workers.Go(q.greetForever)
+	q.workers.Go(q.tendForever)
+	q.workers.Go(q.scrubForever)
+	q.workers.Go(q.deleteSetAside)
+	q.workers.Go(func() { disk.Watch(q.ctx) })
+	q.workers.Go(q.testUnresponsiveDisk)
+	return q, nil
+}
+
+func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
+	if q.store, err = openStore(q.disk.LogDB(), cfg.FS, cfg.Data, q.changes.raise); err != nil {
+		return err
+	}
+	if err := q.confirmRebuild(); err != nil {
+		return err
+	}
+	q.host, err = replication.Open(replication.Config{
+		Name: cfg.Name, DiskName: "coordinator/" + cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
+		LockID:       q.disk.LockID(),
+		Resolve:      q.addressOf,
+		Full:         q.refusesFiles,
+		OnFailedRead: q.disk.ReadFailed,
+		Grows:        func([]byte) bool { return false }, // refuse no command, since freeing space needs one too
+		OnChange:     func(*replication.Group) { q.changes.raise() },
+	})
+	if err != nil {
+		return err
+	}
+	q.self.Incarnation = q.host.Incarnation()
+	if seat := withDisk(q.store.Roster().GetMembers(), q.self.Disk); seat != nil && seat.Name != cfg.Name {
+		return fmt.Errorf("the folder belongs to coordinator %q; start it under that name", seat.Name)
+	}
+	for _, stored := range q.host.Stored() { // one at most
+		m := q.newMachine(stored.Group, stored.Replica)
+		damage := m.restore()
+		if damage != nil && !errors.Is(damage, engine.ErrDamaged) {
+			return damage
+		}
+		reopen := q.host.Reopen
+		if damage != nil {
+			q.log.Error("the catalog's checkpoint is damaged, so this coordinator only votes until it has been refilled", "error", damage)
+			reopen = q.host.ReopenLogOnly
+		}
+		group, err := reopen(stored.Group, stored.Replica, m)
+		if err != nil {
+			return err
+		}
+		q.replica.Store(&replica{Group: group, machine: m, damage: damage})
+	}
+	return nil
+}
+
+// StepAside hands the leadership over, if this coordinator has it, and takes it no more. It is called before Close.
+func (q *Quorum) StepAside(ctx context.Context) { q.host.StepAside(ctx) }
+
+// Close stops the replica and closes the disk. State is not called after it returns.
+func (q *Quorum) Close() error { return q.close() }
+
+func (q *Quorum) shutDown() error {
+	q.cancel()
+	q.workers.Wait()
+	if q.host != nil {
+		q.host.Close()
+	}
+	if r := q.replica.Load(); r != nil {
+		r.machine.close()
+	}
+	if q.store != nil {
+		q.store.close()
+	}
+	return q.disk.Close()
+}
+
+// Broken is closed if the disk turns out to be corrupt or unreadable while in use. The owner should close
+// everything and open it again, which empties a corrupt disk.
+func (q *Quorum) Broken() <-chan struct{} { return q.disk.Broken() }
+
+// Propose replicates a command and returns State.Apply's result. It fails as
+// replication.Group.Propose does: a *replication.NotLeaderError means that nothing happened, and
+// replication.ErrUnknown that the command may yet be applied.
+func (q *Quorum) Propose(ctx context.Context, command []byte) (any, error) {
+	return q.propose(ctx, stateCommand, command)
+}
+
+func (q *Quorum) propose(ctx context.Context, kind byte, body []byte) (any, error) {
+	r := q.replica.Load()
+	if r == nil {
+		return nil, &replication.NotLeaderError{}
+	}
+	return r.Propose(ctx, append([]byte{kind}, body...))
+}
+
+// Read returns once the state holds every command that was acknowledged before the call. Off the
+// leader it fails with a *replication.NotLeaderError.
+func (q *Quorum) Read(ctx context.Context) error {
+	r := q.replica.Load()
+	if r == nil {
+		return &replication.NotLeaderError{}
+	}
+	return r.Read(ctx)
+}
+
+// Lead calls work each time this coordinator comes to lead, once the state is up to date, and
+// cancels work's context when it stops leading. Calls never overlap. Lead returns when ctx ends
+// or the quorum closes, and work has returned.
+func (q *Quorum) Lead(ctx context.Context, work func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(q.ctx, cancel)()
+	for {
+		var current reign
+		if q.await(ctx, func() bool { current = q.reign(); return current != reign{} }) != nil {
+			return
+		}
+		leading, depose := context.WithCancel(ctx)
+		go func() {
+			defer depose()
+			_ = q.await(leading, func() bool { return q.reign() != current })
+		}()
+		for leading.Err() == nil {
+			if q.Read(leading) == nil {
+				work(leading)
+				<-leading.Done()
+			}
+			parallel.Sleep(leading, retryDelay)
+		}
+		depose()
+	}
+}
+
+// reign names one spell of leading. It is zero off the leader.
+type reign struct{ replica, term uint64 }
+
+func (q *Quorum) reign() reign {
+	if r := q.replica.Load(); r != nil {
+		if status := r.Status(); status.Leading {
+			return reign{r.Replica(), status.Term}
+		}
+	}
+	return reign{}
+}
+
+// status is Stopped if there is no replica, and Running only if the replica has the State.
+func (q *Quorum) status() replication.Status {
+	r := q.replica.Load()
+	if r == nil {
+		return replication.Status{Phase: replication.Stopped}
+	}
+	status := r.Status()
+	if status.LogOnly && status.Phase == replication.Running {
+		status.Phase, status.Err = replication.Joining, r.damage
+	}
+	return status
+}
+
+// Leader returns the address of the coordinator that is thought to lead, or "".
+func (q *Quorum) Leader() string {
+	switch status := q.status(); {
+	case status.Leader.ID != 0:
+		return q.addressOf(status.Leader.Node)
+	case status.Phase == replication.Running:
+		return "" // it has given up on the leader that last answered a greeting
+	default:
+		return q.peers.leader()
+	}
+}
+
+// BytesWritten returns the bytes of commands applied and of checkpoints written since Open.
+func (q *Quorum) BytesWritten() int64 { return q.store.written.Load() }
+
+// await returns once done, which is tried after every change, reports true.
+func (q *Quorum) await(ctx context.Context, done func() bool) error {
+	for ctx.Err() == nil {
+		changed := q.changes.next()
+		if done() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

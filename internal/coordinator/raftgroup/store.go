@@ -1,0 +1,160 @@
+package raftgroup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+)
+
+// This package's keys in the log database begin with 'q'.
+const (
+	knowledgeKey  = "q/knowledge" // a Greeting with only the roster, the gone replicas and the forked one
+	checkpointKey = "q/checkpoint"
+	displacedKey  = "q/displaced" // the Roster from before a rebuild, until the coordinator has started
+)
+
+// store is what a coordinator keeps besides its Raft log. Nothing is visible before it is durable.
+type store struct {
+	db       *pebble.DB
+	fs       vfs.FS
+	dir      string // of checkpoint files
+	onChange func()
+	written  atomic.Int64
+
+	mu     sync.Mutex // held to write
+	closed bool
+	known  atomic.Pointer[quorumpb.Greeting]
+}
+
+func openStore(db *pebble.DB, fs vfs.FS, data string, onChange func()) (*store, error) {
+	s := &store{db: db, fs: fs, dir: fs.PathJoin(data, engine.CheckpointDir), onChange: onChange}
+	s.known.Store(&quorumpb.Greeting{})
+	return s, s.get(knowledgeKey, s.known.Load())
+}
+
+// close makes later writes, from calls that are still being served, fail.
+func (s *store) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+}
+
+// Roster returns the newest committed roster known, or nil.
+func (s *store) Roster() *quorumpb.Roster { return s.known.Load().Roster }
+
+// Gone returns the replicas that are known to be lost for good.
+func (s *store) Gone() []uint64 { return s.known.Load().Gone }
+
+// Forked returns the replica that this disk must not run although it is on the roster, or zero: see forkedSeat.
+func (s *store) Forked() uint64 { return s.known.Load().Forked }
+
+// learn takes in a committed roster and its group's gone replicas, and ignores another group's or a rival's.
+// Of two rosters with one gen, the later rebuild's is kept, or else the first: on every replica that is the first in the log.
+func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
+	return s.take(roster, gone, false)
+}
+
+// hear is learn for a roster that has come from another coordinator, and not from the log.
+func (s *store) hear(roster *quorumpb.Roster, gone []uint64) error { return s.take(roster, gone, true) }
+
+func (s *store) take(roster *quorumpb.Roster, gone []uint64, heard bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.known.Load()
+	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group || prevails(old.Roster, roster) || prevails(roster, old.Roster) {
+		return nil
+	}
+	gone = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Gone, gone))))
+	if cmp.Or(cmp.Compare(roster.Gen, old.Roster.GetGen()), cmp.Compare(roster.Rebuilt, old.Roster.GetRebuilt())) <= 0 {
+		if roster = old.Roster; len(gone) == len(old.Gone) {
+			return nil
+		}
+	}
+	known := &quorumpb.Greeting{Roster: roster, Gone: gone, Forked: old.Forked}
+	if heard {
+		known.Forked = cmp.Or(forkedSeat(old.Roster, roster), old.Forked)
+	}
+	return s.setKnown(known)
+}
+
+// giveWay takes a rival's roster, if that prevails over the present one, and reports whether it does.
+func (s *store) giveWay(rival *quorumpb.Roster) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !prevails(rival, s.Roster()) {
+		return false, nil
+	}
+	return true, s.setKnown(&quorumpb.Greeting{Roster: rival, Forked: forkedSeat(s.Roster(), rival)})
+}
+
+// changeGroup forgets all about the present group.
+func (s *store) changeGroup(roster *quorumpb.Roster) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.setKnown(&quorumpb.Greeting{Roster: roster})
+}
+
+// commitRebuild adds a rebuilt roster and the one that it displaces to b, and commits that. The store is not used afterwards.
+func (s *store) commitRebuild(b *pebble.Batch, roster, displaced *quorumpb.Roster) error {
+	known := &quorumpb.Greeting{Roster: roster, Gone: s.Gone()}
+	if err := errors.Join(putIn(b, knowledgeKey, known), putIn(b, displacedKey, displaced)); err != nil {
+		return err
+	}
+	return b.Commit(pebble.Sync)
+}
+
+// displaced returns the roster from before a rebuild of which no other process has heard yet, or nil.
+func (s *store) displaced() (*quorumpb.Roster, error) {
+	roster := &quorumpb.Roster{}
+	if err := s.get(displacedKey, roster); err != nil || roster.Gen == 0 {
+		return nil, err
+	}
+	return roster, nil
+}
+
+func (s *store) forgetDisplaced() error { return s.db.Delete([]byte(displacedKey), pebble.Sync) }
+
+// setKnown needs mu.
+func (s *store) setKnown(known *quorumpb.Greeting) error {
+	if s.closed {
+		return engine.ErrClosed
+	}
+	if err := s.put(knowledgeKey, known); err != nil {
+		return err
+	}
+	s.known.Store(known)
+	s.onChange()
+	return nil
+}
+
+// get leaves message alone if key is not there.
+func (s *store) get(key string, message proto.Message) error {
+	value, closer, err := s.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", key, err)
+	}
+	return errors.Join(proto.Unmarshal(value, message), closer.Close())
+}
+
+func (s *store) put(key string, message proto.Message) error { return putIn(s.db, key, message) }
+
+func putIn(w pebble.Writer, key string, message proto.Message) error {
+	value, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return w.Set([]byte(key), value, pebble.Sync)
+}

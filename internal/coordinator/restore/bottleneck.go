@@ -1,0 +1,99 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// behindRatio is the share of the median node's speed under which a node is shown as behind. Healthy
+// machines differ by a factor of two, and one with a single core works in bursts. It affects only what is shown.
+const behindRatio = 0.25
+
+var limitWords = map[pb.JobReport_Limit]string{
+	pb.JobReport_STORE:     "the nodes are waiting for the store",
+	pb.JobReport_PEERS:     "the nodes are waiting for the store",
+	pb.JobReport_LINK:      "the nodes' links are the limit",
+	pb.JobReport_DISK:      "the nodes' disks are the limit",
+	pb.JobReport_PROCESSOR: "the nodes' processors are the limit",
+}
+
+// working returns the usable nodes that have replicas of a job left to load.
+func working(v *health.View, job *pb.JobRecord) (names []string) {
+	for _, n := range v.Usable() {
+		if v.Status(n.Name).Left[job.Number] > 0 {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// yielded returns the mean share of their speed that a job's nodes are giving up for clients.
+func yielded(v *health.View, job *pb.JobRecord) (share float64) {
+	nodes := working(v, job)
+	for _, name := range nodes {
+		share += float64(v.Status(name).Jobs[job.Number].GetYielded()) / float64(len(nodes))
+	}
+	return share
+}
+
+// bottleneck says what holds a loading job up, the most urgent cause first.
+func bottleneck(v *health.View, job *pb.JobRecord) string {
+	flow, nodes := v.Flow(job.Number), working(v, job)
+	var usual pb.JobReport_Limit // what most nodes say limits them
+	counts := map[pb.JobReport_Limit]int{}
+	for _, name := range nodes {
+		report := v.Status(name).Jobs[job.Number]
+		if report.GetTrouble() != "" {
+			return name + ": " + report.Trouble
+		}
+		if limit := report.GetLimit(); limit != pb.JobReport_NONE {
+			if counts[limit]++; counts[limit] > counts[usual] {
+				usual = limit
+			}
+		}
+	}
+	absent := slices.DeleteFunc(v.Absent(), func(node string) bool { return v.Holding(node).Replicas == 0 || v.Away(node) <= 0 })
+	stalled := slices.DeleteFunc(stalledNodes(v, job), func(node string) bool { return !slices.Contains(nodes, node) })
+	switch last := behind(v, job, nodes); {
+	case len(absent) > 0:
+		return units.Some(absent) + " away; moving the work"
+	case v.Now.Sub(flow.Throttled) < schedule.Recent:
+		return "the store is throttling"
+	case job.RateLimit > 0 && (usual == pb.JobReport_NONE || waits(usual)):
+		return "held to the job's rate limit"
+	case len(stalled) > 0 && !v.FirstPending(job.Number):
+		return "no progress on " + units.Some(stalled) + "; other nodes take the work where they can"
+	case usual == pb.JobReport_CLIENTS:
+		return fmt.Sprintf("yielding %.0f%% of its speed to clients; `longshore job prefer %s restore` takes that back", 100*yielded(v, job), job.Id)
+	case last != "":
+		return last
+	case v.Now.Sub(flow.Retried) < schedule.Recent:
+		return "the store is failing some requests; retrying"
+	case len(nodes) > 0 && 2*len(nodes) < len(v.Usable()):
+		return "the last shards are loading on " + units.Some(nodes)
+	}
+	return limitWords[usual]
+}
+
+// behind describes the node that will finish last, if it is slow enough to be what holds the job up.
+func behind(v *health.View, job *pb.JobRecord, nodes []string) string {
+	speeds, median := v.Speeds(job.Number, schedule.Memory)
+	// A node that has just begun, or begun again after a restart, has not reached its speed.
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return v.Status(node).Measured(job.Number) < 3*schedule.Recent })
+	if median == 0 || len(nodes) == 0 {
+		return ""
+	}
+	finish := func(node string) float64 { return float64(v.Status(node).Left[job.Number]) / max(speeds[node], 1) }
+	last := slices.MaxFunc(nodes, func(a, b string) int { return cmp.Compare(finish(a), finish(b)) })
+	usual := float64(v.Flow(job.Number).Left) / float64(len(speeds)) / median
+	if speeds[last] > behindRatio*median || behindRatio*finish(last) < usual || waits(v.Status(last).Jobs[job.Number].GetLimit()) {
+		return ""
+	}
+	return fmt.Sprintf("%s runs at %.0f%% of its peers; other nodes take its work where they can", last, 100*speeds[last]/median)
+}

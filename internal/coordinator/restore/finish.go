@@ -1,0 +1,86 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Settling reports whether a running job has nothing left to load.
+func Settling(v *health.View, job *pb.JobRecord) bool {
+	return catalog.Loaded(job) && v.Flow(job.Number).Loading == 0
+}
+
+// NeedsCensus reports whether to look over the whole cluster: always while a
+// job waits to finish, and otherwise if something has changed and no job is
+// loading, since balancing must not fight a restore.
+func NeedsCensus(v *health.View, changed bool) bool {
+	for _, job := range v.Running() {
+		if Settling(v, job) {
+			return v.Informed()
+		}
+		changed = changed && job.Held
+	}
+	return changed && v.Informed()
+}
+
+// Census evens the cluster out and ends the jobs that wait for nothing more.
+// It also says, by job, what the others wait for.
+func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]string) {
+	settling := slices.DeleteFunc(v.Running(), func(job *pb.JobRecord) bool { return !Settling(v, job) })
+	r := balance.NewRound(v)
+	verdict := b.Even(r, settling)
+	waits := map[uint64]string{}
+	for _, job := range settling {
+		var command *pb.Command
+		if command, waits[job.Number] = finish(v, job, verdict); command != nil {
+			r.Add(command)
+		}
+	}
+	return r.Commands, waits
+}
+
+// finish returns the command that ends a settling job, or else what the job waits for.
+func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command *pb.Command, waitsFor string) {
+	for _, u := range v.Unreported() {
+		if s := shardAwaitingPublish(v, u); s != nil && u.Job == job.Number {
+			return nil, fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), catalog.UnreportedNote))
+		}
+	}
+	if v.Reporting(job) {
+		return nil, "its last tables are being reported"
+	}
+	var pastBounds string
+	if job.TablesFailed == 0 {
+		for s := range v.ShardsFrom(catalog.JobSpan(job).Start) {
+			// A rebuilt catalog would discard a shard whose disks all say that it is unpublished.
+			if _, leading := v.Leader(s); balance.Owns(job, s) && (!v.Healthy(s) || leading.GetUnpublished()) {
+				return nil, fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
+			}
+		}
+		if job.Request.GetEmergency() {
+			pastBounds = verdict.NoRoom
+		}
+		if verdict.Pending != "" && pastBounds == "" {
+			return nil, verdict.Pending
+		}
+	}
+	outcome := &pb.Outcome{
+		Traffic: proto.CloneOf(v.Flow(job.Number).Traffic), Balance: verdict.Balance, SmallShards: verdict.Small, DoubledUp: verdict.DoubledUp, PastBounds: pastBounds,
+	}
+	return &pb.Command{Kind: &pb.Command_FinishJob{FinishJob: &pb.FinishJob{Job: job.Number, Outcome: outcome}}}, ""
+}
+
+func note(v *health.View, s *pb.Shard) string {
+	if note := v.Note(s); note != "" {
+		return note
+	}
+	return "waiting for its replicas"
+}

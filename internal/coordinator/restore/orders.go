@@ -1,0 +1,40 @@
+package restore
+
+import (
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Orders returns what every node should know of the running jobs. A job has
+// no order until its plan is complete, so no data moves before then.
+func Orders(v *health.View) (orders []*pb.JobOrder) {
+	for _, job := range v.Running() {
+		if !catalog.Planned(job) {
+			continue
+		}
+		r := job.Request
+		orders = append(orders, &pb.JobOrder{
+			Job: job.Number, Url: r.Url, Digest: job.Digest, Source: r.Source, Policy: r.Policy,
+			Paused: !v.Active(job), RateLimit: job.RateLimit, Emergency: r.Emergency, Prefer: job.Prefer,
+			ReadBack: r.Policy.GetVerifyAtEnd() && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
+			// Under a rate limit, a node that waited would waste its part.
+			FirstPending: job.RateLimit == 0 && v.FirstPending(job.Number),
+		})
+	}
+	return orders
+}
+
+// Share returns a node's part of a job's rate limit. Parts follow the bytes left
+// to read from the store, so they add up to the limit and the nodes finish together.
+func Share(v *health.View, order *pb.JobOrder, node string) int64 {
+	if order.RateLimit == 0 {
+		return 0
+	}
+	status, flow := v.Status(node), v.Flow(order.Job)
+	part, whole := status.StoreLeft(order.Job), flow.StoreLeft
+	if whole == 0 {
+		part, whole = status.Left[order.Job], max(1, flow.Left)
+	}
+	return max(1, int64(float64(order.RateLimit)*min(1, float64(part)/float64(whole))))
+}

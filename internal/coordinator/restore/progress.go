@@ -1,0 +1,131 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Notes is what the leader knows of a job beyond the view.
+type Notes struct {
+	Trouble  string // why the leader itself cannot go on
+	WaitsFor string // what a settling job waits for
+	Refused  string // why one of the deferred tables still is
+}
+
+// Progress describes a job. It costs time in nodes and in reports under way, never in all the shards or tables.
+func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
+	flow := v.Flow(job.Number)
+	end := cmp.Or(job.EndedMs, v.Now.UnixMilli())
+	p := &api.Job{
+		Id: job.Id, Kind: "restore", State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "done",
+		Tables: job.Tables, TablesDone: job.TablesDone, TablesFailed: job.TablesFailed,
+		Bytes: job.Bytes, BytesDone: min(job.Bytes, job.BytesSealed+flow.Fetched/catalog.Copies), Files: job.Files,
+		Shards: job.Shards, ShardsDone: min(job.Shards, job.ShardsSealed),
+		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
+		Phases:    pb.Phases([]string{"plan", "split", "load", "settle"}, []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, job.LoadedMs}, end),
+		RateLimit: job.RateLimit, Moved: job.Moved, ExemptNodes: slices.Clone(job.ExemptNodes),
+		Traffic: job.Outcome.GetTraffic(), Balance: job.Outcome.GetBalance(), SmallShards: job.Outcome.GetSmallShards(),
+		BackupLacks: job.BackupLacks, PastBounds: job.Outcome.GetPastBounds(),
+		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(), DoubledUp: job.Outcome.GetDoubledUp(),
+	}
+	p.Groups, p.GroupsDone, p.GroupsFailed = job.Groups, job.GroupsDone, job.GroupsFailed
+	omitUnreported(v, job, p)
+	if job.State == pb.JobRecord_SUCCEEDED {
+		p.ShardsDone = job.Shards // whichever release ran it
+	}
+	if job.State == pb.JobRecord_FAILED {
+		p.Reason = fmt.Sprintf("%d of %d tables failed: %s; put the right files back, then run `longshore job resume %s`",
+			job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id)
+	}
+	if job.State != pb.JobRecord_RUNNING {
+		return p
+	}
+	p.Traffic, p.SecondsLeft = proto.CloneOf(flow.Traffic), -1
+	switch {
+	case !catalog.Planned(job):
+		p.Phase = "split"
+	case Settling(v, job):
+		p.Phase, p.Bottleneck = "settle", notes.WaitsFor
+	default:
+		p.Phase = "load"
+	}
+	if p.Reason = pauseReason(v, job, notes); p.Reason != "" {
+		p.State = api.JobPaused
+	} else if p.Phase == "load" {
+		rate, _ := flow.Rate(schedule.Recent)
+		p.Rate, p.SecondsLeft = rate/catalog.Copies, timeLeft(v, job)
+		p.Bottleneck, p.Yielded = bottleneck(v, job), yielded(v, job)
+	}
+	if p.Reason == "" {
+		p.Reason = lostReason(v, job)
+	}
+	if p.Reason == "" && len(job.Damage) > 0 {
+		p.Reason = "the backup is damaged, and the job will fail once the other tables are restored: " + job.Damage[0]
+	}
+	if p.Reason == "" && job.TablesDeferred > 0 {
+		p.Reason = deferralReason(job, notes)
+	}
+	return p
+}
+
+func deferralReason(job *pb.JobRecord, notes Notes) string {
+	return strings.TrimSuffix(fmt.Sprintf("%d of %d tables wait until the store serves their files: %s", job.TablesDeferred, job.Tables, notes.Refused), ": ")
+}
+
+// pauseReason says why a running job makes no headway, or is empty.
+func pauseReason(v *health.View, job *pb.JobRecord, notes Notes) string {
+	usable := v.Usable()
+	switch {
+	case job.Held:
+		return fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
+	case v.Queued(job):
+		return fmt.Sprintf("waiting for one of %d running jobs to finish", health.MaxActive)
+	case notes.Trouble != "":
+		return notes.Trouble
+	case len(usable) < catalog.Copies && v.Informed():
+		return fmt.Sprintf("too few nodes: %d are live and %d are needed; away: %s", len(usable), catalog.Copies, units.Some(v.Absent()))
+	}
+	if job.TablesDeferred > 0 && v.Flow(job.Number).Loading == 0 {
+		return deferralReason(job, notes)
+	}
+	troubled := map[string]string{}
+	working := 0
+	for _, n := range usable {
+		status := v.Status(n.Name)
+		if status.Left[job.Number] == 0 {
+			continue
+		}
+		working++
+		if t := status.Jobs[job.Number].GetTrouble(); t != "" {
+			troubled[n.Name] = t
+		}
+	}
+	if len(troubled) == working {
+		if obstacle := balance.Obstacle(v, job); obstacle != "" {
+			return obstacle
+		}
+	}
+	// A few nodes' trouble is no pause, as long as others could take their work.
+	if 2*len(troubled) > working || len(troubled) > 0 && len(usable)-len(troubled) < catalog.Copies {
+		return units.FirstTrouble(troubled)
+	}
+	if !Settling(v, job) {
+		return ""
+	}
+	if lost := lostReason(v, job); lost != "" || !strings.HasPrefix(notes.WaitsFor, balance.Stuck) {
+		return lost
+	}
+	return notes.WaitsFor
+}

@@ -1,0 +1,162 @@
+package restore
+
+import (
+	"math"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// stallTimeout is the least time for which a node may have work and make no progress before it is stalled.
+const stallTimeout = 5 * time.Second
+
+// Steal moves unfinished replicas to nodes that will finish them sooner, by the rule of package
+// schedule, within the balance bound and the zones.
+func Steal(r *balance.Round) {
+	for _, job := range r.View.Running() {
+		if r.View.Active(job) && !job.Request.Policy.GetStayPut() && r.View.Flow(job.Number).Left > 0 {
+			newStealing(r, job).steal()
+		}
+	}
+}
+
+// stealing is one round's moves for one job.
+type stealing struct {
+	*balance.Round
+	job       *pb.JobRecord
+	workers   []*schedule.Worker
+	targets   map[string]*balance.Target
+	stalled   []string
+	meanBytes float64 // of a node
+
+	named     map[string]*schedule.Worker
+	partners  map[string]*big.Int // by node: a bit for each worker that shares a shard with it
+	leastHarm map[uint64]int      // by replica of a stalled node: the harm of its best move
+}
+
+func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
+	v := r.View
+	s := &stealing{
+		Round: r, job: job, targets: make(map[string]*balance.Target, len(r.Targets)), stalled: stalledNodes(v, job),
+		named: make(map[string]*schedule.Worker, len(r.Targets)), partners: map[string]*big.Int{}, leastHarm: map[uint64]int{},
+	}
+	recent, _ := v.Speeds(job.Number, schedule.Recent)
+	usual, _ := v.Speeds(job.Number, schedule.Memory)
+	rate, _ := v.Flow(job.Number).Rate(schedule.Recent)
+	for _, t := range r.Targets {
+		s.meanBytes += float64(t.Bytes) / float64(len(r.Targets))
+		status := v.Status(t.Name)
+		w := &schedule.Worker{
+			Name: t.Name, Speed: recent[t.Name], Usual: usual[t.Name], Backlog: float64(status.Left[job.Number]), Stalled: slices.Contains(s.stalled, t.Name),
+			Takes: !r.Crowded(t) && v.Steady(t.Name) && status.Jobs[job.Number].GetTrouble() == "",
+		}
+		// While the whole job stands still, speeds show nothing, and only the deadline moves work.
+		if _, measured := status.Speed(job.Number, schedule.Recent); w.Backlog == 0 || measured && rate > 0 || w.Stalled {
+			w.Queue, w.Index = s.head(t.Name), len(s.workers)
+			if !w.Stalled {
+				w.MayGiveTo = (&reach{stealing: s, from: w}).includes
+			}
+			s.workers, s.targets[t.Name], s.named[t.Name] = append(s.workers, w), t, w
+		}
+	}
+	return s
+}
+
+// stalledNodes returns the nodes that have made no progress for too long. If that is most of them, the
+// cause is not theirs and it returns none. The deadline grows while the job seals no shard, so that
+// a replica which takes long everywhere, such as a huge one that is being read back, is in the end left alone.
+func stalledNodes(v *health.View, job *pb.JobRecord) (stalled []string) {
+	deadline := max(stallTimeout, v.Now.Sub(v.Flow(job.Number).Sealed)/2)
+	usable := v.Usable()
+	for _, n := range usable {
+		if v.Status(n.Name).Still > deadline && balance.Filling(v, n) == 0 { // a copy for repair may take all of its link
+			stalled = append(stalled, n.Name)
+		}
+	}
+	if 2*len(stalled) > len(usable) {
+		return nil
+	}
+	return stalled
+}
+
+// head returns the start of a node's queue.
+func (s *stealing) head(node string) []schedule.Task {
+	tasks := make([]schedule.Task, 0, schedule.Window)
+	for task := range s.View.Status(node).Queue(s.job.Number) {
+		if tasks = append(tasks, task); len(tasks) == schedule.Window {
+			break
+		}
+	}
+	return tasks
+}
+
+func replicaOf(s *pb.Shard, node string) *pb.Replica {
+	return s.Replicas[slices.IndexFunc(s.Replicas, func(r *pb.Replica) bool { return r.Node == node })]
+}
+
+func (s *stealing) steal() {
+	for m := range schedule.Moves(s.workers, s.allowed) {
+		shard, from, to := s.View.Shard(m.Task.Order.Shard), s.targets[m.From.Name], s.targets[m.To.Name]
+		s.Move(shard, replicaOf(shard, from.Name), to)
+		m.To.Takes = !s.Crowded(to)
+		if s.AtMinimum(from) {
+			s.Exempt(from.Name)
+		}
+		if from.Replicas--; s.Full() {
+			return
+		}
+	}
+}
+
+// allowed reports whether a move keeps the cluster's shape.
+func (s *stealing) allowed(m schedule.Move) bool {
+	v := s.View
+	shard, to := v.Shard(m.Task.Order.Shard), s.targets[m.To.Name]
+	if s.Busy(shard) {
+		return false
+	}
+	replica := replicaOf(shard, m.From.Name)
+	if !m.From.Stalled && !s.worthwhile(m, shard, replica) || !s.Fits(shard, replica, to) {
+		return false
+	}
+	harm := s.Harm(shard, replica, to)
+	if harm <= 0 || !m.From.Stalled {
+		return harm <= 0
+	}
+	// A stalled node counts as absent, so its replica doubles up in a zone if it has no other place.
+	least, known := s.leastHarm[replica.Id]
+	if !known {
+		least = s.Harm(shard, replica, s.Best(shard, replica, func(t *balance.Target) float64 {
+			if s.Crowded(t) || slices.Contains(s.stalled, t.Name) {
+				return math.Inf(1)
+			}
+			return 0
+		}))
+		s.leastHarm[replica.Id] = least
+	}
+	return harm <= least && s.Clashes(shard, replica, to.Zone) < catalog.Copies-1
+}
+
+// worthwhile reports whether a move from a node that makes progress is worth its cost.
+func (s *stealing) worthwhile(m schedule.Move, shard *pb.Shard, replica *pb.Replica) bool {
+	// A node that waits for the store or its peers is not slow, and a taker would most likely wait too.
+	if waits(s.View.Status(m.From.Name).Jobs[s.job.Number].GetLimit()) {
+		even := !s.AtMinimum(s.targets[m.From.Name]) && float64(s.targets[m.To.Name].Bytes+shard.StoredBytes) <= balance.MaxSkew*s.meanBytes
+		return m.To.Idle() && m.Task.Left == m.Task.Size && even
+	}
+	// A move to a busy node only makes a table ready sooner. That is not worth a new pair of partners,
+	// which would exchange heartbeats for good.
+	partner := func(o *pb.Replica) bool { return o != replica && s.View.Partners(o.Node, m.To.Name) }
+	return m.To.Idle() || slices.ContainsFunc(shard.Replicas, partner)
+}
+
+// waits reports whether a node's limit lies outside it.
+func waits(limit pb.JobReport_Limit) bool {
+	return limit == pb.JobReport_STORE || limit == pb.JobReport_PEERS
+}

@@ -1,0 +1,87 @@
+package restore
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Step returns the commands that follow from changes to these shards or their reports.
+func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
+	tried := map[uint64]bool{}   // by unit
+	counted := map[uint64]bool{} // by job
+	for _, s := range shards {
+		var command *pb.Command
+		switch {
+		case s.State == pb.Shard_LOADING:
+			command = seal(v, s)
+			if seal := command.GetSeal(); seal != nil && !counted[s.Job] {
+				seal.Traffic, counted[s.Job] = proto.CloneOf(v.Flow(s.Job).Traffic), true
+			}
+		case s.State == pb.Shard_SEALED && !s.Published && v.Healthy(s) && !tried[s.UnitID()]:
+			tried[s.UnitID()] = true
+			command = publish(v, s)
+		}
+		if command != nil {
+			commands = append(commands, command)
+		}
+	}
+	return commands
+}
+
+// seal seals a shard once every replica holds the same files and one has read
+// them back. If a replica found damage, it leaves the damaged tables out instead.
+func seal(v *health.View, s *pb.Shard) *pb.Command {
+	seal := &pb.Seal{Shard: s.Id, Epoch: s.Content.Epoch}
+	var digest []byte
+	for _, r := range s.Replicas {
+		report := v.Report(s, r)
+		if report == nil || report.Epoch != s.Content.Epoch {
+			continue
+		}
+		if len(report.Damage) > 0 {
+			return exclude(s, report.Damage)
+		}
+		if report.State != pb.ReplicaReport_LOADED || len(seal.Replicas) > 0 && !bytes.Equal(digest, report.Digest) {
+			continue
+		}
+		digest = report.Digest
+		seal.Replicas = append(seal.Replicas, &pb.Replica{Id: r.Id, Incarnation: v.Status(r.Node).Incarnation})
+		if report.ReadBack != nil {
+			seal.ReadBack = report.ReadBack
+		}
+	}
+	if len(seal.Replicas) < catalog.Copies || seal.ReadBack == nil {
+		return nil
+	}
+	return &pb.Command{Kind: &pb.Command_Seal{Seal: seal}}
+}
+
+func exclude(s *pb.Shard, damage []*pb.Damage) *pb.Command {
+	exclude := &pb.Exclude{Shard: s.Id, Epoch: s.Content.Epoch, Reasons: map[uint64]string{}}
+	for _, d := range damage {
+		exclude.Reasons[d.Table] = d.Reason
+	}
+	return &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}}
+}
+
+// publish publishes the tables of s, once every shard of their unit serves with all its replicas.
+func publish(v *health.View, s *pb.Shard) *pb.Command {
+	if !v.AllSealed(s) {
+		return nil
+	}
+	unit := v.Unit(s)
+	if slices.ContainsFunc(unit, func(s *pb.Shard) bool { return !v.Healthy(s) }) {
+		return nil
+	}
+	publish := &pb.Publish{ReportLater: true}
+	for _, s := range unit {
+		publish.Shards = append(publish.Shards, catalog.At(s))
+	}
+	return &pb.Command{Kind: &pb.Command_Publish{Publish: publish}}
+}

@@ -1,7 +1,0 @@
-// Package formats holds backups and stopped clusters that earlier releases wrote, and tests that
-// this one still reads them. It has no code of its own.
-//
-// Each testdata/NAME.zip is one set, and is never changed once its release is out. To add one:
-//
-//	go test ./internal/formats -run TestANewSet -save NAME
-package formats

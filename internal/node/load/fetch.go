@@ -1,0 +1,291 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+const bufferSize = 128 << 10
+
+var (
+	buffers    = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	errStalled = errors.New("the store has stopped sending data; check the store and the network")
+)
+
+// watch lets the scheduler notice, and end, a transfer that has stopped moving.
+type watch struct {
+	cancel context.CancelCauseFunc
+	// since is when the wait for the next bytes began, counted from processStart. It is zero while
+	// the transfer waits for something local instead.
+	since atomic.Int64
+}
+
+var processStart = time.Now()
+
+func (w *watch) touch() { w.since.Store(int64(time.Since(processStart)) + 1) }
+
+func (w *watch) silence(now time.Time) time.Duration {
+	if since := w.since.Load(); since != 0 {
+		return now.Sub(processStart) - time.Duration(since)
+	}
+	return 0
+}
+
+// reader watches body and counts its bytes.
+func (w *watch) reader(body io.Reader, count *atomic.Int64) io.Reader {
+	return readerFunc(func(p []byte) (int, error) {
+		w.touch()
+		n, err := body.Read(p)
+		w.since.Store(0)
+		count.Add(int64(n))
+		return n, err
+	})
+}
+
+// request is one read of a piece from the store.
+type request struct {
+	piece
+	watch
+	download *download
+	order    *pb.JobOrder
+	hash     hash.Hash // nil unless the piece continues its file's hash
+	cost     pace.Cost
+	sent     time.Time
+	others   int // requests in flight when it was sent
+}
+
+// send starts a request for a piece.
+func (l *Loader) send(d *download, p piece, now time.Time) {
+	ctx, cancel := context.WithCancelCause(d.ctx)
+	j, f, size := d.job, p.file, p.to-p.from
+	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, order: j.order, sent: now, others: l.window.InFlight()}
+	q.hash = p.continueHash()
+	q.cost = l.window.Take(size)
+	l.charge(j, size, now)
+	j.requestMeter.Spend(now, 1, j.throttle.Rate())
+	l.requests[q] = struct{}{}
+	j.served += size + requestWeight
+	j.lastSent = now
+	d.requests++
+	d.writers.Go(func() {
+		defer cancel(nil)
+		n, err := l.read(ctx, q)
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		if l.finish(q, n, l.confirm(q, err)) {
+			_ = l.check(d, f, q) // it has the file fetched again
+		}
+	})
+}
+
+// charge counts bytes from the store against the limits, or refunds them if negative.
+func (l *Loader) charge(j *job, bytes int64, now time.Time) {
+	j.limitMeter.Spend(now, float64(bytes), float64(j.order.GetRateLimit()))
+	l.Link.Reserve(j.class(), bytes)
+}
+
+// read streams a piece into the pack, and returns how many bytes it wrote.
+func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
+	d, f := q.download, q.file
+	if err := l.prepare(d, q.piece); err != nil {
+		return 0, err
+	}
+	store, err := l.openStore(d.job, q.order.Url)
+	if err != nil {
+		return 0, err
+	}
+	length := q.to - q.from
+	if q.to == f.Size {
+		length = -1
+	}
+	d.job.requests.Add(1)
+	q.touch()
+	sent := time.Now()
+	object, err := store.Read(ctx, f.Name, q.from, length)
+	l.answered(q, time.Since(sent), err)
+	if err != nil {
+		return 0, explain(ctx, store, f, err)
+	}
+	defer func() { _ = object.Close() }()
+	body := q.reader(object, &d.job.storeBytes)
+	if object.Size == objstore.UnknownSize {
+		body = unsizedBody(body, f)
+	} else if object.Size != f.Size {
+		return 0, wrongSize(f, object.Size)
+	}
+	return l.write(d, q.piece, q.hash, body)
+}
+
+// answered tells the controllers how the store met a request.
+func (l *Loader) answered(q *request, latency time.Duration, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j, throttled := q.download.job, errors.Is(err, objstore.ErrThrottled)
+	if throttled {
+		j.throttled++
+	}
+	if err == nil {
+		l.window.Answered(latency, q.others)
+	}
+	if (err == nil || throttled) && j.tokens() == 0 {
+		j.throttle.Answered(throttled)
+	}
+}
+
+// write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
+// it wrote. It holds one buffer, so a slow disk slows the sender.
+func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64, error) {
+	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
+	if d.cold.Load() && p.to-p.from == p.file.Size && p.file.Size >= engine.PartSize {
+		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
+		buffer, err := engine.NewColdBuffer()
+		if err != nil {
+			return 0, err
+		}
+		defer buffer.Release()
+		return d.stream(p, h, body, buffer.Bytes, d.pack.file.WriteCold)
+	}
+	buffer := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	return d.stream(p, h, body, buffer[:], d.pack.file.WriteAt)
+}
+
+func (d *download) stream(p piece, h hash.Hash, body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {
+	// Bytes count as they arrive: on a slow link, the buffers hold seconds of them.
+	counted := readerFunc(func(b []byte) (int, error) {
+		n, err := body.Read(b)
+		d.fetched.Add(int64(n))
+		return n, err
+	})
+	at := p.from
+	for at < p.to {
+		n, readErr := io.ReadFull(counted, buffer[:min(int64(len(buffer)), p.to-at)])
+		if _, err := write(buffer[:n], p.file.offset+at); err != nil {
+			d.fetched.Add(-int64(n))
+			return at - p.from, d.pack.failed(err)
+		}
+		if h != nil {
+			h.Write(buffer[:n])
+		}
+		at += int64(n)
+		if readErr != nil {
+			return at - p.from, fmt.Errorf("read %s: %w", p.file.Name, readErr)
+		}
+	}
+	return at - p.from, nil
+}
+
+// finish accounts for a request that wrote n bytes, and reports whether its file is now complete.
+func (l *Loader) finish(q *request, n int64, err error) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	d, f, j, now := q.download, q.file, q.download.job, time.Now()
+	delete(l.requests, q)
+	d.requests--
+	l.window.Give(q.cost)
+	complete := f.wrote(n, q.hash != nil)
+	j.failures.received(n, err)
+	if n > 0 {
+		f.stalls, f.refusals = 0, evidence{}
+		f.tries = f.hashTries
+	}
+	if rest := (piece{f, q.from + n, q.to}); rest.from < rest.to {
+		l.charge(j, rest.from-rest.to, now)
+		l.fail(d, rest, err, &f.refusals, now)
+	} else if f.written < f.Size {
+		j.failures = storeFailures{}
+	}
+	l.dispatch(now)
+	return complete
+}
+
+// check compares a complete file with its entry's hash, and has it fetched again if they differ. Its last
+// piece came from q, or from a peer if that is nil.
+func (l *Loader) check(d *download, f *file, q *request) error {
+	sum, err := d.sum(f, f.hash, f.hashed)
+	switch {
+	case err != nil || bytes.Equal(sum, f.Sha256):
+	case f.copied:
+		err = fmt.Errorf("%s has the wrong hash, with bytes from a peer", f.Name)
+	default:
+		err = l.confirm(q, flaw(fmt.Sprintf("%s has the SHA-256 %x, and the manifest says %x", f.Name, sum, f.Sha256)))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		f.distrusted = f.distrusted || f.copied
+		if f.written, f.copied = 0, false; f.distrusted {
+			f.heldBy = 0
+		}
+		f.hashTries++
+		d.fetched.Add(-f.Size)
+		l.fail(d, piece{f, 0, f.Size}, err, &f.hashes, time.Now())
+		return err
+	}
+	if q != nil {
+		d.job.failures = storeFailures{}
+	}
+	f.checked = true
+	if d.settle(f); q != nil && d.requests == 0 && !d.wants() {
+		d.hurry.fire()
+	}
+	return nil
+}
+
+// fail has a piece requested again after a while, unless err proves its file damaged.
+func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Time) {
+	f, j := p.file, d.job
+	if d.ctx.Err() != nil || f.damage != "" {
+		return
+	}
+	if errors.Is(err, errOvertaken) {
+		d.again = append(d.again, p)
+		l.poke()
+		return
+	}
+	if wrong, isFlaw := errors.AsType[flaw](err); !isFlaw {
+		j.failures.add(now, err)
+	} else if e.add(wrong, now, j.root.failed) && f.rechecked {
+		j.failures = storeFailures{}
+		d.condemn(f, wrong)
+		return
+	} else if e.varies {
+		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", err))
+	}
+	if errors.Is(err, errStalled) {
+		j.hedged++
+		f.stalls++
+		d.again = append(d.again, p)
+		return
+	}
+	j.silence = 0
+	d.refused = d.refused || f.tries > 0 && objstore.Refused(err)
+	j.retries++
+	wait := backoff(f.tries)
+	f.tries++
+	time.AfterFunc(wait, func() {
+		l.locked(func() {
+			if f.damage == "" {
+				d.again = append(d.again, p)
+				l.poke()
+			}
+		})
+	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }

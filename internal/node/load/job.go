@@ -1,0 +1,188 @@
+package load
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// noJob has the shards of created tables, which are empty.
+const noJob = 0
+
+// job is this node's part of one restore.
+type job struct {
+	id        uint64
+	order     *pb.JobOrder // nil before SetJob
+	began     time.Time    // when it first had a download
+	urgent    atomic.Bool  // it does not yield to clients
+	store     lazyStore
+	root      rootCheck
+	witnesses sync.Map // of *witness by witnessKey, for the files that peers were asked about
+
+	// queue has the replicas with work left. Unless unsorted, it is in loading order.
+	queue    []*replica
+	unsorted bool
+	lists    pace.Lists  // of the replicas that wait for their file entries
+	fetching []*download // in the order of queue
+
+	precedence precedence
+
+	// served grows with each request. The job that has had least goes next.
+	served   int64
+	failures storeFailures
+	lastSent time.Time
+	stranded bool          // it was cut off from the store at the last tick
+	silence  time.Duration // spent waiting for the store since its last byte or error
+
+	throttle                 pace.Throttle
+	requestMeter, limitMeter pace.Meter
+	chooser                  pace.Chooser
+	shunned                  map[string]shun // by peer
+	copies                   []*peerCopy     // in flight
+
+	hungry bool          // it has a request for the store, and waits for budget
+	idle   time.Duration // since it last read the store
+	limits limitShares
+	// Recent bytes a second. usualSpeed is storeSpeed when the job last read the store.
+	storeSpeed, usualSpeed, copySpeed float64
+	ticked                            struct{ store, peers int64 } // the counters at the last tick
+
+	requests, storeBytes, peerBytes atomic.Int64
+	retries, throttled, hedged      int64
+}
+
+// SetJob starts or changes a job. Pausing it discards its unfinished downloads.
+func (l *Loader) SetJob(order *pb.JobOrder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j := l.job(order.Job)
+	old := j.order
+	j.order = order
+	j.urgent.Store(order.Prefer == api.Preference_PREFERENCE_RESTORE || j.tokens() > 0)
+	j.limitMeter.Rescale(time.Now(), float64(old.GetRateLimit()), float64(order.RateLimit))
+	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
+		l.reconcileJob(j)
+	}
+	l.poke()
+}
+
+// EndJob stops a job's work and forgets the job. Its loaded replicas stay until they are taken or dropped.
+func (l *Loader) EndJob(id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	j := l.jobs[id]
+	if j == nil || id == noJob {
+		return
+	}
+	delete(l.jobs, id)
+	j.order = nil
+	l.reconcileJob(j)
+	l.spawn(j.store.close)
+}
+
+// JobReports describes each job that has been set and has not ended.
+func (l *Loader) JobReports() []*pb.JobReport {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var reports []*pb.JobReport
+	for _, id := range slices.Sorted(maps.Keys(l.jobs)) {
+		if j := l.jobs[id]; j.order != nil && id != noJob {
+			now := time.Now()
+			reports = append(reports, &pb.JobReport{
+				Job: id, Trouble: j.trouble(now), StoreError: j.storeError(now), Limit: j.limit(), Yielded: l.yielded(j), CopyLeft: l.copyLeft(j),
+				RefusedShards: j.refusedShards(),
+				Traffic: &api.Traffic{
+					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
+					Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
+				},
+			})
+		}
+	}
+	return reports
+}
+
+func (l *Loader) job(id uint64) *job {
+	j := l.jobs[id]
+	if j == nil {
+		j = &job{id: id, root: rootCheck{running: make(slots, 1)}, shunned: map[string]shun{}}
+		l.jobs[id] = j
+	}
+	return j
+}
+
+// reconcileJob acts on a change of j's order, or on its end.
+func (l *Loader) reconcileJob(j *job) {
+	j.failures = storeFailures{}
+	for _, r := range l.replicas {
+		if r.job == nil || r.job.id != j.id {
+			continue
+		}
+		r.job = j
+		if !j.runs() {
+			r.interrupt()
+		}
+		l.reconcile(r)
+	}
+}
+
+func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
+
+// ending reports whether the job is down to its last shards.
+func (j *job) ending() bool { return len(j.queue) <= lastShards }
+
+// sort puts the job's work in loading order, which is the same on every node.
+func (j *job) sort() {
+	if j.unsorted {
+		slices.SortFunc(j.queue, compareReplicas)
+		slices.SortFunc(j.fetching, compareDownloads)
+		j.unsorted = false
+	}
+}
+
+func compareReplicas(a, b *replica) int {
+	return a.order().Compare(b.order())
+}
+
+func compareDownloads(a, b *download) int { return compareReplicas(a.replica, b.replica) }
+
+// insert adds an item to a sorted list.
+func insert[T any](list []T, item T, compare func(a, b T) int) []T {
+	i, _ := slices.BinarySearchFunc(list, item, compare)
+	return slices.Insert(list, i, item)
+}
+
+// lazyStore opens a job's store on first use, and again if that failed.
+type lazyStore struct {
+	mu    sync.Mutex
+	store objstore.Store
+}
+
+func (l *Loader) openStore(j *job, url string) (objstore.Store, error) {
+	s := &j.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.store == nil {
+		store, err := l.open(context.WithoutCancel(l.ctx), url, objstore.Options{Dial: l.Dial})
+		if err != nil {
+			return nil, err
+		}
+		s.store = store
+	}
+	return s.store, nil
+}
+
+func (s *lazyStore) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.store != nil {
+		_ = s.store.Close() // only idle connections
+	}
+}

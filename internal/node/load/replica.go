@@ -1,0 +1,160 @@
+package load
+
+import (
+	"context"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+)
+
+// replica is one shard's load. Orders say what it should be, and at most one worker at a time
+// makes it so.
+//
+// Invariants:
+//  1. While record is set, lease holds exactly what it describes, durably, and is not changed.
+//  2. The record on disk is deleted, durably, before the lease's content changes.
+//  3. Once taken, the lease is never changed or released here.
+type replica struct {
+	shardID, id uint64
+
+	// Orders.
+	shard   *pb.Shard // nil after a restart, until Want
+	job     *job      // nil as long as shard is
+	dropped bool
+	taken   bool
+	suspect bool // the engine failed to read the lease
+	// needed says that a peer which cannot read the store wants the files of this loaded replica. After a
+	// restart they are only in the engine, so they are downloaded once more for that peer.
+	needed bool
+
+	// What exists. The worker changes these with the Loader locked, and reads them without.
+	download *download
+	lease    *engine.Lease
+	span     keys.Span // of the lease
+	record   *record
+
+	damage []*pb.Damage // at the ordered epoch
+	// doubts counts failures to attach or read back at this epoch. With any, the files are
+	// inspected and this replica reads back too.
+	doubts   int
+	failures streak
+
+	stop     context.CancelFunc // set while a worker runs
+	queue    *job               // the job in whose queue the replica is
+	reported int64              // the bytes fetched, as last reported
+}
+
+func (r *replica) epoch() uint64       { return r.shard.GetContent().GetEpoch() }
+func (r *replica) order() pb.LoadOrder { return r.shard.LoadOrder() }
+func (r *replica) leads() bool         { return r.shard.Leader == r.id }
+
+// position returns the replica's position among its shard's, counted from the planned leader's.
+func (r *replica) position() int {
+	index := func(id uint64) int {
+		return slices.IndexFunc(r.shard.Replicas, func(member *pb.Replica) bool { return member.Id == id })
+	}
+	return (index(r.id) - index(r.shard.Leader) + len(r.shard.Replicas)) % len(r.shard.Replicas)
+}
+
+// loaded reports whether the replica holds what was last ordered.
+func (r *replica) loaded() bool {
+	return r.record != nil && !r.suspect && (r.shard == nil || r.record.Epoch == r.epoch())
+}
+
+// active reports whether the replica may be worked on.
+func (r *replica) active() bool { return !r.dropped && !r.taken && r.job != nil && r.job.runs() }
+
+// readsBack reports whether an active replica should read its content back.
+func (r *replica) readsBack() bool {
+	order := r.job.order
+	if order.GetPolicy().GetVerifyAtEnd() && !order.ReadBack {
+		return r.doubts > 0
+	}
+	return r.doubts > 0 || r.leads() || order.GetPolicy().GetVerifyEveryReplica()
+}
+
+// pending reports whether the replica has loading left to do.
+func (r *replica) pending() bool {
+	return r.active() && r.damage == nil && (!r.loaded() || r.needed || r.readsBack() && r.record.ReadBack == nil)
+}
+
+// staleLease reports whether the lease holds something that is not wanted.
+func (r *replica) staleLease() bool {
+	return r.lease != nil && (r.dropped || !r.taken && !r.loaded())
+}
+
+// staleDownload reports whether the pack is of no more use. One with damage waits for the next epoch.
+func (r *replica) staleDownload() bool {
+	return r.download != nil && (r.dropped || r.taken || !r.active() && !r.loaded())
+}
+
+// interrupt ends the worker, if there is one. The replica is reconciled again when it has ended.
+func (r *replica) interrupt() {
+	if r.stop != nil {
+		r.stop()
+	}
+}
+
+// reconcile brings a replica's place in the queue up to date, and starts any tidying that it needs.
+func (l *Loader) reconcile(r *replica) {
+	if r.queue != nil && (r.queue != r.job || !r.pending()) {
+		i := slices.Index(r.queue.queue, r)
+		r.queue.queue, r.queue = slices.Delete(r.queue.queue, i, i+1), nil
+		r.failures = streak{}
+	}
+	if r.queue == nil && r.pending() {
+		r.queue = r.job
+		r.job.queue = insert(r.job.queue, r, compareReplicas)
+	}
+	if r.stop == nil && (r.staleLease() || r.staleDownload()) {
+		l.work(r, func(context.Context) { l.tidy(r) })
+	}
+	l.poke()
+}
+
+// work runs f as the replica's worker.
+func (l *Loader) work(r *replica, f func(context.Context)) {
+	ctx, stop := context.WithCancel(l.ctx)
+	r.stop = stop
+	l.spawn(func() {
+		f(ctx)
+		stop()
+		l.locked(func() {
+			r.stop = nil
+			l.reconcile(r)
+		})
+	})
+}
+
+// spawn runs f in the background, unless the Loader is closing. The Loader is locked.
+func (l *Loader) spawn(f func()) {
+	if l.ctx.Err() == nil {
+		l.running.Go(f)
+	}
+}
+
+func (l *Loader) locked(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
+}
+
+func (l *Loader) report(r *replica) {
+	if r.shard == nil || r.dropped || r.taken {
+		return
+	}
+	report := &pb.ReplicaReport{Shard: r.shardID, Replica: r.id, Epoch: r.epoch(), Damage: r.damage}
+	switch {
+	case r.loaded():
+		report.State, report.Fetched, report.Digest = pb.ReplicaReport_LOADED, r.record.Stored, r.record.Digest
+		if t := r.record.ReadBack; t != nil {
+			report.ReadBack = pb.TotalsOf(*t)
+		}
+	case r.download != nil:
+		report.Fetched = r.download.fetched.Load()
+	}
+	r.reported = report.Fetched
+	l.Report(report)
+}

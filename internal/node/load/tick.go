@@ -1,0 +1,134 @@
+package load
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const (
+	tickEvery = pace.ShortestTick
+	// Progress is noted every reportEvery, and leaves with the node's next message.
+	reportEvery = 200 * time.Millisecond
+	// After forgetAfter with nothing to fetch, the next download starts gently again.
+	forgetAfter = 5 * time.Second
+	speedMemory = time.Second
+
+	// longestStall is the most patience that a request gets, and all that fixed tokens give.
+	longestStall = 2 * time.Minute
+)
+
+// keepTime ticks when a tick is due, for as long as there is something to fetch.
+func (l *Loader) keepTime(now time.Time) {
+	fetching := false
+	for _, j := range l.jobs {
+		fetching = fetching || len(j.fetching) > 0
+	}
+	switch {
+	case !fetching:
+		l.ticked = time.Time{}
+		return
+	case l.ticked.IsZero():
+		if now.Sub(l.reported) > forgetAfter && l.window.InFlight() == 0 {
+			l.window = pace.Window{}
+		}
+		l.ticked = now
+	case now.Sub(l.ticked) >= l.window.NextTick():
+		l.tick(now, now.Sub(l.ticked))
+		l.ticked = now
+	}
+	l.pokeAt(now, l.ticked.Add(l.window.NextTick()))
+}
+
+// tick feeds the controllers with what happened in the last dt.
+func (l *Loader) tick(now time.Time, dt time.Duration) {
+	report := now.Sub(l.reported) >= reportEvery
+	if report {
+		l.reported = now
+	}
+	var store, peers int64
+	linkLimits := false
+	for _, j := range l.jobs {
+		if !j.runs() || len(j.fetching) == 0 {
+			continue
+		}
+		s := l.tickJob(j, dt)
+		store, peers = store+s.Store, peers+s.Peers
+		linkLimits = linkLimits || j.limit() == pb.JobReport_LINK && s.Hungry || l.Link.Yielded() > 0
+		l.judgeSources(j, now)
+		for _, d := range j.fetching {
+			if report && d.fetched.Load() != d.replica.reported {
+				l.report(d.replica)
+			}
+		}
+	}
+	l.window.Tick(dt, store, !l.slack)
+	l.slack = false
+	l.inflow = pace.Smooth(l.inflow, float64(store+peers)/dt.Seconds(), dt, speedMemory)
+	l.Link.Count(store+peers, linkLimits)
+	l.hedge(now)
+}
+
+func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
+	store, peers := j.storeBytes.Load(), j.peerBytes.Load()
+	s := pace.Sample{Time: dt, Store: store - j.ticked.store, Peers: peers - j.ticked.peers, Hungry: j.hungry}
+	j.storeSpeed = pace.Smooth(j.storeSpeed, float64(s.Store)/dt.Seconds(), dt, speedMemory)
+	j.copySpeed = pace.Smooth(j.copySpeed, float64(s.Peers)/dt.Seconds(), dt, speedMemory)
+	j.ticked.store, j.ticked.peers = store, peers
+
+	j.precedence.tick(dt, j.firsts())
+	j.throttle.Tick(dt)
+	s.Throttled = j.throttle.Rate() > 0
+	s.Failing, s.Backlog = j.failing(time.Now()), len(j.copies) > 0
+	for _, d := range j.fetching {
+		s.Left += d.size - d.fetched.Load()
+	}
+	asking := false
+	for q := range l.requests {
+		if q.since.Load() == 0 {
+			s.Local += 1 / float64(len(l.requests))
+		} else if q.download.job == j {
+			asking = true
+		}
+	}
+	s.Reading = s.Hungry || asking || s.Store > 0
+	if j.idle += dt; s.Reading {
+		j.usualSpeed, j.idle = j.storeSpeed, 0
+	}
+	if l.Engine.Budget().Busy() {
+		s.Local = 1
+	}
+	j.limits.tick(dt, l.limitOf(j, s))
+	if s.Store > 0 {
+		j.silence = 0
+	} else if asking {
+		j.silence += min(dt, l.window.NextTick()) // a late tick is this node's doing
+	}
+	j.stranded = j.cutOff(time.Now()) != nil && j.tokens() == 0
+	if len(j.queue) > len(j.fetching) { // guess that the rest are alike
+		s.Left += s.Left / int64(len(j.fetching)) * int64(len(j.queue)-len(j.fetching))
+	}
+	shared := j.chooser.Sharing()
+	if j.chooser.Tick(s); j.chooser.Sharing() != shared && j.order.Source == api.Source_SOURCE_AUTO {
+		l.Log.Info("changed whether replicas share downloads", "job", j.id, "sharing", !shared, "throttled", s.Throttled)
+	}
+	return s
+}
+
+// hedge gives up on requests that have stopped moving. Their rest is asked for at once on another
+// connection, with twice the patience in case the store is just slow.
+func (l *Loader) hedge(now time.Time) {
+	patience := l.window.Patience()
+	for q := range l.requests {
+		limit := parallel.Backoff{First: patience, Most: longestStall}.After(q.file.stalls)
+		if q.download.job.tokens() > 0 {
+			limit = longestStall
+		}
+		if q.silence(now) > limit {
+			q.cancel(errStalled)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+)
+
+const (
+	// namedFiles bounds how many files one reason for damage names.
+	namedFiles = 8
+	// sectionSize is about the fewest stored bytes that are worth reading back on a core of their own.
+	sectionSize = 8 << 20
+)
+
+var errLocalCopy = errors.New("a checked file has changed on the local disk; check the disk")
+
+// mismatch lists the tables that read back wrong.
+type mismatch []*pb.Damage
+
+func (m mismatch) Error() string { return m[0].Reason }
+
+// readBack sums the whole span through the engine, and compares each table with the backup's totals.
+func (l *Loader) readBack(ctx context.Context, lease *engine.Lease, c *content) (sum backup.Totals, err error) {
+	l.locked(func() { l.unread += c.size })
+	defer l.locked(func() { l.unread -= c.size; l.poke() })
+	if c.size >= l.longReadBack {
+		l.locked(func() { l.behind.long++ })
+		defer l.locked(func() { l.behind.long--; l.poke() })
+	}
+	tables, err := l.sumSections(ctx, lease, c)
+	if err != nil {
+		return sum, fmt.Errorf("read back: %w", err)
+	}
+	found := map[uint64]backup.Totals{}
+	for _, t := range tables {
+		sum.Add(t.Totals)
+		t.Add(found[t.Table])
+		found[t.Table] = t.Totals
+	}
+	var wrong mismatch
+	for _, t := range c.tables {
+		if found[t.id] != t.expected {
+			wrong = append(wrong, &pb.Damage{Table: t.id, Reason: c.describeMismatch(t, found[t.id])})
+		}
+		delete(found, t.id)
+	}
+	for id, totals := range found {
+		if totals.Keys > 0 {
+			return sum, fmt.Errorf("read back %d keys of table %d, which is not in the shard", totals.Keys, id)
+		}
+	}
+	if wrong != nil {
+		return sum, wrong
+	}
+	return sum, nil
+}
+
+// sumSections sums the lease on as many cores as are free. A table may appear more than once.
+func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *content) ([]engine.TableTotals, error) {
+	view, err := lease.ReadBack(c.size)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	sections := c.sections(view.Span())
+	l.Log.Debug("reading a shard back", "bytes", c.size, "sections", len(sections), "long", c.size >= l.longReadBack)
+	sums := make([][]engine.TableTotals, len(sections))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, section := range sections {
+		group.Go(func() error {
+			return l.reading.do(ctx, func() (err error) {
+				sums[i], err = view.Totals(ctx, section)
+				return err
+			})
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(sums...), err
+}
+
+// sections cuts span at the start of a file after each sectionSize. They leave no key of span out,
+// so a pair that belongs to no file is read too.
+func (c *content) sections(span keys.Span) (sections []keys.Span) {
+	var size int64
+	for _, e := range c.entries {
+		if size >= sectionSize {
+			cut := keys.Encode(e.table, e.FirstKey)
+			sections = append(sections, keys.Span{Start: span.Start, End: cut})
+			span.Start, size = cut, 0
+		}
+		size += e.Size
+	}
+	return append(sections, span)
+}
+
+func (c *content) describeMismatch(t table, found backup.Totals) string {
+	var names []string
+	for _, e := range c.entries[t.first:t.end] {
+		names = append(names, e.Name)
+	}
+	return fmt.Sprintf("reading back %s gives %d keys, %d bytes and checksum %016x, and the manifest says %d, %d and %016x",
+		abridge(names, ", "), found.Keys, found.Bytes, found.Checksum, t.expected.Keys, t.expected.Bytes, t.expected.Checksum)
+}
+
+func abridge(items []string, separator string) string {
+	if len(items) > namedFiles {
+		items = append(items[:namedFiles:namedFiles], fmt.Sprintf("and %d more", len(items)-namedFiles))
+	}
+	return strings.Join(items, separator)
+}
+
+// findDamage returns all the damage of an ended download, if there is a reason to look for any. It
+// judges only bytes whose hash is right, so it never blames the backup for the local disk. It also sets d.foreign.
+func (l *Loader) findDamage(ctx context.Context, r *replica, o order, d *download) (damage []*pb.Damage, err error) {
+	var doubts int
+	l.locked(func() { doubts = r.doubts })
+	suspects := d.tables
+	if !slices.ContainsFunc(d.files, func(f file) bool { return f.damage != "" }) {
+		var foreign []table
+		if !o.rewrites(d.content) { // which leaves nothing of a file but its pairs, in order
+			foreign = slices.DeleteFunc(slices.Clone(suspects), func(t table) bool { return d.plain(ctx, t) })
+		}
+		if d.foreign = len(foreign) > 0; doubts == 0 {
+			suspects = foreign
+		}
+	}
+	if len(suspects) == 0 {
+		return nil, nil
+	}
+	err = l.reading.do(ctx, func() error {
+		for _, t := range suspects {
+			reason, err := d.inspectTable(ctx, t)
+			if err != nil {
+				return err
+			}
+			if reason != "" {
+				damage = append(damage, &pb.Damage{Table: t.id, Reason: reason})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		if ctx.Err() == nil {
+			l.discard(r)
+		}
+		return nil, err
+	}
+	return damage, nil
+}
+
+// plain reports whether a table's files can be attached unread: Pebble wrote them, with one record for
+// each pair. Any others could read back right, and yet hide keys from a look-up, or make Pebble panic in
+// a later compaction. Pebble checks nothing in a file that it attaches.
+func (d *download) plain(ctx context.Context, t table) bool {
+	var sum uint64
+	for i := t.first; i < t.end; i++ {
+		records, ok := backup.CountRecords(ctx, d.local(&d.files[i]), d.files[i].Size)
+		if !ok {
+			return false
+		}
+		sum += records
+	}
+	return sum == t.expected.Keys
+}
+
+// inspectTable says what is wrong with those of a table's files that are checked or damaged, if anything.
+func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
+	var reasons []string
+	var totals backup.Totals
+	whole := true
+	for i := t.first; i < t.end && ctx.Err() == nil; i++ {
+		f := &d.files[i]
+		if f.damage != "" {
+			reasons = append(reasons, f.damage)
+		}
+		if !f.checked {
+			whole = false
+			continue
+		}
+		local := d.local(f)
+		invalid := scan(ctx, local, f.entry, &totals)
+		sum, err := d.sum(f, nil, 0)
+		if err = errors.Join(err, local.err); err != nil {
+			return "", err
+		}
+		if !bytes.Equal(sum, f.Sha256) {
+			return "", errLocalCopy
+		}
+		if invalid != nil {
+			reasons = append(reasons, fmt.Sprintf("%s has the right hash but is not a valid data file: %v", f.Name, invalid))
+		}
+	}
+	if whole && reasons == nil && totals != t.expected {
+		return d.describeMismatch(t, totals), ctx.Err()
+	}
+	return abridge(reasons, "; "), ctx.Err()
+}
+
+// scan adds a data file's pairs to totals, and checks its format and bounds.
+func scan(ctx context.Context, local *localFile, e entry, totals *backup.Totals) error {
+	found, err := backup.ScanFile(ctx, local, e.Size, nil)
+	if err != nil {
+		return err
+	}
+	totals.Add(found.Totals)
+	if !bytes.Equal(found.FirstKey, e.FirstKey) || !bytes.Equal(found.LastKey, e.LastKey) {
+		return fmt.Errorf("its keys run from %.64q to %.64q, and the manifest says %.64q to %.64q", found.FirstKey, found.LastKey, e.FirstKey, e.LastKey)
+	}
+	return nil
+}
+
+// localFile is a file in a pack that remembers the disk's errors.
+type localFile struct {
+	*io.SectionReader
+	err error
+}
+
+func (d *download) local(f *file) *localFile {
+	return &localFile{SectionReader: io.NewSectionReader(d.pack.file, f.offset, f.Size)}
+}
+
+func (f *localFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.SectionReader.ReadAt(p, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.err = err
+	}
+	return n, err
+}

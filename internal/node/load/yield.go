@@ -1,0 +1,57 @@
+package load
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pace/budget"
+)
+
+const (
+	// Under a job's rate limit, one request asks for at most limitedPiece of a second's worth. The answer
+	// arrives in a burst, which clients wait behind, so beside them it asks for yieldingPiece.
+	limitedPiece    = 0.1
+	yieldingPiece   = 0.005
+	minLimitedPiece = 16 << 10
+)
+
+// class returns how a job's work ranks against clients. It needs no lock.
+func (j *job) class() budget.Class {
+	if j.urgent.Load() {
+		return budget.Urgent
+	}
+	return budget.Normal
+}
+
+// mayReceive reports whether the disk and the link have room for more of a job's bytes.
+func (l *Loader) mayReceive(j *job, now time.Time) bool {
+	// Small files need a backlog to cover the store's latency. Large ones that already keep the disk busy do
+	// not, and each further one would only make them all finish later.
+	if disk := l.Engine.Budget(); disk.Backlogged() || l.window.Streams()+len(j.copies) > 1 && disk.Busy() {
+		l.pokeAt(now, now.Add(tickEvery/4))
+		return false
+	}
+	if due := l.Link.Due(j.class()); due.After(now) {
+		l.pokeAt(now, due)
+		return false
+	}
+	return true
+}
+
+// limited shortens a request of size bytes so that it keeps to the link's budget, and to a rate limit unless that is zero.
+func (l *Loader) limited(j *job, size, rateLimit int64) int64 {
+	if rateLimit > 0 {
+		size = min(size, max(int64(float64(rateLimit)*limitedPiece), minLimitedPiece))
+	}
+	if rate := l.Link.Limit(); rate > 0 && j.class() != budget.Urgent {
+		size = min(size, max(int64(rate*yieldingPiece), minLimitedPiece))
+	}
+	return size
+}
+
+// yielded returns the share of the node's speed that a job is giving up for clients.
+func (l *Loader) yielded(j *job) float64 {
+	if len(j.fetching) == 0 || j.class() == budget.Urgent {
+		return 0
+	}
+	return max(l.Engine.Budget().Yielded(), l.Link.Yielded())
+}

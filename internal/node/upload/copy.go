@@ -1,0 +1,231 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+const (
+	// markTimeout bounds a copy's wait for a lagging replica to reach the mark.
+	markTimeout  = 2 * time.Second
+	reportEvery  = 250 * time.Millisecond
+	messageBytes = 256 << 10
+)
+
+type copyStream = grpc.BidiStreamingServer[pb.CopyRequest, pb.CopyResponse]
+
+func lost(why string) error { return api.Errorf(api.Reason_REASON_WRONG_NODE, "%s", why) }
+
+// Copy implements pb.BackupsServer.
+func (s *Server) Copy(stream copyStream) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	c := s.cuts[first.Order.GetCut()]
+	if c == nil || c.ctx.Err() != nil || c.pieces[first.Order.Piece] == nil {
+		s.mu.Unlock()
+		return lost("the node does not have the cut")
+	}
+	p := c.pieces[first.Order.Piece]
+	copied, tables := p.copied, p.tables
+	c.users.Add(1)
+	s.mu.Unlock()
+	defer c.users.Done()
+
+	if !copied {
+		if tables, err = s.copy(c, p, first, stream); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		p.copied, p.tables = true, tables
+		s.mu.Unlock()
+	}
+	return sendTables(stream, tables)
+}
+
+func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream) ([]*pb.CopiedTable, error) {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	select {
+	case <-p.pin.settled:
+	case <-time.After(markTimeout):
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "the replica is catching up")
+	}
+	if p.pin.view == nil {
+		return nil, lost("the replica missed the cut")
+	}
+	remounts := c.remounts()
+	if c.hung.Load() > 0 && c.hungOn.Load() == remounts { // another would only take more memory, and keep its piece from a node that is well
+		return nil, errHung
+	}
+	pace := newPacer()
+	pace.set(first.Paused, first.RateLimit)
+	go func() { // until the call returns
+		for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
+			pace.set(request.Paused, request.RateLimit)
+		}
+	}()
+
+	meter := &meter{pulse: &pulse{}, cut: c}
+	maker := &fileMaker{
+		order: first.Order, store: objstore.Patient(meter).Sharing(&c.uploadTimeout), window: newWindow(first.Order.FileSize, int(c.width.Load())),
+		pace: func(ctx context.Context, n int) error {
+			return meter.pulse.during(func() error { return cmp.Or(pace.wait(ctx, n), s.config.Link.Wait(ctx, int64(n))) })
+		},
+	}
+	var tables []*pb.CopiedTable
+	var err error
+	written := make(chan struct{})
+	c.writers.Go(func() {
+		defer close(written)
+		if meter.Store, err = s.open(c, first.Order); err == nil {
+			tables, err = maker.writeFiles(ctx, p.pin.view, p.Piece)
+			c.width.Store(int64(maker.window.width))
+		}
+	})
+	patience := int64(s.patience)
+	for ticks := time.Tick(reportEvery); ; {
+		select {
+		case <-ticks:
+			_ = stream.Send(meter.report()) // a broken stream ends ctx
+			patience = max(patience, c.patience.Load(), int64(2*c.uploadTimeout.Get()/reportEvery))
+			silent := int64(meter.pulse.look())
+			if now := c.remounts(); silent == 0 {
+				remounts = now
+			} else if silent >= patience {
+				c.hungOn.Store(remounts)
+				c.hung.Add(1)
+				go func() {
+					<-written
+					c.patience.Store(2 * patience) // the call has returned, so the store may only be slow
+					c.hung.Add(-1)
+				}()
+				return nil, errHung
+			}
+		case <-written:
+			_ = stream.Send(meter.report())
+			if errors.Is(err, errUnreadable) && ctx.Err() == nil {
+				return nil, lost(err.Error())
+			}
+			return tables, err
+		}
+	}
+}
+
+func (s *Server) open(c *cut, order *pb.CopyOrder) (_ objstore.Store, err error) {
+	c.opening.Lock()
+	defer c.opening.Unlock()
+	if c.store == nil {
+		store, err := objstore.Open(c.ctx, order.Url, objstore.Options{Dial: s.config.Dial, Existing: cmp.Or(order.Existing, ".")})
+		if err != nil {
+			return nil, err
+		}
+		c.store = store
+		c.opened.Store(&store)
+	}
+	return c.store, nil
+}
+
+// remounts returns objstore.Remounts for the cut's store.
+func (c *cut) remounts() int64 {
+	if store := c.opened.Load(); store != nil {
+		return int64(objstore.Remounts(*store))
+	}
+	return 0
+}
+
+// sendTables sends a piece's result in messages of bounded size.
+func sendTables(stream copyStream, tables []*pb.CopiedTable) error {
+	response, size := &pb.CopyResponse{}, 0
+	for _, table := range tables {
+		part := &pb.CopiedTable{Id: table.Id, Totals: table.Totals}
+		response.Tables = append(response.Tables, part)
+		for _, file := range table.Files {
+			if size > messageBytes {
+				if err := stream.Send(response); err != nil {
+					return err
+				}
+				part = &pb.CopiedTable{Id: table.Id}
+				response, size = &pb.CopyResponse{Tables: []*pb.CopiedTable{part}}, 0
+			}
+			part.Files, size = append(part.Files, file), size+proto.Size(file)
+		}
+	}
+	response.Done = true
+	return stream.Send(response)
+}
+
+// A meter counts the uploads to a store.
+type meter struct {
+	objstore.Store
+	pulse   *pulse
+	heard   pulse        // beats when the store takes bytes or answers
+	open    atomic.Int32 // uploads under way
+	cut     *cut
+	mu      sync.Mutex
+	traffic *api.Traffic // since the last report
+	trouble string
+}
+
+func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	m.open.Add(1)
+	err := m.Store.Put(ctx, name, pulsedBody{pulsedBody{body, &m.heard}, m.pulse})
+	m.open.Add(-1)
+	m.pulse.beat()
+	if !errors.Is(err, context.Canceled) {
+		m.heard.beat()
+	}
+	sent, _ := body.Seek(0, io.SeekCurrent) // it is in memory
+	size, _ := body.Seek(0, io.SeekEnd)
+	if err != nil && sent == size && !objstore.Lasting(err) && !errors.Is(err, objstore.ErrThrottled) {
+		m.cut.unanswered.Store(new(time.Now()))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.traffic == nil {
+		m.traffic = &api.Traffic{}
+	}
+	m.traffic.Requests++
+	switch {
+	case err == nil:
+		m.traffic.StoreBytes += size
+		m.trouble = ""
+	case errors.Is(err, objstore.ErrThrottled):
+		m.traffic.Throttled++
+	case errors.Is(err, context.Canceled):
+		m.traffic.Retries++
+		m.trouble = "the store does not answer"
+	default:
+		m.traffic.Retries++
+		m.trouble = err.Error()
+	}
+	return err
+}
+
+// report returns what has happened since the last report, which is taken to be reportEvery ago.
+func (m *meter) report() *pb.CopyResponse {
+	if m.open.Load() == 0 {
+		m.heard.beat() // nothing is expected of the store
+	}
+	silent := time.Duration(m.heard.look()) * reportEvery
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	report := &pb.CopyResponse{Traffic: m.traffic, Trouble: m.trouble, StoreSilentMs: silent.Milliseconds()}
+	m.traffic = nil
+	return report
+}

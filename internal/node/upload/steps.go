@@ -1,0 +1,132 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// longestHold bounds a write's wait, whatever becomes of the coordinator.
+const longestHold = 750 * time.Millisecond
+
+// A led is a shard that this node is to mark.
+type led struct {
+	Replica
+	shard   uint64
+	span    keys.Span
+	changes uint64 // at the hold
+}
+
+// steps is the state of one Cut call.
+type steps struct {
+	mark    uint64
+	next    pb.CutRequest_Step
+	leads   []*led
+	release func()
+}
+
+// Cut implements pb.BackupsServer.
+//
+// The coordinator asks for marks only when every hold has been answered. What a
+// shard had applied at its hold was committed before that moment, and its mark
+// is committed after it. So if nothing changed between the two, the pairs at the
+// mark are the shard's pairs at that moment, and so are every other shard's.
+func (s *Server) Cut(stream grpc.BidiStreamingServer[pb.CutRequest, pb.CutResponse]) error {
+	t := &steps{next: pb.CutRequest_ARM, release: func() {}}
+	defer func() { t.release() }()
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if request.Step == pb.CutRequest_ADD {
+			err = s.add(t, request)
+		} else if err = t.take(stream.Context(), request.Step); err == nil {
+			err = stream.Send(&pb.CutResponse{})
+		}
+		if err != nil {
+			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "%v", err)
+		}
+	}
+}
+
+// add watches for the mark before it can be proposed, so it is never one that is replayed over newer data.
+func (s *Server) add(t *steps, request *pb.CutRequest) error {
+	p := request.Piece
+	if p == nil {
+		return errors.New("the request names no piece")
+	}
+	r := s.config.Replica(p.Shard)
+	if r == nil && request.Lead {
+		return fmt.Errorf("shard %d is not running here", p.Shard)
+	} else if r == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.begin(request.Cut, request.Revision)
+	if c.ctx.Err() != nil {
+		return errors.New("the cut has been given up")
+	}
+	if c.pins[p.Shard] == nil {
+		c.pins[p.Shard] = c.watch(r, request.Cut)
+		if request.Lead {
+			t.leads = append(t.leads, &led{Replica: r, shard: p.Shard, span: keys.Span{Start: p.Start}})
+		}
+	}
+	c.pieces[p.Number] = &piece{Piece: p, pin: c.pins[p.Shard]}
+	if t.mark = request.Cut; request.Lead { // a shard's pieces come together, in order
+		t.leads[len(t.leads)-1].span.End = p.End
+	}
+	return nil
+}
+
+// take does a step in every led shard at once. None is ever repeated, so a mark has one place in a log.
+func (t *steps) take(ctx context.Context, step pb.CutRequest_Step) error {
+	if step != t.next {
+		return fmt.Errorf("step %v is out of turn", step)
+	}
+	t.next++
+	if step == pb.CutRequest_HOLD {
+		ctx, t.release = context.WithTimeout(ctx, longestHold)
+	}
+	var group errgroup.Group
+	for _, l := range t.leads {
+		group.Go(func() error {
+			if err := l.take(ctx, step, t.mark); err != nil {
+				return fmt.Errorf("shard %d: %w", l.shard, err)
+			}
+			return nil
+		})
+	}
+	if step == pb.CutRequest_MARK {
+		defer t.release()
+	}
+	return group.Wait()
+}
+
+func (l *led) take(ctx context.Context, step pb.CutRequest_Step, mark uint64) (err error) {
+	switch step {
+	case pb.CutRequest_ARM:
+		return l.Confirm(ctx)
+	case pb.CutRequest_HOLD:
+		l.changes, err = l.Hold(ctx, l.span)
+		return err
+	}
+	changes, err := l.Mark(ctx, mark)
+	if err == nil && changes != l.changes {
+		return errors.New("it changed before every shard was held")
+	}
+	return err
+}

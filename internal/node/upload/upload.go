@@ -1,0 +1,216 @@
+// Package upload is a node's part in a backup. It pins its replicas' pairs at a
+// cut (steps.go), and writes pieces of them to the store as sorted files
+// (copy.go, files.go) at a pace that the job (pace.go), the node's budgets
+// for background work and its link (window.go) allow.
+//
+// Nothing here is durable. A node that restarts has lost its part of every cut,
+// and says so; the other replicas still have theirs.
+package upload
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pace/budget"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+)
+
+// lateObjectWindow is how long an upload that got no answer is assumed to be able to arrive all the same.
+const lateObjectWindow = 30 * time.Second
+
+// A Replica is the node's part of one shard.
+type Replica interface {
+	// Watch pins the pairs when the replica applies the mark. The channel gives
+	// at most one view, and is closed if the replica skips the mark or stop is called.
+	Watch(mark uint64) (views <-chan *engine.View, stop func())
+	// Confirm fails unless the replica leads a majority.
+	Confirm(ctx context.Context) error
+	// Hold keeps new writes waiting until ctx ends. Once those under way are
+	// answered, it checks that the shard serves span and returns a count of its changes.
+	Hold(ctx context.Context, span keys.Span) (changes uint64, err error)
+	// Mark commits the mark, and returns the count of changes at its place in the log.
+	Mark(ctx context.Context, mark uint64) (changes uint64, err error)
+}
+
+// Config connects a Server to its node.
+type Config struct {
+	// Link is the budget of the node's network link, or nil for one that no client shares.
+	Link *budget.Budget
+	// Replica returns the local replica of a shard, or nil.
+	Replica func(shard uint64) Replica
+	// Dial opens connections to stores.
+	Dial rpc.DialFunc
+}
+
+// Server implements pb.BackupsServer.
+type Server struct {
+	pb.UnimplementedBackupsServer
+	config   Config
+	ending   sync.WaitGroup // cuts that are not yet closed
+	patience int            // reports, before a copy counts as hung
+
+	mu   sync.Mutex // also guards the cuts' pins and pieces
+	cuts map[uint64]*cut
+}
+
+// A cut is what the node has of one attempt at a backup.
+type cut struct {
+	revision uint64 // of a catalog that listed it
+	ctx      context.Context
+	end      context.CancelFunc // called under Server.mu, so that no user is added afterwards
+	users    sync.WaitGroup
+	closed   chan struct{}                  // once it can add no object to the store
+	writers  sync.WaitGroup                 // of copies; one that hangs outlasts its user
+	hung     atomic.Int32                   // such writers
+	hungOn   atomic.Int64                   // objstore.Remounts, when the last of them last moved
+	opened   atomic.Pointer[objstore.Store] // store, for those who must not wait while it opens
+	patience atomic.Int64                   // replaces the Server's, doubled, each time that one of them returns
+	// uploadTimeout outlasts a copy, so that the next try knows how slow the link is.
+	uploadTimeout objstore.UploadTimeout
+	// unanswered is when the store last took a whole file and gave no answer, or nil.
+	unanswered atomic.Pointer[time.Time]
+
+	pins   map[uint64]*pin // by shard
+	pieces map[int64]*piece
+
+	opening sync.Mutex
+	store   objstore.Store // opened by the first copy
+	width   atomic.Int64   // of the last copy's window
+}
+
+// A pin is one shard's pairs at the cut.
+type pin struct {
+	settled chan struct{}
+	view    *engine.View // once settled; nil if the replica missed the mark
+}
+
+type piece struct {
+	*pb.Piece
+	pin    *pin
+	copied bool
+	tables []*pb.CopiedTable // once copied
+}
+
+// New returns a Server that holds no cut.
+func New(config Config) *Server {
+	config.Link = cmp.Or(config.Link, new(budget.Budget))
+	return &Server{config: config, patience: hangReports, cuts: map[uint64]*cut{}}
+}
+
+// Keep forgets the cuts that the catalog, at the given revision, no longer needs. It does not block.
+func (s *Server) Keep(revision uint64, needed []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, c := range s.cuts {
+		if c.revision <= revision && !slices.Contains(needed, id) {
+			c.end()
+		}
+	}
+}
+
+// Close forgets every cut, and waits until their views are closed.
+func (s *Server) Close() {
+	s.mu.Lock()
+	for _, c := range s.cuts {
+		c.end()
+	}
+	s.mu.Unlock()
+	s.ending.Wait()
+}
+
+// begin returns a cut, which is new unless the node has it. The caller holds the lock.
+func (s *Server) begin(id, revision uint64) *cut {
+	if c := s.cuts[id]; c != nil {
+		return c
+	}
+	c := &cut{revision: revision, closed: make(chan struct{}), pins: map[uint64]*pin{}, pieces: map[int64]*piece{}}
+	c.ctx, c.end = context.WithCancel(context.Background())
+	s.cuts[id] = c
+	s.ending.Go(func() {
+		<-c.ctx.Done()
+		c.users.Wait()
+		c.writers.Wait()
+		c.close()
+		var wait time.Duration
+		if at := c.unanswered.Load(); at != nil {
+			wait = time.Until(at.Add(lateObjectWindow))
+		}
+		time.AfterFunc(wait, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.cuts, id)
+			close(c.closed)
+		})
+	})
+	return c
+}
+
+func (c *cut) close() {
+	for _, p := range c.pins {
+		if p.view != nil {
+			p.view.Close()
+		}
+	}
+	if c.store != nil {
+		_ = c.store.Close() // it only drops idle connections
+	}
+}
+
+// watch pins a replica at the mark. The caller holds the lock.
+func (c *cut) watch(r Replica, mark uint64) *pin {
+	p := &pin{settled: make(chan struct{})}
+	views, stop := r.Watch(mark)
+	c.users.Go(func() {
+		defer close(p.settled)
+		defer context.AfterFunc(c.ctx, stop)()
+		p.view = <-views
+	})
+	return p
+}
+
+// Pieces implements pb.BackupsServer.
+func (s *Server) Pieces(name *pb.CutName, stream grpc.ServerStreamingServer[pb.HeldPiece]) error {
+	var held []*pb.HeldPiece
+	s.mu.Lock()
+	if c := s.cuts[name.Cut]; c != nil && c.ctx.Err() == nil {
+		for _, p := range c.pieces {
+			held = append(held, &pb.HeldPiece{Piece: p.Piece, Copied: p.copied})
+		}
+	}
+	s.mu.Unlock()
+	for _, h := range held {
+		if err := stream.Send(h); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release implements pb.BackupsServer.
+func (s *Server) Release(ctx context.Context, name *pb.CutName) (*pb.CutResponse, error) {
+	s.mu.Lock()
+	c := s.cuts[name.Cut]
+	if c != nil {
+		c.end()
+	}
+	s.mu.Unlock()
+	if c != nil && c.hung.Load() > 0 {
+		return &pb.CutResponse{Writing: true}, nil
+	} else if c != nil {
+		select {
+		case <-c.closed:
+		case <-ctx.Done():
+		}
+	}
+	return &pb.CutResponse{}, ctx.Err()
+}

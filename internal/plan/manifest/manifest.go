@@ -1,0 +1,173 @@
+// Package manifest reads a backup's manifest from its store, and plans its
+// restore in the same pass. It is the I/O shell around package plan.
+package manifest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
+	"github.com/longshore-db/longshore/internal/plan/probe"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// ErrChanged means that the backup at a URL is not the one that a job pinned.
+var ErrChanged = errors.New("the backup's manifest has changed since the job began")
+
+// Request says what to load and how to split it.
+type Request struct {
+	URL       string
+	Selection backup.Selection
+	// First holds the globs of the tables to restore before the others, the most urgent first.
+	First []string
+	// GroupBy, if set, is the separator that ends the name of a table's group.
+	GroupBy string
+	// Digest, if set, is what the root's digest must be.
+	Digest []byte
+	// Opened, if set, hears the root's digest before the rest is read.
+	Opened func(digest []byte)
+	Split  plan.Options
+	Dial   func(ctx context.Context, network, addr string) (net.Conn, error)
+
+	// SpoolPath, if set, names a file on SpoolFS, in a folder that exists, to hold
+	// the file entries until Close. Manifest.Files needs it.
+	SpoolFS   vfs.FS
+	SpoolPath string
+}
+
+// Manifest is the selected part of a backup, validated and split. It is safe for
+// concurrent use.
+type Manifest struct {
+	Digest [32]byte
+	// Missing is what the backup lacks, if it is partial.
+	Missing backup.Missing
+	// BackupTables counts all the backup's tables, selected or not.
+	BackupTables int64
+	// Excluded names the tables that are left out only because they match an Exclude pattern.
+	Excluded []string
+	// Tables are in plan order, to which the shards' positions refer.
+	Tables []backup.Table
+	Split  plan.Split
+	// Sample is for a probe of the store. It alone is random.
+	Sample probe.Sampler
+
+	spool *spool
+}
+
+// Load reads, validates and splits a backup's manifest. The same request gives
+// the same result for as long as the backup is the same.
+func Load(ctx context.Context, r Request) (*Manifest, error) {
+	first, err := plan.NewRanking(slices.Collect(slices.Chunk(r.First, 1)))
+	if err != nil {
+		return nil, fmt.Errorf("--first: %w", err)
+	}
+	store, err := objstore.Open(ctx, r.URL, objstore.Options{Dial: r.Dial})
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	b, err := backup.Open(ctx, objstore.Patient(store))
+	if err != nil {
+		return nil, err
+	}
+	if len(r.Digest) > 0 && !bytes.Equal(r.Digest, b.Digest[:]) {
+		return nil, fmt.Errorf("%w; put the original %s back, or cancel the job and restore again", ErrChanged, backup.RootName)
+	}
+	if r.Opened != nil {
+		r.Opened(b.Digest[:])
+	}
+	tables, excluded, err := b.Select(ctx, r.Selection)
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := describe(tables, first, r.GroupBy)
+	if err != nil {
+		return nil, err
+	}
+
+	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded}
+	if r.SpoolPath != "" {
+		if m.spool, err = createSpool(r.SpoolFS, r.SpoolPath); err != nil {
+			return nil, err
+		}
+	}
+	if m.Split, err = m.split(ctx, b, tables, plan.NewSplitter(sizes, r.Split)); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	m.Tables = make([]backup.Table, len(tables))
+	for position, table := range m.Split.Order {
+		m.Tables[position] = tables[table]
+	}
+	return m, nil
+}
+
+// describe returns what the splitter needs to know about tables.
+func describe(tables []backup.Table, first plan.Ranking, separator string) ([]plan.Table, error) {
+	err := first.CheckMatched(func(yield func(string) bool) {
+		for _, t := range tables {
+			if !yield(t.Name) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("--first: %w", err)
+	}
+	sizes := make([]plan.Table, len(tables))
+	for i, t := range tables {
+		sizes[i] = plan.Table{
+			Stored: t.StoredBytes, Logical: int64(t.Bytes), FirstFile: t.FirstFile, Files: t.Files,
+			Rank: first.Rank(t.Name), Grouped: separator != "", Group: plan.GroupName(t.Name, separator),
+		}
+	}
+	return sizes, nil
+}
+
+// split streams the tables' file entries into the splitter and the spool.
+func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.Table, splitter *plan.Splitter) (plan.Split, error) {
+	current := -1
+	err := b.Files(ctx, tables, func(table int, f backup.File) error {
+		splitter.Add(table, plan.File{Stored: f.Size, Logical: int64(f.Bytes), FirstKey: f.FirstKey, LastKey: f.LastKey})
+		m.Sample.Add(f.Name, f.Size)
+		if m.spool == nil {
+			return nil
+		}
+		if table != current {
+			current = table
+			m.spool.beginBlock(tables[table].FirstFile)
+		}
+		return m.spool.add(&f)
+	})
+	if err == nil && m.spool != nil {
+		err = m.spool.finish()
+	}
+	if err != nil {
+		return plan.Split{}, err
+	}
+	return splitter.Finish(), nil
+}
+
+// Files returns n file entries and their sum, from a position in the backup: a table's
+// FirstFile and Files, or a piece's. They must belong to selected tables.
+func (m *Manifest) Files(firstFile, n int64) ([]*pb.File, *pb.Totals, error) {
+	if m.spool == nil {
+		return nil, nil, errors.New("the manifest was loaded without a spool")
+	}
+	return m.spool.read(firstFile, n)
+}
+
+// Close deletes the spool.
+func (m *Manifest) Close() error {
+	if m.spool == nil {
+		return nil
+	}
+	return m.spool.remove()
+}

@@ -1,0 +1,103 @@
+package manifest
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// answeringStore serves a byte of each file for which answer returns nil.
+type answeringStore struct {
+	objstore.Store
+	answer func(ctx context.Context, name string) error
+}
+
+func (s answeringStore) Read(ctx context.Context, name string, _, _ int64) (objstore.Object, error) {
+	return objstore.Object{ReadCloser: io.NopCloser(strings.NewReader("x")), Size: 1}, s.answer(ctx, name)
+}
+
+func storeThat(answer func(ctx context.Context, name string) error) objstore.PatientStore {
+	return objstore.Patient(answeringStore{answer: answer})
+}
+
+func loaded(t *testing.T) (*Manifest, func(file int) string) {
+	request, all := write(t)
+	m, err := Load(t.Context(), request)
+	must(t, err)
+	t.Cleanup(func() { must(t, m.Close()) })
+	return m, func(file int) string { return all[file].Name }
+}
+
+func TestOneTablesFilesAreProbedTogether(t *testing.T) {
+	m, name := loaded(t)
+	overtaken := make(chan struct{})
+	store := storeThat(func(ctx context.Context, asked string) error {
+		switch asked {
+		case name(100):
+			select {
+			case <-overtaken:
+			case <-ctx.Done():
+				return objstore.ErrDenied
+			}
+		case name(120):
+			close(overtaken)
+		case name(200), name(210):
+			return objstore.ErrArchived
+		}
+		return nil
+	})
+	if served, err := m.NewProber().Served(t.Context(), store, 0, 300); served != 200 || !objstore.Refused(err) {
+		t.Errorf("%d files are served before %v", served, err)
+	}
+}
+
+func TestTheOnlyTableThatIsServedIsFound(t *testing.T) {
+	m, name := loaded(t)
+	m.Tables = nil
+	for i := range int64(20 * sweepStep) {
+		m.Tables = append(m.Tables, backup.Table{Name: fmt.Sprint("t", i), Files: 1})
+	}
+	m.Tables[777].FirstFile = 1
+	var requests atomic.Int64
+	store := storeThat(func(_ context.Context, asked string) error {
+		if requests.Add(1); asked != name(1) {
+			return objstore.ErrArchived
+		}
+		return nil
+	})
+	if !m.NewProber().ServesSome(t.Context(), store, func(table string) bool { return table == "t777" }) {
+		t.Error("the first call does not find an urgent table")
+	}
+	p, none := m.NewProber(), func(string) bool { return false }
+	for calls := 1; !p.ServesSome(t.Context(), store, none); calls++ {
+		if calls == 20 {
+			t.Fatal("a whole sweep does not find the table")
+		}
+	}
+	if requests.Store(0); !p.ServesSome(t.Context(), store, none) || requests.Load() != 1 {
+		t.Errorf("the table is not remembered: %d requests", requests.Load())
+	}
+}
+
+func TestAFileThatAlwaysFailsHidesNoServedTable(t *testing.T) {
+	m, name := loaded(t)
+	m.Tables = []backup.Table{{Name: "failing", Files: 1}, {Name: "served", FirstFile: 1, Files: 1}}
+	p := m.NewProber()
+	p.lastServed, p.next = []int64{0}, 0
+	store := storeThat(func(_ context.Context, asked string) error {
+		if asked == name(0) {
+			return fs.ErrInvalid
+		}
+		return nil
+	})
+	if !p.ServesSome(t.Context(), store, func(string) bool { return false }) {
+		t.Error("the served table is not found")
+	}
+}

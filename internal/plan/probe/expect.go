@@ -1,0 +1,42 @@
+package probe
+
+import (
+	"fmt"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/plan"
+)
+
+// storeBound is the share of their own speed under which nodes that read together are held up by the store.
+const storeBound = 0.8
+
+// Rates are what probes measured, in bytes a second.
+type Rates struct {
+	Alone    float64 // by one node, with the store to itself
+	Together float64 // by all nodes at once, summed
+}
+
+// Share returns the bytes that each node of a plan receives, which is the most that a probe need read.
+func Share(p *api.Plan) int64 { return max(1, p.Bytes/int64(p.Nodes)*plan.Copies) }
+
+// Expect sets a plan's expected time and its reason. The nodes must receive three copies. The store
+// must send one, or three if replicas may not share a download.
+func Expect(p *api.Plan, rates Rates, request *api.RestoreRequest) {
+	bytes, links := float64(p.Bytes), max(rates.Together, rates.Alone*float64(p.Nodes))
+	if rates.Together > storeBound*links {
+		links = rates.Together
+	}
+	p.ExpectedSeconds = plan.Copies * bytes / links
+	p.ExpectedLimit = fmt.Sprintf("each node reads %s", units.Rate(links/float64(p.Nodes)))
+
+	if request.GetSource() == api.Source_SOURCE_STORE {
+		bytes *= plan.Copies
+	}
+	if seconds := bytes / rates.Together; seconds > p.ExpectedSeconds && rates.Together < links {
+		p.ExpectedSeconds, p.ExpectedLimit = seconds, fmt.Sprintf("the store gives %s in all", units.Rate(rates.Together))
+	}
+	if limit := float64(request.GetRateLimit()); limit > 0 && bytes/limit > p.ExpectedSeconds {
+		p.ExpectedSeconds, p.ExpectedLimit = bytes/limit, fmt.Sprintf("the rate limit is %s", units.Rate(limit))
+	}
+}

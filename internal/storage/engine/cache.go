@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"runtime"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/base/limits"
+)
+
+const (
+	// By default the block cache may take this share of the process's memory.
+	memoryPerCacheByte = 4
+	// Within that it grows with the data. Scans fill whatever cache there is, so a node with little
+	// data would otherwise keep a second, decompressed copy of what the page cache holds.
+	dataPerCacheByte = 32
+	// It starts at leastCacheSize, or at coreCacheSize for each core if that is more.
+	leastCacheSize = 32 << 20
+	coreCacheSize  = 4 << 20
+)
+
+// blockCache is Pebble's block cache with a size that can change. Pebble's own size is fixed, so
+// the cache is made large and the surplus is reserved.
+type blockCache struct {
+	*pebble.Cache
+	least, most int64
+
+	mu      sync.Mutex
+	size    int64
+	release func() // ends the reservation of the surplus
+}
+
+// newBlockCache returns a cache of the given size, or one that follows the data if that is 0.
+func newBlockCache(size int64) *blockCache {
+	cores := int64(runtime.GOMAXPROCS(0))
+	c := &blockCache{least: size, most: size, release: func() {}}
+	if size == 0 {
+		c.most = limits.Memory() / memoryPerCacheByte
+		c.least = min(max(leastCacheSize, cores*coreCacheSize), c.most)
+	}
+	// Every block that a scan reads takes a lock. Pebble gives four locks for each core only to a
+	// cache this large. With its usual four in all, eight cores read no faster than two.
+	const largeForOneCore = 16 << 20
+	c.Cache = pebble.NewCache(max(c.most, cores*largeForOneCore))
+	c.fit(0)
+	return c
+}
+
+// fit sizes the cache for a node that stores so many bytes.
+func (c *blockCache) fit(stored int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	size := min(max(stored/dataPerCacheByte, c.least), c.most)
+	if size == c.size {
+		return
+	}
+	// Reserving before releasing would empty the cache.
+	c.release()
+	c.size, c.release = size, c.Reserve(int(c.MaxSize()-size))
+}
+
+// openFiles returns how many tables of each database, and how many packs, may be open for reading.
+// Together they take at most half of the process's descriptors. An attached file needs no
+// descriptor, but a get reads 32 KiB more if it is not among the data database's open tables.
+func openFiles() (data, log, packs int) {
+	const mostData, mostLog, mostPacks = 1 << 17, 200, 1 << 10
+	all := limits.Descriptors() / 2
+	log, packs = min(all/8, mostLog), min(all/8, mostPacks)
+	return min(all-log-packs, mostData), log, packs
+}

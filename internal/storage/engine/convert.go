@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/longshore-db/longshore/internal/storage/space"
+)
+
+const (
+	// convertSlack is room for the index and properties that a converted table has and its source may lack.
+	convertSlack = 16 << 10
+	// copyStep is how much more room a copy that may grow sets aside at a time.
+	copyStep = 256 << 10
+)
+
+var errOutgrown = errors.New("the copy has outgrown its room")
+
+// AttachCopy is Attach by way of rewriting the files into a few local ones. It costs more per
+// byte and less per file. The pack is neither synced nor kept. Files that cannot be read give
+// BadFiles. If the copy would make the disk too full for puts, the files are attached as they are.
+func (l *Lease) AttachCopy(pack *Pack, files []File) error {
+	return l.copyOrAttach(pack, files, &conversion{staging: staging{engine: l.engine}, grows: true}, l.engine.fastOptions)
+}
+
+// Convert is AttachCopy for files that another program wrote. They need not record their sizes, and Pebble
+// gives a part of such a file an absurd one, which the janitor then has to mend.
+//
+// A restore's plan counts only the files' own bytes. So they are attached as they are if the copy
+// would be larger than they are, or would take the disk past limit.
+func (l *Lease) Convert(pack *Pack, files []File, limit space.Limit) error {
+	e, size := l.engine, pack.size+convertSlack
+	if err := e.promise(size, limit); errors.Is(err, ErrDiskFull) {
+		return l.Attach(pack, files)
+	} else if err != nil {
+		return err
+	}
+	c := &conversion{staging: staging{engine: e}}
+	c.unwritten.Store(size)
+	return l.copyOrAttach(pack, files, c, e.tableOptions)
+}
+
+func (l *Lease) copyOrAttach(pack *Pack, files []File, c *conversion, options sstable.WriterOptions) error {
+	err := l.attachCopy(pack, files, &c.staging, tableCutter{options: options, create: c.create})
+	l.engine.promised.Add(-c.unwritten.Load())
+	if c.outgrown.Load() {
+		return l.Attach(pack, files)
+	}
+	return err
+}
+
+// conversion stages tables within the room that was set aside for them.
+type conversion struct {
+	staging   staging
+	grows     bool         // it may set more aside, up to space.Writes
+	unwritten atomic.Int64 // its part of Engine.promised
+	outgrown  atomic.Bool
+}
+
+func (c *conversion) create() (objstorage.Writable, error) {
+	table, err := c.staging.create()
+	if err != nil {
+		return nil, err
+	}
+	return convertedTable{table, c}, nil
+}
+
+type convertedTable struct {
+	objstorage.Writable
+	of *conversion
+}
+
+func (t convertedTable) Write(p []byte) error {
+	size := int64(len(p))
+	if size > t.of.unwritten.Load() {
+		more := max(size, copyStep)
+		if !t.of.grows || t.of.staging.engine.promise(more, space.Writes) != nil {
+			t.of.outgrown.Store(true)
+			return errOutgrown
+		}
+		t.of.unwritten.Add(more)
+	}
+	t.of.unwritten.Add(-size)
+	defer t.of.staging.engine.promised.Add(-size)
+	return t.Writable.Write(p)
+}

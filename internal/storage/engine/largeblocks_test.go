@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+)
+
+// endedAtOnce reports whether Pebble's search for a flipped bit ended at its first try.
+func endedAtOnce(err error) bool {
+	for ; err != nil; err = errors.Unwrap(err) {
+		if strings.Contains(fmt.Sprintf("%+v", err), "bit flip found: byte index 0.") {
+			return true
+		}
+	}
+	return false
+}
+
+func TestRotInALargeValueIsFoundWithoutASearch(t *testing.T) {
+	const pairs, rotten = 21, 15
+	span, data := keys.TableSpan(1), randomTables(1, 1, 1, pairs, 150_000)
+	key := func(i int) []byte { return keys.Encode(1, userKey(i)) }
+	for name, store := range map[string]func(*Engine, vfs.FS) string{
+		"restored": func(e *Engine, disk vfs.FS) string {
+			load(t, e, span, data)
+			return filesIn(disk, packDir, packSuffix)[0]
+		},
+		"rewritten": func(e *Engine, disk vfs.FS) string {
+			check(t, load(t, e, span, data).rewrite(span))
+			return filesIn(disk, dataDir, ".sst")[0]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			e := openSwept(t, disk)
+			path := store(e, disk)
+			check(t, e.Close())
+			editFile(disk, path, flipAt((rotten+0.5)/pairs))
+			e = open(t, testConfig(disk))
+
+			if _, _, err := lookUp(e.data, key(rotten)); !endedAtOnce(err) {
+				t.Errorf("a get: %+v", err)
+			}
+			// A scan reads ahead, so blocks reach Pebble in parts, and the damaged one before it is needed.
+			iter := must(e.data.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}))
+			sound := 0
+			for iter.First(); iter.Valid() && string(iter.Value()) == data[string(key(sound))]; iter.Next() {
+				sound++
+			}
+			if err := iter.Close(); sound != rotten || !endedAtOnce(err) {
+				t.Errorf("a scan read %d pairs: %+v", sound, err)
+			}
+			if value, _, err := lookUp(e.data, key(rotten+1)); string(value) != data[string(key(rotten+1))] {
+				t.Errorf("the next value: %v", err)
+			}
+		})
+	}
+}

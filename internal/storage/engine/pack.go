@@ -1,0 +1,189 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/internal/storage/space"
+)
+
+// Pack is local room for backup files, side by side. Its bytes stay on disk while it is open or
+// any of its files is attached.
+//
+// It is made of parts, each in a file of its own unless it is small, because the kernel has writers
+// to one file take turns. No read, write or backup file crosses from one part into the next.
+type Pack struct {
+	engine *Engine
+	parts  []packPart // in order; at least one
+	size   int64
+	// unwritten is the pack's part of Engine.promised. Bytes that are written twice can make it negative.
+	unwritten atomic.Int64
+
+	rank     atomic.Int32   // its budget.Class
+	flushing sync.WaitGroup // chunks on their way to the disk
+
+	mu     sync.RWMutex // shared by every use, so that Close waits for them
+	closed bool
+}
+
+// packPart holds a pack's bytes from start up to end.
+type packPart struct {
+	start, end int64
+	file       *packFile
+	base       int64 // the part's place in file
+	chunks     *chunks
+}
+
+// CreatePack starts a pack with parts of the given sizes, and sets room aside for it. It fails with
+// ErrDiskFull if that would take the disk past limit.
+func (e *Engine) CreatePack(limit space.Limit, parts ...int64) (*Pack, error) {
+	if err := e.enter(); err != nil {
+		return nil, err
+	}
+	defer e.leave()
+	if len(parts) == 0 {
+		parts = []int64{0}
+	}
+	p := &Pack{engine: e, parts: make([]packPart, len(parts))}
+	for i, size := range parts {
+		if size < 0 {
+			return nil, fmt.Errorf("a pack cannot have %d bytes", size)
+		}
+		p.parts[i] = packPart{start: p.size, end: p.size + size, chunks: new(chunks)}
+		p.size += size
+	}
+	if err := e.promise(p.size, limit); err != nil {
+		return nil, err
+	}
+	p.unwritten.Store(p.size)
+	for i, size := range parts {
+		p.parts[i].file, p.parts[i].base = e.packs.allocate(size)
+	}
+	return p, nil
+}
+
+// partAt returns the part that holds offset, or else the nearest one.
+func (p *Pack) partAt(offset int64) *packPart {
+	return &p.parts[sort.Search(len(p.parts)-1, func(i int) bool { return offset < p.parts[i].end })]
+}
+
+// locate returns the file that holds size bytes at offset, and their place in it.
+func (p *Pack) locate(offset, size int64) (*packFile, int64, error) {
+	part := p.partAt(offset)
+	if offset < 0 || size > part.end-offset {
+		return nil, 0, fmt.Errorf("%d bytes at %d are outside the part from %d to %d of a pack", size, offset, part.start, part.end)
+	}
+	return part.file, part.base + offset - part.start, nil
+}
+
+// account gives back the room that was set aside for up to size bytes.
+func (p *Pack) account(size int64) {
+	before := p.unwritten.Add(-size) + size
+	p.engine.promised.Add(-min(size, max(before, 0)))
+}
+
+// whileOpen runs use while the pack cannot be closed.
+func (p *Pack) whileOpen(use func() error) error {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if p.closed {
+		return fs.ErrClosed
+	}
+	return use()
+}
+
+// WriteAt writes inside one part. The bytes of an attached file must not change.
+func (p *Pack) WriteAt(b []byte, offset int64) (n int, err error) {
+	file, at, err := p.locate(offset, int64(len(b)))
+	if err != nil {
+		return 0, err
+	}
+	err = p.whileOpen(func() error {
+		n, err = file.writer.WriteAt(b, at)
+		p.account(int64(n))
+		p.writeBack(p.partAt(offset), offset, int64(n))
+		return err
+	})
+	return n, err
+}
+
+// WriteCold is WriteAt for bytes that will not be read soon. If they are aligned it bypasses the page
+// cache, which saves a copy and evicts nothing. The kernel keeps that coherent with its cache only
+// while nothing else reads or writes the same part.
+func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
+	const block, sector = 64 << 10, 4 << 10 // no file system's or disk's is larger
+	file, at, err := p.locate(offset, int64(len(b)))
+	if err != nil || len(b) == 0 || (at|int64(len(b)))%block != 0 || uintptr(unsafe.Pointer(&b[0]))%sector != 0 {
+		return p.WriteAt(b, offset)
+	}
+	err = p.whileOpen(func() error {
+		for n < len(b) && err == nil {
+			var written int
+			chunk := b[n:min(n+chunkSize, len(b))]
+			end := p.engine.budget.Begin(p.context(), int64(len(chunk)))
+			written, err = file.writer.writeDirect(chunk, at+int64(n))
+			end()
+			n += written
+		}
+		p.account(int64(n))
+		return err
+	})
+	return n, err
+}
+
+// ReadAt reads what has been written to one part, before or after it is attached.
+func (p *Pack) ReadAt(b []byte, offset int64) (n int, err error) {
+	if offset < 0 || offset > p.size {
+		return 0, fmt.Errorf("a read at %d is outside a pack of %d", offset, p.size)
+	}
+	inside := b[:min(int64(len(b)), p.size-offset)]
+	file, at, err := p.locate(offset, int64(len(inside)))
+	if err != nil {
+		return 0, err
+	}
+	err = p.whileOpen(func() error {
+		n, err = p.engine.packs.readAt(file.id, inside, at)
+		return err
+	})
+	if err == nil && n < len(b) {
+		err = io.EOF
+	}
+	return n, err
+}
+
+// Sync makes the writes so far durable. Attach does so too.
+func (p *Pack) Sync() error { return p.whileOpen(p.sync) }
+
+// sync syncs the parts together, so that they share the file system's commits.
+func (p *Pack) sync() error {
+	var others errgroup.Group
+	for _, part := range p.parts[1:] {
+		others.Go(part.file.writer.Sync)
+	}
+	return errors.Join(p.parts[0].file.writer.Sync(), others.Wait())
+}
+
+// Close discards whatever of the pack is not attached. It may be repeated.
+func (p *Pack) Close() (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return nil
+	}
+	p.closed = true
+	p.flushing.Wait()
+	p.account(p.size)
+	defer p.engine.janitor.wake()
+	for _, part := range p.parts {
+		err = errors.Join(err, p.engine.packs.release(part.file))
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/rangekey"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+)
+
+// unchangedFiles returns, in key order, attached files within whose bounds the view holds just what the
+// file does. It may leave out any of them, and returns none if it is in doubt.
+//
+// It asks about the database as it is now, which is later than the view. That is sound because a write
+// within a file's bounds stays above the file until a compaction replaces both. So a file with nothing
+// above it now had nothing above it then, provided that the lease's contents have not been replaced.
+func (v *View) unchangedFiles(ctx context.Context) []*pebble.ExternalFile {
+	e := v.engine
+	if v.lease == nil || e.enter() != nil {
+		return nil
+	}
+	defer e.leave()
+	failures := e.readFailures.Load() + e.packs.readFailures.Load()
+	var files, unchanged []*pebble.ExternalFile // files holds those that the scan has yet to pass
+	last, unpaid := slices.Clone(v.span.Start), 0
+	err := e.data.ScanInternal(context.Background(), block.CategoryUnknown, v.span.Start, v.span.End,
+		func(key *pebble.InternalKey, value pebble.LazyValue, _ pebble.IteratorLevel) error {
+			for ; len(files) > 0 && bytes.Compare(files[0].StartKey, key.UserKey) <= 0; files = files[1:] {
+				if bytes.Compare(files[0].EndKey, key.UserKey) < 0 {
+					unchanged = append(unchanged, files[0])
+				}
+			}
+			if len(files) == 0 {
+				return errEnough
+			}
+			last = append(last[:0], key.UserKey...)
+			if unpaid += len(key.UserKey) + value.Len(); unpaid < checkEvery {
+				return nil
+			}
+			defer func() { unpaid = 0 }()
+			return errors.Join(e.budget.Wait(ctx, int64(unpaid)), e.interrupted(ctx))
+		},
+		func(_, _ []byte, _ pebble.SeqNum) error { return errNeedsMerging },
+		func(_, _ []byte, _ []rangekey.Key) error { return errNeedsMerging },
+		nil,
+		func(file *pebble.ExternalFile) error { // Pebble names all the files before any key
+			if file.EndKeyIsInclusive && int64(file.Size) == parseExtent(file.ObjName).size { // or else it has been cut
+				files = append(files, file)
+			}
+			return nil
+		})
+	// A read error ends Pebble's scan as if no key were left. One that lasts is met again by an
+	// ordinary iterator at the same place, and one that does not has been counted.
+	ended := err == nil && e.canPass(keys.Span{Start: last, End: v.span.End})
+	if !ended && !errors.Is(err, errEnough) || failures != e.readFailures.Load()+e.packs.readFailures.Load() || v.lease.changes.Load() != v.changes {
+		return nil
+	}
+	return append(unchanged, files...)
+}
+
+// canPass reports whether an iterator can read the first key of span and the one after it.
+func (e *Engine) canPass(span keys.Span) bool {
+	iter, err := e.data.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return false
+	}
+	if iter.First() {
+		iter.Next()
+	}
+	return iter.Close() == nil
+}
+
+// Open counts the failures to open and read a database's files.
+func (f databaseFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		f.disk.readFailures.Add(1)
+		return nil, err
+	}
+	return f.wholeRecords(name, watchedFile{file, &f.disk.readFailures, new(largeBlocks)})
+}
+
+type watchedFile struct {
+	vfs.File
+	failures *atomic.Int64
+	large    *largeBlocks
+}
+
+func (f watchedFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = readTable(func() (err error) {
+		n, err = f.File.ReadAt(p, offset)
+		return err
+	})
+	if err != nil {
+		f.failures.Add(1)
+		return n, err
+	}
+	f.large.failQuickly(f.section, p, offset)
+	return n, nil
+}
+
+func (f watchedFile) section() (*io.SectionReader, error) {
+	info, err := f.File.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return io.NewSectionReader(f.File, 0, info.Size()), nil
+}
+
+func (f watchedFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	if err != nil {
+		f.failures.Add(1)
+	}
+	return info, err
+}

@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+)
+
+// View is a lease's contents at one moment. It outlives later writes, drops and even the lease's
+// release, and keeps the files that it needs on disk until it is closed.
+//
+// It is an iterator underneath, because an excise takes data out of a Pebble snapshot.
+type View struct {
+	engine *Engine
+	span   keys.Span
+	// lease, which may be nil, is where the view came from, and changes its count of them at the time.
+	lease   *Lease
+	changes int64
+
+	mu     sync.Mutex
+	origin *pebble.Iterator // only ever cloned; nil once closed
+}
+
+// View captures the lease's contents. It reads nothing, so it is cheap.
+func (l *Lease) View() (view *View, err error) {
+	err = l.shared(func() error {
+		l.swapping.RLock()
+		defer l.swapping.RUnlock()
+		if view, err = l.engine.newView(l.Span()); err == nil {
+			view.lease, view.changes = l, l.changes.Load()
+		}
+		return err
+	})
+	return view, err
+}
+
+func (e *Engine) newView(span keys.Span) (*View, error) {
+	origin, err := e.data.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	view := &View{engine: e, span: span, origin: origin}
+	e.views.Store(view, nil)
+	return view, nil
+}
+
+// Span returns the lease's span at the time of the view.
+func (v *View) Span() keys.Span { return v.span }
+
+// Close lets go of the view's data. Walks in progress are not affected. It may be repeated.
+func (v *View) Close() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.origin != nil {
+		_ = v.origin.Close() // it never read, so it has no error to give
+		v.origin = nil
+		v.engine.views.Delete(v)
+	}
+}
+
+// Each calls visit, in key order, for the pairs that lie in both span and the view, and stops at
+// its first error. The slices are valid only during the call. It reads within the disk's budget.
+func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value []byte) error) error {
+	e := v.engine
+	if err := e.enter(); err != nil {
+		return err
+	}
+	defer e.leave()
+	if span = span.Intersect(v.span); isEmpty(span) {
+		return nil
+	}
+	iter, err := v.iterator(span)
+	if err != nil {
+		return err
+	}
+	if err := e.interrupted(ctx); err != nil {
+		return errors.Join(err, iter.Close())
+	}
+	var unchecked int
+	return e.walk(iter, span, func(key, value []byte) error {
+		if unchecked += len(key) + len(value); unchecked >= checkEvery {
+			if err := cmp.Or(e.budget.Wait(ctx, int64(unchecked)), e.interrupted(ctx)); err != nil {
+				return err
+			}
+			unchecked = 0
+		}
+		return visit(key, value)
+	})
+}
+
+// checkEvery is how many bytes a walk reads between calls of interrupted.
+const checkEvery = 256 << 10
+
+func (e *Engine) interrupted(ctx context.Context) error {
+	if ctx.Err() == nil && e.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+func (v *View) iterator(span keys.Span) (*pebble.Iterator, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.origin == nil {
+		return nil, ErrClosed
+	}
+	return v.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}})
+}

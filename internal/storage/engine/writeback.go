@@ -1,0 +1,97 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/pace/budget"
+)
+
+// chunkSize is the unit in which bulk data goes from the page cache to the disk. Left to a final sync, it
+// would arrive in one burst, and every log write would wait behind it. Chunks are large enough for disks that
+// limit operations, and small enough that one does not hold up a log's sync for long.
+const chunkSize = 512 << 10
+
+// Budget returns the budget that paces background work at the disk. Packs, staged tables and walks over a View use it by themselves.
+func (d *Disk) Budget() *budget.Budget { return &d.budget }
+
+// chunks counts the bytes written to each chunk of a pack's part, in whatever order they come. Only whole
+// chunks are written back, so that small files and interleaved ranges still reach the disk as large writes.
+type chunks struct {
+	mu      sync.Mutex
+	partial map[int64]int64 // bytes written, by offset
+}
+
+// add notes a write to a part of the given size, and returns the offsets of the chunks that it completes.
+func (c *chunks) add(offset, length, size int64) (complete []int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.partial == nil {
+		c.partial = map[int64]int64{}
+	}
+	for start := offset - offset%chunkSize; start < offset+length; start += chunkSize {
+		end := min(start+chunkSize, size)
+		if c.partial[start] += min(end, offset+length) - max(start, offset); c.partial[start] >= end-start {
+			delete(c.partial, start)
+			complete = append(complete, start)
+		}
+	}
+	return complete
+}
+
+// writeBack hands the disk the chunks of a part that a write has completed. It waits for its turn in the
+// budget, so a slow disk slows the writer, but not for the disk itself.
+func (p *Pack) writeBack(part *packPart, offset, length int64) {
+	size := part.end - part.start
+	if size <= smallPack { // it shares a file, and its sync, with others
+		p.engine.budget.Reserve(p.class(), length)
+		return
+	}
+	for _, start := range part.chunks.add(offset-part.start, length, size) {
+		length := min(chunkSize, size-start)
+		end := p.engine.budget.Begin(p.context(), length)
+		p.flushing.Go(func() {
+			defer end()
+			part.file.writer.flush(part.base+start, length)
+			p.engine.packVolume.answers.Add(1)
+		})
+	}
+}
+
+// SetClass says how the pack's writes rank against clients. It may be changed at any time.
+func (p *Pack) SetClass(class budget.Class) { p.rank.Store(int32(class)) }
+
+func (p *Pack) class() budget.Class { return budget.Class(p.rank.Load()) }
+
+func (p *Pack) context() context.Context { return budget.WithClass(p.engine.ctx, p.class()) }
+
+// stagedFile is a table, written from start to end, that goes to the disk within the budget.
+type stagedFile struct {
+	vfs.File
+	engine           *Engine
+	written, flushed int64
+}
+
+func (f *stagedFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	for f.written += int64(n); err == nil && f.written-f.flushed >= chunkSize; f.flushed += chunkSize {
+		end := f.engine.budget.Begin(f.engine.ctx, chunkSize)
+		err = flushRange(f.File, f.flushed, chunkSize)
+		end()
+		f.engine.dataVolume.answers.Add(1)
+	}
+	return n, err
+}
+
+// upkeepFile is a table from one of Pebble's flushes or compactions, which go ahead of background work.
+type upkeepFile struct {
+	vfs.File
+	budget *budget.Budget
+}
+
+func (f upkeepFile) Write(p []byte) (int, error) {
+	f.budget.Preempt(int64(len(p)))
+	return f.File.Write(p)
+}

@@ -1,0 +1,175 @@
+// Package finalize makes a backup whole by storing its root, and says when its objects may be deleted.
+// Backup jobs, imports and the generator all follow its two rules:
+//
+//   - Success needs proof from the store. Every page and file is found before each try at sending
+//     the root, and the root is read back afterwards.
+//   - So does deleting. Only the store's word that it has no root, or a valid root, shows that
+//     nothing names an object. Any other answer is trouble to wait out.
+package finalize
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// ErrIncomplete means that the store says it lacks an object that the root names. Trying again will not help.
+var ErrIncomplete = errors.New("the backup is incomplete")
+
+// A Store receives a backup. [objstore.PatientStore] is one.
+type Store interface {
+	backup.Store
+	List(ctx context.Context, folder string, each func(objstore.Entry)) error
+	Size(ctx context.Context, name string) (int64, error)
+	PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error
+}
+
+// Result is what [Root] found out, whether or not it failed.
+type Result struct {
+	// Strays are the objects in the data folder that the root does not name.
+	Strays []string
+}
+
+// Root stores the root of a backup whose data files are under folder, with names from [backup.DataName].
+// It may be repeated with the same bytes. It returns [backup.ErrExists] only if the store holds
+// another valid root, and [ErrIncomplete] if a page or file is gone.
+func Root(ctx context.Context, store Store, root []byte, folder string) (result Result, err error) {
+	b, err := backup.Open(ctx, unsentRoot{store, root})
+	if err != nil {
+		return result, err
+	}
+	err = store.PutNewIf(ctx, backup.RootName, bytes.NewReader(root), func() (err error) {
+		result.Strays, err = Check(ctx, store, b, folder)
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return result, err
+	}
+	// If a share is mounted or unmounted just now, the root is not beside its pages, and one of these reads fails.
+	if _, err := b.Tables(ctx, backup.Selection{}); err != nil {
+		return result, err
+	}
+	stored, err := backup.Open(ctx, store)
+	if err != nil {
+		return result, fmt.Errorf("read the root back: %w", err)
+	}
+	if stored.Digest != sha256.Sum256(root) {
+		return result, backup.ErrExists
+	}
+	return result, nil
+}
+
+// Check reads all of b's pages and finds each of its data files, at its size, in a listing of folder.
+// It returns the other objects of that listing. Without the right to list, it asks for each file and returns none.
+func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (strays []string, err error) {
+	tables, err := b.Tables(ctx, backup.Selection{})
+	if err != nil {
+		return nil, err
+	}
+	var files fileSet
+	if err := b.Files(ctx, tables, func(_ int, f backup.File) error { return files.Expect(f.Name, f.Size) }); err != nil {
+		return nil, err
+	}
+	err = store.List(ctx, folder, func(e objstore.Entry) {
+		if files.Found(e.Name, e.Size); !files.Names(e.Name) {
+			strays = append(strays, e.Name)
+		}
+	})
+	if errors.Is(err, objstore.ErrDenied) {
+		return nil, findEach(ctx, store, b, tables)
+	}
+	if name := files.Missing(); err == nil && name != "" {
+		return nil, incomplete(name)
+	}
+	return strays, err
+}
+
+// findEach asks the store for the size of each of the tables' files.
+func findEach(ctx context.Context, store Store, b *backup.Backup, tables []backup.Table) error {
+	const atOnce = 32
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(atOnce)
+	err := b.Files(ctx, tables, func(_ int, f backup.File) error {
+		asking.Go(func() error {
+			size, err := store.Size(ctx, f.Name)
+			if absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && size != f.Size {
+				return incomplete(f.Name)
+			}
+			return err
+		})
+		return ctx.Err()
+	})
+	return cmp.Or(asking.Wait(), err)
+}
+
+// absent reports whether the store is there, and says that it lacks an object.
+func absent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
+}
+
+func incomplete(name string) error {
+	return fmt.Errorf("%w: %s was written, but the store does not have it whole; "+
+		"give every writer the same store or mount, and delete nothing there meanwhile", ErrIncomplete, name)
+}
+
+// unsentRoot is a store as it will be once it has the root. It reports a missing page as [ErrIncomplete].
+type unsentRoot struct {
+	store Store
+	root  []byte
+}
+
+func (s unsentRoot) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	if name == backup.RootName {
+		return io.NopCloser(bytes.NewReader(s.root)), nil
+	}
+	body, err := s.store.Get(ctx, name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return body, err
+	}
+	// A listing fails if the whole bucket or folder is away, which says nothing about the page.
+	if err := s.store.List(ctx, name, func(objstore.Entry) {}); err != nil {
+		return nil, errors.New(err.Error()) // it must not match fs.ErrNotExist
+	}
+	return nil, incomplete(name)
+}
+
+// Naming returns the stored backup if it has pages under folder. It returns nil only on proof that
+// no root names them, so the objects that go with those pages may be deleted.
+func Naming(ctx context.Context, src backup.Source, folder string) (*backup.Backup, error) {
+	b, err := backup.Open(ctx, src)
+	if absent(err) {
+		return nil, nil
+	}
+	if err != nil || !slices.ContainsFunc(b.Pages(), func(name string) bool { return strings.HasPrefix(name, folder+"/") }) {
+		return nil, err
+	}
+	return b, nil
+}
+
+// Checked returns a store through which a [backup.Writer] sends its root by way of [Root].
+func Checked(store Store, folder string) backup.Store { return checked{store, folder} }
+
+type checked struct {
+	Store
+	folder string
+}
+
+func (c checked) PutNew(ctx context.Context, _ string, body io.ReadSeeker) error {
+	root, err := io.ReadAll(body)
+	if err == nil {
+		_, err = Root(ctx, c.Store, root, c.folder)
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package jsonl
+
+import (
+	"bytes"
+	"io"
+	"slices"
+)
+
+const (
+	// atomicWrite is the most that Linux puts into a pipe whole or not at all.
+	atomicWrite = 4096
+	// held is the end of a line: a closing brace and a newline.
+	held = 2
+	// The marks stand before the closing brace of the first and the last line. To JSON they are
+	// white space, and no string can hold them, since it would have to escape the tabs.
+	openingMark = "\t \t"
+	closingMark = " \t\t"
+	// failure ends output that is known to be a part. A Reader refuses it.
+	failure = `{"export_failed":"the lines above are not all of the data"}` + "\n"
+)
+
+// A Guard passes lines on so that a part of them does not read as the whole. Until
+// [Guard.Finish], what it has written ends inside a record, even if the process is killed.
+// Something further on may yet cut the output at a line's end, as a full disk or a broken connection
+// does. So output of several lines has an opening and a closing mark, and a [Reader] refuses the one without the other.
+type Guard struct {
+	out     io.Writer
+	pending []byte
+	opened  bool
+}
+
+// NewGuard returns a Guard of out.
+func NewGuard(out io.Writer) *Guard { return &Guard{out: out} }
+
+// Write takes any part of the lines.
+func (g *Guard) Write(p []byte) (int, error) {
+	g.add(p)
+	rest := g.pending
+	for {
+		n := min(atomicWrite, len(rest)-held)
+		for n > 0 && (rest[n-1] == '\n' || rest[n] == '\n') {
+			n--
+		}
+		if n <= 0 {
+			break
+		}
+		if _, err := g.out.Write(rest[:n]); err != nil {
+			g.pending = nil
+			return 0, err
+		}
+		rest = rest[n:]
+	}
+	g.pending = append(g.pending[:0], rest...)
+	return len(p), nil
+}
+
+// add takes more of the lines, and marks the first once a second has begun.
+func (g *Guard) add(p []byte) {
+	if g.pending = append(g.pending, p...); g.opened {
+		return
+	}
+	if end := bytes.IndexByte(g.pending, '\n') + 1; end >= held && end < len(g.pending) {
+		g.pending, g.opened = slices.Insert(g.pending, end-held, []byte(openingMark)...), true
+	}
+}
+
+// Finish ends the output, with a line that a Reader refuses if cause is not nil.
+// It returns cause, or else its own error. Output that is empty stays so.
+func (g *Guard) Finish(cause error) error {
+	if len(g.pending) == 0 {
+		return cause
+	}
+	if cause != nil {
+		g.add([]byte(failure))
+		_, _ = g.out.Write(g.pending) // it may be the output that failed
+		return cause
+	}
+	if g.opened {
+		g.pending = slices.Insert(g.pending, len(g.pending)-held, []byte(closingMark)...)
+	}
+	_, err := g.out.Write(g.pending)
+	return err
+}

@@ -1,0 +1,99 @@
+package jsonl
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func ignore(Record) error { return nil }
+
+func unmarked(text []byte) []byte {
+	return bytes.Replace(bytes.Replace(text, []byte(openingMark), nil, 1), []byte(closingMark), nil, 1)
+}
+
+// An export may be killed between any two writes.
+func TestGuardedOutputIsReadableOnlyWhenFinished(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var lines, written []byte
+	for i := range 600 {
+		lines, _ = Append(lines, Record{Table: "t", Key: []byte{byte(i)}, Value: []byte(strings.Repeat("}", random.IntN(1<<random.IntN(14))))})
+	}
+	finishing := false
+	guard := NewGuard(writerFunc(func(p []byte) (int, error) {
+		written = append(written, p...)
+		last := written[bytes.LastIndexByte(written, '\n')+1:]
+		if err := Read(bytes.NewReader(last), ignore); (err == nil) != finishing || len(p) > atomicWrite {
+			t.Fatalf("after a write of %d bytes the output ends in %q, which reads with the error %v", len(p), last, err)
+		}
+		return len(p), nil
+	}))
+	for rest := lines; len(rest) > 0; {
+		n := min(len(rest), random.IntN(1<<random.IntN(15)))
+		if line := bytes.IndexByte(rest[n:], '\n'); random.IntN(2) == 0 {
+			n += line + 1
+		}
+		if _, err := guard.Write(rest[:n]); err != nil {
+			t.Fatal(err)
+		}
+		rest = rest[n:]
+	}
+	finishing = true
+	if err := guard.Finish(nil); err != nil || !bytes.Equal(unmarked(written), lines) {
+		t.Errorf("%d of %d bytes were written, with the error %v", len(written), len(lines), err)
+	}
+}
+
+func guarded(t *testing.T, records int, cause error) []byte {
+	var out bytes.Buffer
+	guard := NewGuard(&out)
+	for i := range records {
+		line, _ := Append(nil, Record{Table: "t", Key: []byte{'a' + byte(i)}, Value: []byte(closingMark + "}")})
+		if _, err := guard.Write(line); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := guard.Finish(cause); !errors.Is(err, cause) {
+		t.Fatal(err)
+	}
+	return out.Bytes()
+}
+
+// A full disk, a kill or a broken pipe may cut the output anywhere.
+func TestGuardedOutputThatIsCutAtAnyByteIsRefused(t *testing.T) {
+	for records := 1; records <= 4; records++ {
+		whole := guarded(t, records, nil)
+		for _, text := range [][]byte{whole, guarded(t, records, errors.New("failed"))} {
+			for end := 1; end < len(text)-1; end++ {
+				if !bytes.HasPrefix(text[:end], bytes.TrimSpace(whole)) && Read(bytes.NewReader(text[:end]), ignore) == nil {
+					t.Errorf("%q reads as a whole", text[:end])
+				}
+			}
+		}
+	}
+}
+
+func TestWholeExportsMayBeJoinedSortedAndReadAsJSON(t *testing.T) {
+	whole := guarded(t, 3, nil)
+	lines := slices.Collect(bytes.Lines(whole))
+	if slices.ContainsFunc(lines, func(line []byte) bool { return !json.Valid(line) }) || len(lines) != 3 {
+		t.Errorf("%q is not three JSON lines", whole)
+	}
+	reversed := slices.Concat(lines[2], lines[1], lines[0])
+	for _, text := range [][]byte{whole, reversed, slices.Concat(whole, whole), bytes.ReplaceAll(whole, []byte("\n"), []byte("\r\n")), unmarked(lines[0])} {
+		if err := Read(bytes.NewReader(text), ignore); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+	if err := Read(bytes.NewReader(slices.Concat(lines[0], whole)), ignore); !errors.Is(err, ErrCut) {
+		t.Errorf("a cut export before a whole one gave %v", err)
+	}
+}

@@ -1,0 +1,145 @@
+package jsonl
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+const (
+	// MaxLine is the longest line, in bytes. It fits the largest record with
+	// every byte written as a six-character escape.
+	MaxLine = 6*(backup.MaxTableName+backup.MaxKey+backup.MaxValue) + 4096
+
+	whitespace    = " \t\r\n"
+	byteOrderMark = "\ufeff"
+)
+
+// ErrCut means that the input has the first line of a [Guard]'s output, and not its last.
+var ErrCut = errors.New("it has the first line of an export and not its last, so it has been cut short; " +
+	"export again, or to import a part on purpose, pass it through `jq -c .`")
+
+// A LineError is a mistake in the input.
+type LineError struct {
+	Line int64 // counted from 1
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+func (e *LineError) Unwrap() error { return e.Err }
+
+// A Reader cuts its input into chunks of whole lines, which can be parsed in
+// parallel. It takes CRLF, blank lines and byte-order marks, UTF-16's included.
+type Reader struct {
+	in      *bufio.Reader
+	started bool
+	utf16   bool
+	lines   int64 // in the chunks so far
+	open    int   // opening marks less closing ones, so that exports may be joined or sorted
+}
+
+// A Chunk is a run of whole lines.
+type Chunk struct {
+	text      []byte
+	firstLine int64
+	utf16     bool
+}
+
+// NewReader returns a Reader of in.
+func NewReader(in io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(in, 64<<10)} }
+
+// Read calls each with every record of in, in order. The record's slices last
+// only for the call.
+func Read(in io.Reader, each func(Record) error) error {
+	for r := NewReader(in); ; {
+		chunk, err := r.Next(256 << 10)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := chunk.Records(func(_ int64, record Record) error { return each(record) }); err != nil {
+			return err
+		}
+	}
+}
+
+// Next returns the next size bytes and the rest of their last line, or io.EOF.
+// In place of that, input that has been cut short ends with [ErrCut].
+func (r *Reader) Next(size int) (Chunk, error) {
+	if !r.started {
+		r.started = true
+		mark, err := r.in.Peek(2)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return Chunk{}, err
+		}
+		// The first bytes of gzip and of Zstandard, with which no JSON begins.
+		if string(mark) == "\x1f\x8b" || string(mark) == "\x28\xb5" {
+			return Chunk{}, &LineError{1, errors.New("the input is compressed; pipe it through `gzip -dc` or `zstd -dc`, or give a file whose name ends in .gz or .zst")}
+		}
+		if r.utf16 = string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"; r.utf16 {
+			r.in = bufio.NewReader(unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(r.in))
+		}
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, size+r.in.Size()))
+	_, err := io.CopyN(buffer, r.in, int64(size))
+	text := buffer.Bytes()
+	chunk := Chunk{firstLine: r.lines + 1, utf16: r.utf16}
+	r.lines += int64(bytes.Count(text, []byte("\n"))) + 1
+	lastLine := bytes.LastIndexByte(text, '\n') + 1
+	for more := err == nil; more; more = errors.Is(err, bufio.ErrBufferFull) {
+		var part []byte
+		part, err = r.in.ReadSlice('\n')
+		if text = append(text, part...); len(text)-lastLine > MaxLine {
+			return Chunk{}, &LineError{r.lines, fmt.Errorf("the line passes %d bytes, more than any record with a value within the limit of 16 MiB", MaxLine)}
+		}
+	}
+	if errors.Is(err, io.EOF) && len(text) == 0 && r.open > 0 {
+		return Chunk{}, ErrCut
+	}
+	if err != nil && (len(text) == 0 || !errors.Is(err, io.EOF)) {
+		return Chunk{}, err
+	}
+	if bytes.IndexByte(text, '\t') >= 0 {
+		r.open += bytes.Count(text, []byte(openingMark+"}")) - bytes.Count(text, []byte(closingMark+"}"))
+	}
+	chunk.text = text
+	return chunk, nil
+}
+
+// Size is the chunk's length in bytes. Its keys and values are no longer.
+func (c Chunk) Size() int { return len(c.text) }
+
+// Records calls each with every record and its line number. The record's slices
+// last only for the call. A bad record ends it with a [*LineError].
+func (c Chunk) Records(each func(line int64, record Record) error) error {
+	var p parser
+	number := c.firstLine - 1
+	for line := range bytes.Lines(c.text) {
+		number++
+		// Any line may have a mark, since files get concatenated.
+		line = bytes.TrimRight(bytes.TrimPrefix(line, []byte(byteOrderMark)), whitespace)
+		if len(line) == 0 {
+			continue
+		}
+		// The UTF-16 decoder puts U+FFFD in place of what it cannot read.
+		if c.utf16 && bytes.ContainsRune(line, utf8.RuneError) {
+			return &LineError{number, errors.New("the UTF-16 text is damaged or holds U+FFFD; save the file as UTF-8")}
+		}
+		record, err := p.parse(line)
+		if err != nil {
+			return &LineError{number, err}
+		}
+		if err := each(number, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

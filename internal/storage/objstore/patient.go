@@ -1,0 +1,303 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+)
+
+const (
+	firstStall   = time.Second // for a body's first request, as asking again for the rest costs little
+	firstBackoff = 25 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+
+	// A call gives up once its failures in a row cost this much: after 10 errors, 3 stalls or 60 503s.
+	patience     = 60
+	stallCost    = 20
+	errorCost    = 6
+	throttleCost = 1
+)
+
+// stallPatience is how long a request may go without a byte moving, after so many stalls in a row.
+var stallPatience = parallel.Backoff{First: 6 * time.Second, Most: 24 * time.Second}
+
+var errStalled = errors.New("the store moved no data")
+
+// PatientStore is a backup.Source and backup.Sink that rides out passing trouble: it retries a bounded
+// number of times, abandons stalled requests, and resumes a broken body where it ended.
+type PatientStore struct {
+	store   Store
+	uploads *UploadTimeout
+}
+
+// Patient wraps s. The caller still closes s.
+func Patient(s Store) PatientStore { return PatientStore{s, new(UploadTimeout)} }
+
+// Sharing returns p with the timeout of other uploads over the same link.
+func (p PatientStore) Sharing(uploads *UploadTimeout) PatientStore {
+	return PatientStore{p.store, uploads}
+}
+
+// Get returns the whole of an object.
+func (p PatientStore) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	r := &resumingReader{store: p.store, ctx: ctx, name: name}
+	if err := r.open(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Size returns an object's size, or [UnknownSize]. It needs only the right to read.
+func (p PatientStore) Size(ctx context.Context, name string) (size int64, err error) {
+	err = retry(ctx, func(w *watchdog) error {
+		object, err := p.store.Read(w.ctx, name, 0, 1)
+		if err == nil {
+			size = object.Size
+			_ = object.Close() // nothing more is wanted from it
+		}
+		return err
+	})
+	return size, err
+}
+
+// PutNew stores an object, or fails with fs.ErrExist if another write has taken the name.
+func (p PatientStore) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
+	return p.PutNewIf(ctx, name, body, func() error { return nil })
+}
+
+// PutNewIf is like PutNew, but calls check before every attempt, and gives up with its first error.
+func (p PatientStore) PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error {
+	var (
+		attempts int
+		refused  error
+	)
+	err := retry(ctx, func(outer *watchdog) error {
+		outer.timer.Stop() // check may take long
+		if refused = check(); refused != nil {
+			return nil
+		}
+		attempts++
+		w := watch(ctx, outer.limit)
+		return w.end(p.store.PutNew(w.ctx, name, watchedBody{body, w}))
+	})
+	if refused != nil {
+		return refused
+	}
+	// An attempt whose answer was lost may be what took the name.
+	if attempts > 1 && errors.Is(err, fs.ErrExist) {
+		if ours, err := p.holds(ctx, name, body); err != nil {
+			return fmt.Errorf("cannot tell whether %s was written: %w", name, err)
+		} else if ours {
+			return nil
+		}
+	}
+	return err
+}
+
+// Delete removes an object, if there is one.
+func (p PatientStore) Delete(ctx context.Context, name string) error {
+	return retry(ctx, func(w *watchdog) error { return p.store.Delete(w.ctx, name) })
+}
+
+// holds reports whether the object equals body.
+func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker) (bool, error) {
+	stored, err := p.Get(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	got, want := sha256.New(), sha256.New()
+	_, storedErr := io.Copy(got, stored)
+	_, seekErr := body.Seek(0, io.SeekStart)
+	_, bodyErr := io.Copy(want, body)
+	return bytes.Equal(got.Sum(nil), want.Sum(nil)), errors.Join(storedErr, seekErr, bodyErr, stored.Close())
+}
+
+func retry(ctx context.Context, attempt func(*watchdog) error) error {
+	var failures backoff
+	for {
+		w := watch(ctx, stallPatience.After(failures.stalls))
+		err := w.end(attempt(w))
+		if err == nil {
+			return nil
+		}
+		if err := failures.wait(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// backoff counts failures since the last progress.
+type backoff struct{ attempts, stalls, cost int }
+
+// wait sleeps before the next attempt, or returns the error to give up with.
+func (b *backoff) wait(ctx context.Context, err error) error {
+	b.attempts++
+	switch {
+	case ctx.Err() != nil:
+		return err
+	case errors.Is(err, ErrExpired) && b.attempts == 1: // the next attempt has reloaded credentials
+	case Lasting(err):
+		return err
+	case errors.Is(err, ErrThrottled):
+		b.cost += throttleCost
+	case errors.Is(err, errStalled):
+		b.cost += stallCost
+		b.stalls++
+	default:
+		b.cost += errorCost
+	}
+	if b.cost >= patience {
+		return fmt.Errorf("%w (gave up after %d attempts; check that the store is running and reachable)", err, b.attempts)
+	}
+	delay := min(firstBackoff<<min(b.attempts-1, 10), maxBackoff)
+	select {
+	case <-time.After(delay/2 + rand.N(delay/2)):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w while retrying: %w", ctx.Err(), err)
+	}
+}
+
+// watchdog cancels a request that makes no progress for its limit.
+type watchdog struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	timer  *time.Timer
+	limit  time.Duration
+}
+
+func watch(ctx context.Context, limit time.Duration) *watchdog {
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, callerKey{}, ctx))
+	return &watchdog{ctx, cancel, time.AfterFunc(limit, func() { cancel(errStalled) }), limit}
+}
+
+type callerKey struct{}
+
+// unwatched returns the context that a watchdog's was made from, which a stall does not end. It returns any other as it is.
+func unwatched(ctx context.Context) context.Context {
+	if caller, ok := ctx.Value(callerKey{}).(context.Context); ok {
+		return caller
+	}
+	return ctx
+}
+
+// end releases the request, and returns err with a stall named as such.
+func (w *watchdog) end(err error) error {
+	w.timer.Stop()
+	w.cancel(nil)
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(w.ctx), errStalled) {
+		return fmt.Errorf("%w for %v", errStalled, w.limit)
+	}
+	return err
+}
+
+// watchedBody counts each read of an upload as progress.
+type watchedBody struct {
+	io.ReadSeeker
+	w *watchdog
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.w.timer.Reset(b.w.limit)
+	return b.ReadSeeker.Read(p)
+}
+
+// resumingReader reads one object through as many requests as it takes. Its watchdog runs only while
+// it waits for the store, so a slow consumer is not a stall.
+type resumingReader struct {
+	store Store
+	ctx   context.Context
+	name  string
+
+	requests     int
+	offset, size int64
+	body         io.ReadCloser // nil between requests
+	watchdog     *watchdog
+	failures     backoff
+	err          error // final
+}
+
+func (r *resumingReader) open() error {
+	for {
+		r.watchdog = watch(r.ctx, stallPatience.After(r.failures.stalls))
+		r.requests++
+		object, err := r.store.Read(r.watchdog.ctx, r.name, r.offset, -1)
+		if r.size == UnknownSize && errors.Is(err, ErrOutOfRange) { // the last body broke just after the last byte
+			r.size = r.offset
+			return r.watchdog.end(nil)
+		}
+		if err != nil {
+			if err := r.failures.wait(r.ctx, r.watchdog.end(err)); err != nil {
+				return err
+			}
+			continue
+		}
+		r.watchdog.timer.Stop()
+		r.body = object
+		if r.offset > 0 && object.Size != r.size && r.size != UnknownSize {
+			return r.drop(fmt.Errorf("read %s: the object was replaced while it was being read", r.name))
+		}
+		r.size = object.Size
+		return nil
+	}
+}
+
+func (r *resumingReader) Read(p []byte) (int, error) {
+	for r.err == nil {
+		if r.offset == r.size {
+			return 0, io.EOF
+		}
+		if r.body == nil {
+			r.err = r.open()
+			continue
+		}
+		limit := r.watchdog.limit
+		if r.requests == 1 {
+			limit = firstStall
+		}
+		r.watchdog.timer.Reset(limit)
+		n, err := r.body.Read(p)
+		r.watchdog.timer.Stop()
+		if r.offset += int64(n); n > 0 {
+			r.failures = backoff{}
+		}
+		if r.size == UnknownSize && errors.Is(err, io.EOF) {
+			r.size = r.offset
+		}
+		if err != nil && r.offset != r.size {
+			if errors.Is(err, io.EOF) {
+				err = io.ErrUnexpectedEOF
+			}
+			if err = r.drop(err); r.requests > 1 || !errors.Is(err, errStalled) {
+				r.err = r.failures.wait(r.ctx, fmt.Errorf("read %s at byte %d: %w", r.name, r.offset, err))
+			}
+		}
+		if n > 0 || len(p) == 0 {
+			return n, nil
+		}
+	}
+	return 0, r.err
+}
+
+// drop ends the current request because of err.
+func (r *resumingReader) drop(err error) error {
+	_ = r.body.Close() // nothing more is wanted from it
+	r.body = nil
+	return r.watchdog.end(err)
+}
+
+func (r *resumingReader) Close() error {
+	r.err = fs.ErrClosed
+	if r.body == nil {
+		return nil
+	}
+	return r.drop(nil)
+}

@@ -1,0 +1,224 @@
+package objstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/longshore-db/longshore/internal/base/fspath"
+)
+
+// location is a parsed store URL. Exactly one of dir and bucket is set.
+type location struct {
+	dir string // absolute
+
+	bucket   string
+	prefix   string // without leading or trailing slashes
+	endpoint string
+	region   string
+}
+
+var (
+	schemePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+	bucketPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	escapePattern = regexp.MustCompile(`%[0-9A-Fa-f]{2}`)
+	// escapesPattern takes in all the bytes of a character.
+	escapesPattern = regexp.MustCompile(`(%[0-9A-Fa-f]{2})+`)
+	// mistypedPattern is a URL that has lost a slash, as when paths are joined, or gained a space.
+	mistypedPattern = regexp.MustCompile(`(?i)^\s*(s3|file):`)
+	regionPattern   = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
+
+	// A refused URL may hold a secret anywhere, so these errors never quote it.
+	errURLForm     = errors.New("the backup URL is not valid: use s3://bucket/prefix, file:///path or a plain path")
+	errURLSecret   = errors.New("the backup URL holds credentials: remove them, and give them to each process through the standard AWS settings")
+	errURLOption   = errors.New("the backup URL has an unknown or repeated option: s3:// URLs take only endpoint and region, and credentials come from the standard AWS settings; write a ? that is part of a name as %3F")
+	errURLHash     = errors.New("the backup URL has a #: write it as %23")
+	errURLPercent  = errors.New("the backup URL has a % that starts no escape: write it as %25")
+	errURLPrefix   = errors.New("the backup URL's prefix is not valid: use UTF-8 text with single slashes, and no . or .. parts")
+	errURLMistyped = errors.New("the backup URL must begin with exactly s3:// or file://; for a folder of this name, put ./ in front")
+	errURLEndpoint = errors.New("the backup URL's endpoint is not valid: use http://host:port or https://host")
+	errURLText     = errors.New("the backup's path is not UTF-8: rename the folder, or give a link to it")
+	errURLRegion   = errors.New("the backup URL's region is not valid: use a name such as us-east-1")
+)
+
+// Normalize checks a backup URL and returns its one canonical spelling. It accepts
+// s3://bucket/prefix with optional endpoint and region options, file:///path, and a plain path, which
+// it makes absolute. The result holds no credentials, so it can be stored and logged.
+func Normalize(url string) (string, error) {
+	at, err := parseLocation(url)
+	if err != nil {
+		return "", err
+	}
+	return at.String(), nil
+}
+
+// NormalizeTyped is Normalize for a URL that a user typed. In an s3:// prefix, it also refuses the
+// escapes that only the canonical spelling has, such as %20.
+func NormalizeTyped(typed string) (string, error) {
+	canonical, err := Normalize(typed)
+	if err != nil || !strings.HasPrefix(canonical, "s3://") {
+		return canonical, err
+	}
+	path, _, _ := strings.Cut(typed, "?")
+	for _, escapes := range escapesPattern.FindAllString(path, -1) {
+		text, _ := url.PathUnescape(escapes)
+		for _, char := range text {
+			if !typedEscaped(char) {
+				escape := url.PathEscape(string(char))
+				return "", fmt.Errorf("the backup URL has %s, which can mean two things: write %q itself for that character, or %s for that text",
+					escape, char, url.PathEscape(escape))
+			}
+		}
+	}
+	return canonical, nil
+}
+
+// typedEscaped reports whether a character of an s3:// prefix is typed as an escape.
+func typedEscaped(char rune) bool {
+	return strings.ContainsRune("%#?", char) || unicode.IsControl(char)
+}
+
+// Typed returns the spelling of a canonical URL that is shown to users, and that NormalizeTyped takes back.
+func Typed(canonical string) string {
+	if !strings.HasPrefix(canonical, "s3://") {
+		return canonical
+	}
+	path, _, _ := strings.Cut(canonical, "?")
+	return escapesPattern.ReplaceAllStringFunc(path, func(escapes string) string {
+		text, _ := url.PathUnescape(escapes)
+		var typed strings.Builder
+		for _, char := range text {
+			if typedEscaped(char) {
+				typed.WriteString(url.PathEscape(string(char)))
+			} else {
+				typed.WriteRune(char)
+			}
+		}
+		return typed.String()
+	}) + canonical[len(path):]
+}
+
+func (l location) String() string {
+	if l.dir != "" {
+		return (&url.URL{Scheme: "file", Path: filepath.ToSlash(l.dir)}).String()
+	}
+	var options []string
+	if l.endpoint != "" {
+		// Colons and slashes are legal in a query, and the URL stays readable with them.
+		options = append(options, "endpoint="+strings.NewReplacer("%3A", ":", "%2F", "/").Replace(url.QueryEscape(l.endpoint)))
+	}
+	if l.region != "" {
+		options = append(options, "region="+l.region)
+	}
+	return (&url.URL{Scheme: "s3", Host: l.bucket, Path: l.prefix, RawQuery: strings.Join(options, "&")}).String()
+}
+
+func parseLocation(raw string) (location, error) {
+	if raw == "" {
+		return location{}, errURLForm
+	}
+	if !schemePattern.MatchString(raw) {
+		if mistypedPattern.MatchString(raw) {
+			return location{}, errURLMistyped
+		}
+		return directory(raw)
+	}
+	// A secret key may hold a slash, which hides the "@" from url.Parse.
+	_, rest, _ := strings.Cut(raw, "://")
+	if authority, _, _ := strings.Cut(rest, "/"); strings.Contains(authority, "@") ||
+		strings.Contains(authority, ":") && strings.Contains(rest, "@") {
+		return location{}, errURLSecret
+	}
+	if strings.Contains(raw, "#") {
+		return location{}, errURLHash
+	}
+	if _, err := url.PathUnescape(raw); err != nil {
+		return location{}, errURLPercent
+	}
+	u, err := url.Parse(raw)
+	if err != nil {
+		return location{}, errURLForm
+	}
+	switch {
+	case u.ForceQuery:
+		return location{}, errURLOption
+	case u.Scheme == "s3":
+		typed, _, _ := strings.Cut(rest, "?")
+		if err := checkEscapes(typed); err != nil {
+			return location{}, err
+		}
+		return parseS3(u)
+	case u.Scheme != "file" || u.Host != "" && u.Host != "localhost" || u.Path == "":
+		return location{}, errURLForm
+	case u.RawQuery != "":
+		return location{}, errURLOption
+	}
+	return directory(filepath.FromSlash(u.Path))
+}
+
+// checkEscapes refuses an escape of a character that needs none. The AWS tools take such a prefix
+// letter for letter, so there is no telling which was meant.
+func checkEscapes(typed string) error {
+	for _, escape := range escapePattern.FindAllString(typed, -1) {
+		if char, _ := url.PathUnescape(escape); (&url.URL{Path: "/" + char}).EscapedPath() == "/"+char {
+			return fmt.Errorf("the backup URL has %s, which can mean two things: write %s for that character, or %%25%s for these three", escape, char, escape[1:])
+		}
+	}
+	return nil
+}
+
+// directory makes a path absolute, and refuses one that could not be quoted in the cluster's messages.
+func directory(path string) (location, error) {
+	path, err := fspath.ResolveParents(path)
+	if err == nil {
+		path, err = filepath.Abs(path)
+	}
+	if err != nil {
+		return location{}, fmt.Errorf("resolve the backup path: %w", err)
+	}
+	if !utf8.ValidString(path) {
+		return location{}, errURLText
+	}
+	return location{dir: path}, nil
+}
+
+func parseS3(u *url.URL) (location, error) {
+	at := location{bucket: u.Host}
+	if !bucketPattern.MatchString(at.bucket) {
+		return location{}, errURLForm
+	}
+	if prefix := strings.TrimPrefix(u.Path, "/"); prefix != "" {
+		if at.prefix = strings.TrimSuffix(prefix, "/"); at.prefix == "." || !fs.ValidPath(at.prefix) {
+			return location{}, errURLPrefix
+		}
+	}
+	options, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return location{}, errURLOption
+	}
+	for name, values := range options {
+		if name != "endpoint" && name != "region" || len(values) > 1 {
+			return location{}, errURLOption
+		}
+	}
+	if at.region = options.Get("region"); at.region != "" && !regionPattern.MatchString(at.region) {
+		return location{}, errURLRegion
+	}
+	if at.endpoint = strings.TrimRight(options.Get("endpoint"), "/"); at.endpoint == "" {
+		return at, nil
+	}
+	if strings.Contains(at.endpoint, "@") {
+		return location{}, errURLSecret
+	}
+	endpoint, err := url.Parse(at.endpoint)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || strings.ContainsAny(at.endpoint, "?#") {
+		return location{}, errURLEndpoint
+	}
+	return at, nil
+}

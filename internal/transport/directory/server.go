@@ -1,0 +1,155 @@
+package directory
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+)
+
+const (
+	// pageTables bounds one message of a listing. gRPC gives a message of over 32 KiB a buffer of 1 MiB,
+	// which a slow reader would keep.
+	pageTables = 256
+	// A question that looks at fewer tables than this costs no more than any other call.
+	fewTables = 256
+
+	// callsPerCore is the calls a second that each role may make, which take about a fifth of that core.
+	callsPerCore = 4000
+	// copiedRate is the tables a second that nodes may copy whole. Each does that once, to spare the leader many clients.
+	copiedRate = 1_000_000
+	// The tables a second that each role may list, at about 50 bytes each. A node's rate leaves nearly
+	// all of its link to restores.
+	leaderListedRate = 250_000
+	nodeListedRate   = 25_000
+
+	// The least time between two snapshots. On the leader each takes the lock, and on a node each is a call to the leader.
+	leaderSpacing = 5 * time.Millisecond
+	nodeSpacing   = 100 * time.Millisecond
+)
+
+// A Server answers listings and waits from snapshots, while Run runs. It is safe for concurrent use.
+type Server struct {
+	// Listings use full, and everything else brief, whose tables may lack their figures. They may be the same.
+	full, brief *source
+	// Each role has budgets of its own, so that clients cannot crowd out operators or nodes.
+	calls, listed map[trust.Role]*budget
+	// wide holds a token while a waiter looks at many tables.
+	wide chan struct{}
+}
+
+// ForLeader returns a coordinator's server, which answers from what fetch returns.
+func ForLeader(fetch Fetch) *Server {
+	both := newSource(fetch, leaderSpacing)
+	return newServer(both, both, leaderListedRate)
+}
+
+// ForNode returns a node's server, which answers from copies of the leader's list.
+func ForNode(leader pb.TableFeedClient) *Server {
+	return newServer(newSource(copyFrom(leader, false), nodeSpacing), newSource(copyFrom(leader, true), nodeSpacing), nodeListedRate)
+}
+
+func newServer(full, brief *source, listedRate float64) *Server {
+	s := &Server{full: full, brief: brief, calls: map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1)}
+	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
+		s.calls[role] = &budget{rate: float64(callsPerCore * runtime.GOMAXPROCS(0))}
+		s.listed[role] = &budget{rate: listed}
+	}
+	return s
+}
+
+// Run fetches snapshots as they are needed, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var sources sync.WaitGroup
+	defer sources.Wait()
+	if s.brief != s.full {
+		sources.Go(func() { s.brief.run(ctx) })
+	}
+	s.full.run(ctx)
+}
+
+// Admit counts one call against its caller's budget, or returns the error that refuses it.
+func (s *Server) Admit(ctx context.Context) error {
+	return s.calls[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return 1 })
+}
+
+// Hidden returns the error for a table that is being restored or does not exist. It returns nil
+// if the table may be ready, and another error if it cannot tell.
+func (s *Server) Hidden(ctx context.Context, name string) error {
+	snapshot, err := s.brief.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	return snapshot.hidden(name)
+}
+
+// begin admits a call, and compiles its patterns.
+func (s *Server) begin(ctx context.Context, patterns []string) (selection, error) {
+	// Compiling a pattern costs about as much as a call.
+	if err := s.calls[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return 1 + len(patterns)/16 }); err != nil {
+		return selection{}, err
+	}
+	return newSelection(patterns)
+}
+
+// ListTables implements api.DirectoryServer. A listing is whole or fails, so that no caller takes a part for all.
+func (s *Server) ListTables(r *api.ListTablesRequest, stream grpc.ServerStreamingServer[api.ListTablesResponse]) error {
+	ctx, all := stream.Context(), len(r.Patterns) == 0
+	if all {
+		r.Patterns = []string{"*"}
+	}
+	selected, err := s.begin(ctx, r.Patterns)
+	if err != nil {
+		return err
+	}
+	snapshot, err := s.full.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	if r.Naming != 0 && r.Naming != snapshot.head.Naming {
+		return api.Errorf(api.Reason_REASON_REFUSED, "the listing broke off, and a table has been renamed since; list the tables again")
+	}
+	if snapshot.mayLack(selected) {
+		return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a restore has yet to list its tables, so this list would be incomplete; "+
+			"`longshore jobs` shows what holds it up")
+	}
+	if snapshot.count(selected, r.After, fewTables) == fewTables {
+		if err := s.listed[rpc.CallerRole(ctx)].spend(time.Now(), func() int { return snapshot.count(selected, r.After, math.MaxInt) }); err != nil {
+			return err
+		}
+	}
+	if !all {
+		exists := func(name string) bool { return snapshot.tables.Has(entry{name: name}) }
+		if err := selected.globs.CheckUnambiguous(exists, snapshot.names(selected)); err != nil {
+			return invalid(err)
+		}
+	}
+	var page []*api.Table
+	flush := func() error {
+		full := &api.ListTablesResponse{Tables: page, Naming: snapshot.head.Naming}
+		page = nil
+		return stream.Send(full)
+	}
+	for e := range snapshot.within(selected.ranges, r.After) {
+		if all || selected.globs.Match(e.name) {
+			page = append(page, snapshot.row(e.ListedTable))
+		}
+		if len(page) == pageTables {
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+	}
+	if len(page) == 0 {
+		return nil
+	}
+	return flush()
+}

@@ -1,0 +1,190 @@
+package rpc
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// memoryShare is the part of the process's memory that one budget counts. A write is copied about
+	// six times on its way through Raft and the engine, and the garbage collector doubles that.
+	memoryShare = 64
+	leastBudget = MaxMessage
+	maxBudget   = 128 << 20
+
+	// allowance is what every call may hold without drawing on the bytes that large calls compete for.
+	allowance = 32 << 10
+
+	// A value's size is known only once it is in memory, so as many are fetched at once as would fill
+	// fetchBudgets budgets if all were of the largest size. Reads that are expected to be large may fill one less.
+	fetchBudgets = 3
+	largestValue = 16 << 20
+
+	// admitWait is how long a call waits for room. It is below the time that a client gives a read.
+	admitWait = 2 * time.Second
+	// standingQueue is the wait after which a queue is no longer a passing burst. Until then, what
+	// waiting calls have sent is bounded by the link's speed.
+	standingQueue = 50 * time.Millisecond
+)
+
+// A budget bounds the bytes of the requests and replies in flight. Small calls never wait behind large ones.
+//
+// A call that is being received or sent stays for as long as the caller likes, so it holds nothing that the node
+// needs for work: neither working bytes nor one of the calls. One connection gets only half of the moving bytes,
+// and has at most half as many calls in any state, which bounds the allowances of those that are moving.
+// To rule out deadlock, a call that holds working bytes never waits for more of either kind, and one that fetches waits for nothing.
+type budget struct {
+	limit   int64
+	calls   *semaphore.Weighted // one for each call that is worked on, which covers its allowance
+	moving  *semaphore.Weighted // twice the limit
+	working *semaphore.Weighted // the limit
+	// fetches has one for each read that is bringing values into memory. One with a large reply also has one of largeFetches.
+	fetches, largeFetches *semaphore.Weighted
+
+	mu      sync.Mutex
+	waiting list.List // of time.Time: when each waiting call began to wait
+	queued  int64     // the most that gRPC may have buffered for those calls
+}
+
+func newBudget(memory int64) *budget {
+	limit := min(max(memory/memoryShare, leastBudget), maxBudget)
+	return &budget{
+		limit: limit, calls: semaphore.NewWeighted(limit / allowance),
+		moving: semaphore.NewWeighted(2 * limit), working: semaphore.NewWeighted(limit),
+		fetches:      semaphore.NewWeighted(fetchBudgets * limit / largestValue),
+		largeFetches: semaphore.NewWeighted((fetchBudgets - 1) * limit / largestValue),
+	}
+}
+
+// A share counts what one connection has of a budget.
+type share struct{ calls, moving *semaphore.Weighted }
+
+func (b *budget) newShare() share {
+	return share{calls: semaphore.NewWeighted(b.limit / allowance / 2), moving: semaphore.NewWeighted(b.limit)}
+}
+
+// A ticket is one call's part of a budget.
+type ticket struct {
+	budget                *budget
+	call, moving, working hold
+	fetch, largeFetch     hold
+	ownCall, ownMoving    hold // of its connection's share
+}
+
+func (b *budget) newTicket(own share) *ticket {
+	return &ticket{
+		budget: b, call: hold{of: b.calls}, moving: hold{of: b.moving}, working: hold{of: b.working},
+		fetch: hold{of: b.fetches}, largeFetch: hold{of: b.largeFetches},
+		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving},
+	}
+}
+
+// toReceive takes room for a request to arrive. Like the steps that follow, it reports whether there was room soon.
+func (t *ticket) toReceive(ctx context.Context, size int64) bool {
+	return t.await(ctx, size, beyondAllowance(size), &t.ownMoving, &t.moving) && t.await(ctx, size, 1, &t.ownCall)
+}
+
+// toCall takes one of the calls for a request that has arrived.
+func (t *ticket) toCall(ctx context.Context) bool { return t.await(ctx, 0, 1, &t.call) }
+
+// toWork exchanges the room of a request that has arrived for room to work on it.
+func (t *ticket) toWork(ctx context.Context, size int64) bool {
+	return t.await(ctx, 0, beyondAllowance(size), &t.working) && resize(0, &t.ownMoving, &t.moving)
+}
+
+// toRead takes room to build a reply of the expected size, and to send the bytes that it is known to need.
+// A mere guess must not wait for the moving bytes, which other callers can hold for as long as they like.
+func (t *ticket) toRead(ctx context.Context, known, expected int64) bool {
+	expected = beyondAllowance(max(known, expected))
+	return t.await(ctx, 0, expected, &t.ownMoving) && t.await(ctx, 0, beyondAllowance(known), &t.moving) && t.await(ctx, 0, expected, &t.working)
+}
+
+// toFetch follows toRead, and takes room for the reply to be larger than expected.
+func (t *ticket) toFetch(ctx context.Context) bool {
+	return t.await(ctx, 0, min(t.working.n, 1), &t.largeFetch) && t.await(ctx, 0, 1, &t.fetch)
+}
+
+// toSend keeps only the bytes to send a reply. It does not wait.
+func (t *ticket) toSend(size int64) bool {
+	return resize(0, &t.working, &t.fetch, &t.largeFetch) && resize(beyondAllowance(size), &t.ownMoving, &t.moving)
+}
+
+// endWork gives back all but what an unsent reply needs.
+func (t *ticket) endWork() { resize(0, &t.call, &t.working) }
+
+// release gives everything back.
+func (t *ticket) release() {
+	resize(0, &t.call, &t.ownCall, &t.ownMoving, &t.moving, &t.working, &t.fetch, &t.largeFetch)
+}
+
+// await sets each of the holds to n, or to zero if there is no room soon. unread is how much of the
+// call's request may arrive while it waits.
+func (t *ticket) await(ctx context.Context, unread, n int64, holds ...*hold) bool {
+	if resize(n, holds...) {
+		return true
+	}
+	resize(0, holds...)
+	leave := t.budget.join(min(unread, streamWindow) + allowance)
+	if leave == nil {
+		return false
+	}
+	defer leave()
+	// A write whose deadline passes while it waits would have an unknown outcome, so it is refused before that.
+	wait := admitWait
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for _, h := range holds {
+		if h.of.Acquire(ctx, n) != nil {
+			resize(0, holds...)
+			return false
+		}
+		h.n = n
+	}
+	return true
+}
+
+// join adds a call to those that wait, and returns the function that removes it, or nil if too many do.
+func (b *budget) join(buffered int64) (leave func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if first := b.waiting.Front(); first != nil && b.queued+buffered > b.limit && time.Since(first.Value.(time.Time)) > standingQueue {
+		return nil
+	}
+	place := b.waiting.PushBack(time.Now())
+	b.queued += buffered
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.waiting.Remove(place)
+		b.queued -= buffered
+	}
+}
+
+func beyondAllowance(size int64) int64 { return min(max(size-allowance, 0), leastBudget) }
+
+// A hold is what one call has taken of a semaphore.
+type hold struct {
+	of *semaphore.Weighted
+	n  int64
+}
+
+// resize sets the holds to n in turn, without waiting, and reports whether there was room for all.
+func resize(n int64, holds ...*hold) bool {
+	for _, h := range holds {
+		if n > h.n && !h.of.TryAcquire(n-h.n) {
+			return false
+		}
+		if n < h.n {
+			h.of.Release(h.n - n)
+		}
+		h.n = n
+	}
+	return true
+}

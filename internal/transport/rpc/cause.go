@@ -1,0 +1,49 @@
+package rpc
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/transport/trust"
+)
+
+var (
+	errNoAnswer         = errors.New("it does not answer")
+	errStalledHandshake = errors.New("it accepts connections and then says nothing: it is paused or overloaded, or the path loses large packets")
+	errClosedEarly      = errors.New("it closes new connections")
+)
+
+// explain returns the cause of a failure to connect, in an operator's words. The text has no port
+// numbers of our own, so it stays the same for as long as the cause does.
+func (p *Pool) explain(err error) error {
+	if expires := p.folder.Expires; time.Now().After(expires) {
+		return fmt.Errorf("the caller's own certificate %s", trust.DescribeExpiry(expires, time.Now()))
+	}
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return fmt.Errorf("its certificate is valid only from %s to %s; check the clocks, or renew it with `longshore cert issue`",
+			invalid.Cert.NotBefore.UTC().Format(time.RFC3339), invalid.Cert.NotAfter.UTC().Format(time.RFC3339))
+	}
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		if lookup.IsTimeout {
+			return fmt.Errorf("the name %s does not resolve: no name server answers", lookup.Name)
+		}
+		return fmt.Errorf("the name %s does not resolve: %s", lookup.Name, lookup.Err)
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		return errNoAnswer
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		return errClosedEarly
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
+)
+
+// padding is longer than a jumbo frame. An Opening carries it and the Welcome returns it, so that a
+// path that loses only full-size packets fails when a connection is made and not when it is used.
+var padding = make([]byte, 9<<10)
+
+const maxOpening = 32 << 10
+
+// A Member is a node or coordinator, as it describes itself to those who connect to it.
+type Member struct {
+	Name        string
+	Address     string // the one that it advertises
+	Coordinator bool
+	Incarnation uint64 // random for each run of a node
+}
+
+// open makes the TLS handshake and the opening exchange on raw, and closes raw if they fail.
+// The member is zero if the server does not describe itself.
+func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (_ *tls.Conn, _ Member, err error) {
+	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	defer func() {
+		if !stop() {
+			err = errStalledHandshake
+		} else if err != nil {
+			_ = raw.Close()
+		}
+	}()
+	config := p.folder.ClientTLS()
+	config.NextProtos = []string{protocolOpening, protocolGRPC}
+	if opening.Use == rpcpb.Opening_HTTP {
+		config.NextProtos[1] = protocolHTTP
+	}
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil || conn.ConnectionState().NegotiatedProtocol != protocolOpening {
+		return conn, Member{}, err
+	}
+	welcome := new(rpcpb.Welcome)
+	// A server that rejects our certificate closes while we write, and its reason is still there to read.
+	sent := writeMessage(conn, opening)
+	if err := readMessage(conn, welcome); err != nil {
+		return nil, Member{}, err
+	}
+	if welcome.Refusal != "" {
+		return nil, Member{}, errors.New(welcome.Refusal)
+	}
+	return conn, Member{welcome.Name, welcome.Address, welcome.Coordinator, welcome.Incarnation}, sent
+}
+
+// checkMember fails if the member that answered at addr is not the one that addr stands for. All
+// servers hold the same certificate, so TLS cannot tell. A cluster folder may list a coordinator
+// under an address that it does not advertise, such as a proxy's.
+func (p *Pool) checkMember(addr string, m Member) error {
+	listed := p.folder.Coordinators
+	alias := m.Coordinator && slices.Contains(listed, addr) && !slices.Contains(listed, m.Address)
+	if m.Address == "" || m.Address == addr || alias {
+		return nil
+	}
+	return fmt.Errorf("that address leads to %s, whose own address is %s; check the name's DNS record", m.Name, m.Address)
+}
+
+func writeMessage(w io.Writer, message proto.Message) error {
+	data, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, uint32(proto.Size(message))), message)
+	if err == nil {
+		_, err = w.Write(data)
+	}
+	return err
+}
+
+// readMessage reads no further than the message's end, as what follows belongs to another protocol.
+func readMessage(r io.Reader, message proto.Message) error {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return err
+	}
+	if size > maxOpening {
+		return fmt.Errorf("a connection's first message has %d bytes, and %d are allowed", size, maxOpening)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(r, data); err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, message)
+}

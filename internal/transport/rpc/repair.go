@@ -1,0 +1,245 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/bits"
+	"slices"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
+)
+
+const (
+	// recheckRelayed is how often the direct path is tested while a relay works.
+	recheckRelayed = 5 * time.Second
+	// lingerAfterDial is how long after its last dial an address still counts as wanted.
+	lingerAfterDial = 3 * time.Second
+	// drainTime is how long calls may finish on relayed connections once the direct path is back.
+	drainTime = 5 * time.Second
+)
+
+var (
+	// checkPauses spaces the tests of a direct path that fail at once.
+	checkPauses = parallel.Backoff{First: 500 * time.Millisecond, Most: 2 * time.Second}
+	// checkPatience bounds each test.
+	checkPatience = parallel.Backoff{First: 3 * time.Second, Most: dialPatience.Most}
+	// searchPauses spaces the searches for a relay. Most are in vain, as the member itself is down.
+	searchPauses = parallel.Backoff{First: 500 * time.Millisecond, Most: 8 * time.Second}
+)
+
+// route is how a link reaches its address. The link's lock guards it.
+//
+// A route is in doubt from when a dial is slow or fails, or the gRPC connection goes silent, until
+// a new connection has been made or the silent one is heard again. While it is in doubt or goes
+// through a relay, repair runs. Silent connections are closed only once a new one has been made:
+// a peer that is paused or overloaded is not helped by new handshakes.
+type route struct {
+	via     string // the member that relays, or "" for the direct path
+	doubted bool
+	found   chan struct{} // closed and replaced whenever a doubt ends or via changes
+	changes int           // how often that has happened
+
+	silent      []*trackedConn // those that were open when gRPC went silent
+	silentReads uint64         // the link's reads at that moment
+
+	cause       error // why the direct path failed its last test
+	repairing   bool
+	met         bool // a member has answered directly at some time
+	coordinator bool // as it said then
+}
+
+// routes returns the routes that a new connection should try, and what announces a better one.
+func (l *link) routes() ([]string, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.doubted && l.via != "" {
+		return []string{"", l.via}, l.found
+	}
+	return []string{l.via}, l.found
+}
+
+// noteDialTrouble notes that a dial is slow or has failed. Unless testNow is set, that dial is still the
+// direct path's test, and only relays are looked for.
+func (l *link) noteDialTrouble(testNow bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.doubted = true
+	l.startRepairLocked(testNow)
+}
+
+// fellSilent notes that nothing has arrived for gRPC since the count of reads was as given.
+func (l *link) fellSilent(reads uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.reads.Load() == reads && len(l.conns) > 0 {
+		if l.silent == nil || l.silentReads != reads {
+			l.silent, l.silentReads = l.openLocked(), reads
+			for _, c := range l.silent {
+				c.heard.Store(false)
+			}
+		}
+		l.doubted = true
+		l.startRepairLocked(true)
+	}
+}
+
+func (l *link) startRepairLocked(testNow bool) {
+	if !l.repairing && l.pool.ctx.Err() == nil {
+		l.repairing = true
+		go l.repair(testNow)
+	}
+}
+
+// works notes that a connection has just been made by a route, and makes that the link's route
+// if it is the direct one or the present one is in doubt.
+func (l *link) works(via string, member Member) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if via == "" {
+		l.met, l.coordinator, l.cause = true, member.Coordinator, nil
+	}
+	if l.doubted || via == "" && l.via != "" {
+		if l.reads.Load() == l.silentReads {
+			l.closeLocked(slices.DeleteFunc(l.silent, func(c *trackedConn) bool { return c.heard.Load() })...)
+		}
+		if via == "" {
+			l.drainRelayedLocked()
+		}
+		l.via, l.doubted, l.silent = via, false, nil
+		l.changes++
+		close(l.found)
+		l.found = make(chan struct{})
+		l.publishLocked()
+	}
+	if l.via != "" {
+		l.startRepairLocked(true)
+	}
+}
+
+// drainRelayedLocked sends new calls over a new channel, and closes the relayed connections a little later.
+func (l *link) drainRelayedLocked() {
+	relayed := slices.DeleteFunc(l.openLocked(), func(c *trackedConn) bool { return c.via == "" })
+	if len(relayed) == 0 || l.pool.ctx.Err() != nil {
+		return
+	}
+	var old *grpc.ClientConn
+	if slices.ContainsFunc(relayed, func(c *trackedConn) bool { return c.grpc }) {
+		old = l.channel.Swap(l.newChannel())
+	}
+	go func() {
+		parallel.Sleep(l.pool.ctx, drainTime)
+		// The connections go first, so that long calls fail as on any broken connection and are repeated.
+		l.mu.Lock()
+		l.closeLocked(relayed...)
+		l.mu.Unlock()
+		if old != nil {
+			parallel.Sleep(l.pool.ctx, drainTime)
+			_ = old.Close()
+		}
+	}()
+}
+
+// repair tests the direct path over and over, and looks for a relay while no route works.
+func (l *link) repair(testNow bool) {
+	ctx, cancel := context.WithCancel(l.pool.ctx)
+	defer cancel()
+	go l.searchRelays(ctx)
+	for try := 1; ; try++ {
+		relayed, found, needed := l.needsRepair()
+		if !needed {
+			return
+		}
+		failed := make(chan struct{})
+		if (try > 1 || testNow) && l.pool.congestion.takeTurn(time.Now()) {
+			// Most tests are short, so that a path is found soon after it heals. Every second, fourth or
+			// eighth lasts that much longer and overlaps the next, so that a slow path is found too.
+			go func() {
+				if l.checkDirect(ctx, checkPatience.After(bits.TrailingZeros(uint(try)))) != nil {
+					parallel.Sleep(ctx, checkPauses.After(try-1))
+					close(failed)
+				}
+			}()
+		}
+		next, early := checkPatience.First, failed
+		if relayed {
+			next, early = recheckRelayed, nil
+		}
+		select {
+		case <-time.After(next):
+		case <-early:
+		case <-found:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// needsRepair ends the repair once the direct path works or nobody wants the address.
+func (l *link) needsRepair() (relayed bool, found <-chan struct{}, needed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wanted := len(l.conns) > 0 || l.dials > 0 || time.Since(l.dialed) < lingerAfterDial
+	if l.repairing = wanted && (l.inDoubtLocked() || l.via != "") && l.pool.ctx.Err() == nil; !l.repairing {
+		l.cause = nil
+		l.publishLocked()
+	}
+	return l.via != "" && !l.doubted, l.found, l.repairing
+}
+
+// checkDirect tests the direct path with a new connection, and notes the outcome.
+func (l *link) checkDirect(ctx context.Context, patience time.Duration) error {
+	l.mu.Lock()
+	changes, heard := l.changes, l.heard.Load()
+	l.mu.Unlock()
+	limited, cancel := context.WithTimeout(ctx, patience+2*l.pool.congestion.delay(time.Now()))
+	defer cancel()
+	result := l.dial(limited, "", rpcpb.Opening_CHECK)
+	if result.discard(); result.err == nil {
+		l.works("", result.member)
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// A test that began before a relay was found may have failed only because the member was still down.
+	// One that ran out of time while bytes were arriving directly shows only that the member is busy.
+	busy := limited.Err() != nil && l.via == "" && l.heard.Load() != heard
+	if ctx.Err() == nil && l.repairing && l.changes == changes && !busy {
+		l.cause = result.err
+		l.publishLocked()
+	}
+	return result.err
+}
+
+// publishLocked brings the pool's list of faults up to date, and logs any change.
+func (l *link) publishLocked() {
+	p := l.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	was, listed := p.faults[l.addr]
+	if l.cause == nil {
+		if delete(p.faults, l.addr); listed && !l.doubted && l.via == "" {
+			p.log.Info("the direct path works again", "to", l.addr)
+		}
+		return
+	}
+	fault := Fault{Address: l.addr, Cause: l.cause.Error()}
+	if !l.doubted {
+		fault.Via = l.via
+	}
+	switch p.faults[l.addr] = fault; {
+	case fault == was:
+	case fault.Via != "":
+		p.log.Warn("the direct path is broken; relaying", "to", l.addr, "via", fault.Via, "cause", fault.Cause)
+	default:
+		level := slog.LevelWarn
+		if errors.Is(l.cause, syscall.ECONNREFUSED) {
+			level = slog.LevelInfo // as for any process that is stopped
+		}
+		p.log.Log(p.ctx, level, "cannot connect", "to", l.addr, "cause", fault.Cause)
+	}
+}

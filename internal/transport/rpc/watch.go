@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
+)
+
+// ErrSilent is the cause with which Watch cancels a context.
+var ErrSilent = errors.New("it does not answer")
+
+// Silence is counted in ticks and not read off a clock, so that a process that was itself paused or
+// starved does not blame its peers.
+const (
+	watchTick   = 500 * time.Millisecond
+	ticksToAsk  = 1
+	ticksToQuit = 4
+)
+
+// Watch returns a context for gRPC calls to addr that is cancelled, with the cause ErrSilent, once
+// addr has sent nothing for about two seconds although it was asked to. So a call may take as long
+// as it needs, over however slow a link, and still soon leaves a paused or cut-off process.
+// The silent connection is then replaced, as soon as a new one can be made.
+// Call cancel when the calls are over.
+func (p *Pool) Watch(ctx context.Context, addr string) (_ context.Context, cancel context.CancelFunc) {
+	return p.link(addr).watch(ctx, false)
+}
+
+// watch is Watch. If hasty, it also gives up after one tick unless a connection has been made by
+// then, which suits a caller that has other addresses to try. The dial goes on.
+func (l *link) watch(ctx context.Context, hasty bool) (context.Context, context.CancelFunc) {
+	ctx, cancelCause := context.WithCancelCause(ctx)
+	// Most calls end within a tick, and never cost a goroutine.
+	reads := l.reads.Load()
+	start := time.AfterFunc(watchTick, func() {
+		if hasty && !l.connected() || l.fallsSilent(ctx, reads) {
+			cancelCause(ErrSilent)
+		}
+	})
+	return ctx, func() {
+		start.Stop()
+		cancelCause(nil)
+	}
+}
+
+func (l *link) connected() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.conns) > 0
+}
+
+// fallsSilent blocks until the peer is silent, or ctx ends. reads is the count of one tick ago.
+func (l *link) fallsSilent(ctx context.Context, reads uint64) bool {
+	ticker := time.NewTicker(watchTick)
+	defer ticker.Stop()
+	for quiet := 0; ; {
+		if now := l.reads.Load(); now != reads {
+			reads, quiet = now, 0
+		} else if quiet++; quiet > ticksToQuit {
+			l.fellSilent(reads)
+			return true
+		}
+		if quiet >= ticksToAsk && l.probing.CompareAndSwap(false, true) {
+			go l.probe(ctx)
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// probe makes a live peer send something. What it answers does not matter.
+func (l *link) probe(ctx context.Context) {
+	defer l.probing.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, ticksToQuit*watchTick)
+	defer cancel()
+	_, _ = grpc_health_v1.NewHealthClient(l.unchecked()).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+}
+
+// Check tests the connections to addr in the background, and replaces them if they are silent. It
+// is for a caller that expects no answers, such as the sender of a one-way stream.
+func (p *Pool) Check(addr string) { p.link(addr).check(nil) }
+
+// InDoubt reports whether addr has been silent or refused connections, and nothing has reached it since.
+func (p *Pool) InDoubt(addr string) bool {
+	l := p.existing(addr)
+	return l != nil && l.inDoubt()
+}
+
+// checkSoon tests the connection after one tick, unless the timer is stopped. Every call starts one, and
+// the test outlives the call, so a silent connection is replaced even if its callers do not use Watch
+// or have deadlines too short for it.
+func (l *link) checkSoon() *time.Timer { return time.AfterFunc(watchTick, func() { l.check(nil) }) }
+
+// unchecked returns the channel for the calls that make up a check. If those started checks too, each one
+// that went unanswered would start two more.
+func (l *link) unchecked() grpc.ClientConnInterface { return l.channel.Load() }
+
+// check asks for an echo of payload, and notes if the connection stays silent instead.
+func (l *link) check(payload []byte) {
+	if !l.checking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer l.checking.Store(false)
+		ctx, cancel := context.WithCancel(l.pool.ctx)
+		defer cancel()
+		reads := l.reads.Load()
+		go func() {
+			defer cancel()
+			_, _ = rpcpb.NewPathsClient(l.unchecked()).Echo(ctx, &rpcpb.Padding{Padding: payload})
+		}()
+		l.fallsSilent(ctx, reads)
+	}()
+}

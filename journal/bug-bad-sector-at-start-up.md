@@ -1,11 +1,0 @@
-# A bad sector in the log database that was met at start-up stopped every start
-
-- **Found by** an independent test of storage.
-- **How it showed.** The node exited with an input/output error at each start, until an operator emptied its folder. Nothing was lost.
-- **Cause.** Only the background check acted on a bad sector, and it runs after a successful start.
-- **Fix** (`internal/engine/open.go`, `internal/process/unreadable.go`). Opening reads all of the log database's tables. If it meets an input/output error four times while the disk takes writes, it fails with `ErrUnreadable`.
-  The process then asks the leading coordinator whether every shard serves without it. If so it sets the disk aside, and otherwise it opens it again.
-- **The same mistake elsewhere.** A bad sector in a coordinator's checkpoint stopped its starts too, and now takes the same way. The background check writes such a checkpoint again from memory.
-- **Wrong guess.** The plan was to apply the background check's test, and set the disk aside at once. That test [was itself unsafe](bug-read-outage-empties-disks.md).
-- **Tests.** `TestAnUnreadableDiskStaysUntilItIsGivenUp` in `internal/engine`, and `TestAnUnreadableDiskIsSetAsideIfTheOthersServe` in `internal/node`.
-- **Cost.** Each start reads the log database once, which is usually some tens of megabytes. While any shard of the cluster is down, a process with a bad sector stays down too.

@@ -1,10 +1,0 @@
-# Rot in a large value stalled its readers for minutes
-
-- **Found by** an independent test of repair.
-- **How it showed.** With two bytes changed in the leader's copy of a 16 MB value, every get failed for the 120 s tried, beside two whole copies. The node kept leading, and `status` said that nothing was wrong.
-- **Cause.** Before Pebble reports a wrong checksum, it searches for a single flipped bit: 327,680 sums of the whole block, which is 5 TB for this one. Every reader paid that, one of them with a lock that the whole node needs.
-- **Fix.** Blocks of 128 KiB or more are checked as they are read. A damaged one is handed to Pebble with the checksum that its first try will find, so it fails at once. The block never passes: that checksum is wrong too. The get now takes under 1 s, and the repair 2 s.
-- **Rejected.** Failing the read: it may be Pebble's reading ahead for a sound neighbour, which would then fail for good. Taking every large read for a block: reading ahead has the same lengths, so the file's index has to say where blocks end.
-  Checking only in our own readers: a get that is stuck in Pebble would still hold its replica for minutes.
-- **Cost.** Large blocks are summed twice, and a file's index is read once more when it first has a read of 128 KiB. A block under 256 KiB that arrives in two short reads can still be searched, for some seconds.
-- **Test.** `TestRotInALargeValueIsFoundWithoutASearch` in `internal/engine`.

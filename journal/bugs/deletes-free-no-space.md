@@ -1,0 +1,13 @@
+# On full disks, deleting large values freed no space
+
+- **Found by** an independent test of full disks.
+- **How it showed.** Clients filled the disks with values of 256 kB, and then deleted every key, as the refusal advises. Two minutes later the disks were as full, and a put of one byte was refused.
+- **Cause.** A delete adds a few bytes to the memtable, which is flushed only when it fills. With puts refused it never did, so no compaction removed the values. An idle table on a disk with room kept its deleted pairs too.
+- **Fix.** Each lease counts the bytes that it deletes, and the span that holds them (`storage/engine/reclaim.go`). The janitor flushes, measures what lives there, and rewrites the span if half of its files is dead, or on a full disk a 32nd.
+  A rewrite begins only if it can finish, because a file goes only once all of it has been copied. The counts live in memory, so after a restart on a full disk every table that holds a delete is measured once.
+- **Rejected.** Pebble's `Compact` on the span needs room for all that lives there at once. Its own estimates of deleted bytes use the mean size of a value, which is wrong just when large values are deleted among small ones.
+- **Cost.** Each delete first reads the pair, on every replica, to learn its size. On a full disk up to 32 bytes are rewritten for each that is freed.
+  Pairs that are deleted here and there from a restored shard stay while the rest of its pack does not fit in the free space.
+- **Still open.** `TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit` is expected to fail. Two ways were weighed and not built. Punching holes behind a rewrite would work on Linux, but old views and the background check
+  still read those blocks, and a wrong offset would destroy the same keys on all three replicas. Deleting a replica to copy it back gives up a sound copy on purpose.
+- **Tests.** `TestDeletingEveryKeyMakesRoomOnFullDisks`, `TestDeletesFreeSpaceWithNoFurtherWrites`, `TestDeletesOfAnEarlierRunFreeSpaceOnAFullDisk` and `TestARewriteWaitsUntilItCanFinish`.

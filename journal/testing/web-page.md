@@ -1,0 +1,27 @@
+# The web page
+
+It must stay quick at 1,000 nodes and a million tables, cost a restoring coordinator little, and leak nothing.
+
+## Who serves it
+
+`longshore ui` does, on the operator's machine. A coordinator would need the browser to hold a client certificate, or a
+second port without one. Loopback alone is no guard, as other users and other web sites reach it too. So the path holds a
+random token. A cookie would not do, since browsers send a host's cookies to all of its ports. The command opens no
+browser, because the address would then show in the process list.
+
+## Searching a million tables
+
+| Option | Verdict |
+|---|---|
+| Send the list to the browser | Not tried: about 100 MB of JSON for each refresh |
+| Ask the coordinator for `*text*` at each key | Not tried: a pass over the catalog for each letter, during a restore |
+| **Keep a copy in `ui`, and scan it** | 19 ms a search (`go test ./internal/cli/ui -bench .`), and 82 to 174 ms from typing to the row in Chromium, on a busy machine. No index is needed |
+
+Those figures are for a fake cluster; listing a million real tables was not timed. The copy is refreshed only while a page
+asks, and rests nine times as long as a listing took, up to a minute. Shards are read the same way.
+
+## The heat map
+
+Cells are coloured against the median, in five steps. A scale from least to most would paint a healthy cluster's noise in
+every colour. Here a healthy cluster is one colour, and in the test's picture of 1,000 nodes the slow one and the dead one
+stand out at once. They are also listed by name, since a cell is too small to label.

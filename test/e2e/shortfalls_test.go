@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/lab/powercut"
+)
+
+const (
+	fullDisksStall = "Full disks can still stall a shard after a crash, and deletes need room to free space"
+)
+
+func TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit(t *testing.T) {
+	knownbug.Open(t, fullDisksStall)
+	o := newTidyOperator(t)
+	setRoom := o.upCramped(3, 1<<30, "node-3")
+	o.run("table", "create", "t")
+	setRoom(10 * mib)
+	o.awaitFullNode()
+	c := o.client()
+	for i := range 24 {
+		o.must(c.Put(o.ctx, "t", fmt.Append(nil, i), incompressible(mib)))
+	}
+	time.Sleep(8 * time.Second) // for the others to cut their logs
+	o.kill(o.shards()[0].Leader)
+	o.run("delete", "t", "0", "--timeout", "20s")
+}
+
+func TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit(t *testing.T) {
+	knownbug.Open(t, fullDisksStall)
+	const size = 200 * mib
+	o := newTidyOperator(t)
+	pairs := map[string]string{}
+	for i := range 160 {
+		pairs[fmt.Sprintf("k%03d", i)] = string(incompressible(256 << 10))
+	}
+	s := o.importData("b", contents{"t": pairs}, "--file-size", "64MiB")
+	o.upOnSmallDisks(size, nodeNames(3)...)
+	o.restore(s.url, "--shard-size", "64MiB")
+	for _, name := range nodeNames(3) {
+		o.must(powercut.FillTo(filepath.Join(o.dir, name), size, size*97/100))
+	}
+	o.awaitFullNode()
+	c := o.client()
+	for i := range 160 {
+		if i%5 > 1 { // 24 MiB go, and 16 stay
+			o.must(c.Delete(o.ctx, "t", fmt.Appendf(nil, "k%03d", i)))
+		}
+	}
+	o.soon(func() error { return c.Put(o.ctx, "t", []byte("k"), []byte("v")) })
+}

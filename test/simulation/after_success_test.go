@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// churn restarts, adds and drains a few nodes while a job runs.
+func (w *world) churn(job *pb.JobRecord, zones int) {
+	for range 4 {
+		n := w.nodes[w.names[w.rng.IntN(len(w.names))]]
+		switch k := w.rng.IntN(6); {
+		case job.State != pb.JobRecord_RUNNING:
+			return
+		case k == 0:
+			w.addNode(fmt.Sprint("zone-", w.rng.IntN(zones)))
+		case k == 1 && len(w.view.Usable()) > 4 && w.catalog.Node(n.record.Name).State == pb.NodeRecord_ACTIVE:
+			w.drain(n.record.Name)
+		default:
+			w.stop(n)
+		}
+		for steps := w.rng.IntN(30); steps > 0 && job.State == pb.JobRecord_RUNNING; steps-- {
+			w.step()
+		}
+		w.start(n)
+	}
+}
+
+// A job does not wait for replicas to move to nodes that it found absent, so those moves begin as it ends.
+func TestLeadersStayWithinTheBoundJustAfterAJob(t *testing.T) {
+	for _, seed := range []uint64{47, 52, 61, 112, 155, 157, 193, 200, 260, 305, 356, 380} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			const zones = 3
+			w := newWorld(t, seed, 4+int(seed%5), zones)
+			w.slowCopies = seed%2 == 0
+			for i := range 3 {
+				job := w.submit(fmt.Sprint(i), w.heavyTail(1+w.rng.IntN(20), int64(4<<20)<<w.rng.IntN(6)))
+				if w.churn(job, zones); job.State != pb.JobRecord_RUNNING {
+					w.rest() // it may have ended while a node was away, and over fewer nodes the bound is higher
+					continue
+				}
+				w.finish(job)
+				for step := range 19 {
+					leaders := map[string]int{}
+					for s := range w.catalog.ShardsFrom(nil) {
+						leader, _ := w.view.Leader(s)
+						leaders[leader.GetNode()]++
+					}
+					usable := w.view.Usable()
+					most := balance.Most(float64(w.catalog.ShardCount())/float64(len(usable)), balance.MaxSkew)
+					for _, n := range usable {
+						if leaders[n.Name] > most {
+							t.Fatalf("%d steps after job %d the leaders are %v, and the bound is %d", step, i, leaders, most)
+						}
+					}
+					w.step()
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// checkTimeLeft steps until the job has loaded, and judges each time left from a fifth of the way on.
+func (w *world) checkTimeLeft(job *pb.JobRecord, step func(number int)) {
+	w.t.Helper()
+	var said []float64
+	for w.view.Flow(job.Number).Loading > 0 {
+		step(len(said))
+		said = append(said, restore.Progress(w.view, job, restore.Notes{}).SecondsLeft)
+	}
+	whole := float64(len(said)) * stepTime.Seconds()
+	for i := len(said) / 5; i < len(said)-1; i++ {
+		if left := float64(len(said)-1-i) * stepTime.Seconds(); math.Abs(said[i]-left) > 0.15*max(left, whole/10) {
+			w.t.Fatalf("with %.1f of %.1f s left, the job said %.1f", left, whole, said[i])
+		}
+	}
+}
+
+func TestTimeLeftOutlastsTheLeader(t *testing.T) {
+	w := newWorld(t, 1, 6, 3)
+	job := w.submit("a", []int64{1600 << 20})
+	w.checkTimeLeft(job, func(number int) {
+		if w.step(); number == 100 {
+			w.elect() // and ask before any node has reported
+		}
+	})
+}
+
+func TestTimeLeftCountsFilesWhileTheStoreThrottles(t *testing.T) {
+	const filesPerStep = 50
+	w := newWorld(t, 1, 3, 3)
+	job := w.submit("a", slices.Concat(slices.Repeat([]int64{40 << 10}, 5000), slices.Repeat([]int64{120 << 10}, 5000)))
+	w.checkTimeLeft(job, func(number int) {
+		w.now = w.now.Add(stepTime)
+		w.view.Now, w.orders = w.now, restore.Orders(w.view)
+		for _, n := range w.nodes {
+			if n.speed = filesPerStep * 40 << 10; number >= 5000/filesPerStep {
+				n.speed *= 3
+			}
+			report := w.work(n)
+			traffic := report.Jobs[0].Traffic
+			traffic.Throttled = int64(number+1) * filesPerStep / 10
+			traffic.Retries, traffic.Requests = traffic.Throttled, 11*traffic.Throttled
+			w.view.Take(n.record.Name, report)
+		}
+		w.commit(w.decide())
+	})
+}
