@@ -1055,8 +1055,10 @@ type Job struct {
 	// The SHA-256 of the backup's root, in hex, which identifies all of its content.
 	// A backup job has one once it has succeeded.
 	Digest string `protobuf:"bytes,61,opt,name=digest,proto3" json:"digest,omitempty"`
-	// For a restore: which of the backup's tables it was asked for.
+	// Which tables the job was asked for: of the backup for a restore, and of the cluster for a backup.
 	Selection *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
+	// For a backup: the moment whose data it holds. Zero until it has taken its snapshot.
+	AsOfUnixMs int64 `protobuf:"varint,170,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
 	// Only in the answer to Restore or Backup: the job had ended before this command, which did nothing.
 	Repeated bool `protobuf:"varint,63,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// For a restore with `group_by`. A group is done or has failed when all its tables are or have.
@@ -1345,6 +1347,13 @@ func (x *Job) GetSelection() *Selection {
 	return nil
 }
 
+func (x *Job) GetAsOfUnixMs() int64 {
+	if x != nil {
+		return x.AsOfUnixMs
+	}
+	return 0
+}
+
 func (x *Job) GetRepeated() bool {
 	if x != nil {
 		return x.Repeated
@@ -1469,7 +1478,7 @@ type Selection struct {
 	Tables  []string `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
 	Exclude []string `protobuf:"bytes,2,rep,name=exclude,proto3" json:"exclude,omitempty"`
 	Prefix  string   `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// All the tables of the backup. Zero for a job of a release that did not record it.
+	// All the tables that there were to choose from. Zero until a backup has its snapshot, and for a job of a release that did not record it.
 	BackupTables int64 `protobuf:"varint,4,opt,name=backup_tables,json=backupTables,proto3" json:"backup_tables,omitempty"`
 	// Tables that match none of `tables`.
 	NotSelected int64 `protobuf:"varint,5,opt,name=not_selected,json=notSelected,proto3" json:"not_selected,omitempty"`
@@ -2798,8 +2807,10 @@ type ChangeNodeResponse struct {
 	ReplicasLeft int64 `protobuf:"varint,1,opt,name=replicas_left,json=replicasLeft,proto3" json:"replicas_left,omitempty"`
 	// For maintenance: the shards that could stop serving without the node, with the catalog as one more, and the other
 	// nodes that they wait for, as members or as witnesses. The node can be stopped at zero; repeat the call until then.
-	ShardsAtRisk  int64    `protobuf:"varint,40,opt,name=shards_at_risk,json=shardsAtRisk,proto3" json:"shards_at_risk,omitempty"`
-	WaitingFor    []string `protobuf:"bytes,41,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	ShardsAtRisk int64    `protobuf:"varint,40,opt,name=shards_at_risk,json=shardsAtRisk,proto3" json:"shards_at_risk,omitempty"`
+	WaitingFor   []string `protobuf:"bytes,41,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// The running backups that would have to start again without the node. Each counts as one in `replicas_left` or `shards_at_risk`.
+	Backups       []string `protobuf:"bytes,170,rep,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2851,6 +2862,13 @@ func (x *ChangeNodeResponse) GetShardsAtRisk() int64 {
 func (x *ChangeNodeResponse) GetWaitingFor() []string {
 	if x != nil {
 		return x.WaitingFor
+	}
+	return nil
+}
+
+func (x *ChangeNodeResponse) GetBackups() []string {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -3325,7 +3343,7 @@ type StatusResponse struct {
 	Shards int64   `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Jobs that are running or paused.
 	Jobs []*Job `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// The newest backup that succeeded and left no table out, if the cluster remembers one.
+	// Of the backups that succeeded and left none of the cluster's tables out, the one with the newest data.
 	LastBackup    *Job `protobuf:"bytes,6,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3566,8 +3584,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xed\n" +
-	"\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x91\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -3609,7 +3626,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12\"\n" +
 	"\rended_unix_ms\x18@ \x01(\x03R\vendedUnixMs\x12\x16\n" +
 	"\x06digest\x18= \x01(\tR\x06digest\x125\n" +
-	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x1a\n" +
+	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\"\n" +
+	"\ras_of_unix_ms\x18\xaa\x01 \x01(\x03R\n" +
+	"asOfUnixMs\x12\x1a\n" +
 	"\brepeated\x18? \x01(\bR\brepeated\x12\x16\n" +
 	"\x06groups\x18A \x01(\x03R\x06groups\x12\x1f\n" +
 	"\vgroups_done\x18B \x01(\x03R\n" +
@@ -3748,12 +3767,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x13\n" +
-	"\x0fACTION_MAINTAIN\x10\x03\"\x80\x01\n" +
+	"\x0fACTION_MAINTAIN\x10\x03\"\x9b\x01\n" +
 	"\x12ChangeNodeResponse\x12#\n" +
 	"\rreplicas_left\x18\x01 \x01(\x03R\freplicasLeft\x12$\n" +
 	"\x0eshards_at_risk\x18( \x01(\x03R\fshardsAtRisk\x12\x1f\n" +
 	"\vwaiting_for\x18) \x03(\tR\n" +
-	"waitingFor\"s\n" +
+	"waitingFor\x12\x19\n" +
+	"\abackups\x18\xaa\x01 \x03(\tR\abackups\"s\n" +
 	"\x12LimitRepairRequest\x12\"\n" +
 	"\n" +
 	"rate_limit\x18\x01 \x01(\x03H\x00R\trateLimit\x88\x01\x01\x12\x14\n" +

@@ -1208,8 +1208,12 @@ type StepBackup_Taken struct {
 	Bytes            int64    `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	NotRestored      int64    `protobuf:"varint,5,opt,name=not_restored,json=notRestored,proto3" json:"not_restored,omitempty"`
 	NotRestoredNames []string `protobuf:"bytes,6,rep,name=not_restored_names,json=notRestoredNames,proto3" json:"not_restored_names,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster's tables that match none of the request's patterns.
+	NotSelected int64 `protobuf:"varint,7,opt,name=not_selected,json=notSelected,proto3" json:"not_selected,omitempty"`
+	// All the cluster's tables. Zero in the commands of releases that did not count them.
+	ClusterTables int64 `protobuf:"varint,8,opt,name=cluster_tables,json=clusterTables,proto3" json:"cluster_tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepBackup_Taken) Reset() {
@@ -1282,6 +1286,20 @@ func (x *StepBackup_Taken) GetNotRestoredNames() []string {
 		return x.NotRestoredNames
 	}
 	return nil
+}
+
+func (x *StepBackup_Taken) GetNotSelected() int64 {
+	if x != nil {
+		return x.NotSelected
+	}
+	return 0
+}
+
+func (x *StepBackup_Taken) GetClusterTables() int64 {
+	if x != nil {
+		return x.ClusterTables
+	}
+	return 0
 }
 
 type StepBackup_Commit struct {
@@ -1396,7 +1414,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xd4\x05\n" +
+	"COMMITTING\x10\x03\"\x9e\x06\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1409,14 +1427,16 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\asucceed\x18\b \x01(\bH\x00R\asucceed\x12\x14\n" +
 	"\x04fail\x18\t \x01(\tH\x00R\x04fail\x12\x16\n" +
 	"\x05leave\x18\n" +
-	" \x01(\tH\x00R\x05leave\x1a\xb6\x01\n" +
+	" \x01(\tH\x00R\x05leave\x1a\x80\x02\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\x03R\x06pieces\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12!\n" +
 	"\fnot_restored\x18\x05 \x01(\x03R\vnotRestored\x12,\n" +
-	"\x12not_restored_names\x18\x06 \x03(\tR\x10notRestoredNames\x1a\xc3\x01\n" +
+	"\x12not_restored_names\x18\x06 \x03(\tR\x10notRestoredNames\x12!\n" +
+	"\fnot_selected\x18\a \x01(\x03R\vnotSelected\x12%\n" +
+	"\x0ecluster_tables\x18\b \x01(\x03R\rclusterTables\x1a\xc3\x01\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +

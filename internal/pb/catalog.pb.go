@@ -387,6 +387,8 @@ type Header struct {
 	ForgottenRevision uint64 `protobuf:"varint,20,opt,name=forgotten_revision,json=forgottenRevision,proto3" json:"forgotten_revision,omitempty"`
 	// How many renames have finished.
 	Renames uint64 `protobuf:"varint,21,opt,name=renames,proto3" json:"renames,omitempty"`
+	// The Unix time at which a table's data was last given up, by a drop or a cancel. Nodes free its space afterwards.
+	DiscardedMs int64 `protobuf:"varint,170,opt,name=discarded_ms,json=discardedMs,proto3" json:"discarded_ms,omitempty"`
 	// The rebuild that the last leap followed.
 	LastRebuild uint64 `protobuf:"varint,22,opt,name=last_rebuild,json=lastRebuild,proto3" json:"last_rebuild,omitempty"`
 	// The bytes a second that each node may receive in snapshots. Zero is no limit.
@@ -531,6 +533,13 @@ func (x *Header) GetForgottenRevision() uint64 {
 func (x *Header) GetRenames() uint64 {
 	if x != nil {
 		return x.Renames
+	}
+	return 0
+}
+
+func (x *Header) GetDiscardedMs() int64 {
+	if x != nil {
+		return x.DiscardedMs
 	}
 	return 0
 }
@@ -4319,7 +4328,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xbf\a\n" +
+	"\x04kind\"\xe3\a\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -4338,7 +4347,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	" \x03(\v2\x1a.longshore.internal.AnswerR\aanswers\x12\x12\n" +
 	"\x04leap\x18\v \x01(\x04R\x04leap\x12-\n" +
 	"\x12forgotten_revision\x18\x14 \x01(\x04R\x11forgottenRevision\x12\x18\n" +
-	"\arenames\x18\x15 \x01(\x04R\arenames\x12!\n" +
+	"\arenames\x18\x15 \x01(\x04R\arenames\x12\"\n" +
+	"\fdiscarded_ms\x18\xaa\x01 \x01(\x03R\vdiscardedMs\x12!\n" +
 	"\flast_rebuild\x18\x16 \x01(\x04R\vlastRebuild\x12!\n" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12#\n" +
 	"\rremoved_disks\x18F \x03(\x06R\fremovedDisks\x12#\n" +
