@@ -2390,9 +2390,11 @@ type ListNodesResponse struct {
 	// Bytes of catalog log and checkpoints that the leading coordinator has written.
 	CatalogBytes int64 `protobuf:"varint,2,opt,name=catalog_bytes,json=catalogBytes,proto3" json:"catalog_bytes,omitempty"`
 	// Rises with every change to the catalog.
-	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The version whose commands and formats the cluster uses.
+	ClusterVersion uint32 `protobuf:"varint,150,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListNodesResponse) Reset() {
@@ -2446,6 +2448,13 @@ func (x *ListNodesResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *ListNodesResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2469,8 +2478,10 @@ type Node struct {
 	PlannedBytes int64 `protobuf:"varint,20,opt,name=planned_bytes,json=plannedBytes,proto3" json:"planned_bytes,omitempty"`
 	// When its announced maintenance ends, or zero if it has none.
 	MaintenanceUntilUnixMs int64 `protobuf:"varint,40,opt,name=maintenance_until_unix_ms,json=maintenanceUntilUnixMs,proto3" json:"maintenance_until_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// What its program supported when it was last heard from. Unset if that is not known.
+	Versions      *Versions `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -2606,6 +2617,13 @@ func (x *Node) GetMaintenanceUntilUnixMs() int64 {
 		return x.MaintenanceUntilUnixMs
 	}
 	return 0
+}
+
+func (x *Node) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 type ChangeTableRequest struct {
@@ -3297,6 +3315,265 @@ func (x *VerifiedTable) GetDamage() []string {
 	return nil
 }
 
+// Versions is the range of cluster versions that a process can work in. docs/upgrade.md explains them.
+type Versions struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Oldest uint32                 `protobuf:"varint,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Newest uint32                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The program's release, as `longshore version` prints it. It is for display only.
+	Release       string `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_api_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Versions) GetOldest() uint32 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Versions) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Versions) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+type UpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Raise the cluster's version to the newest that all processes support. It needs no token, as a repeat changes nothing.
+	Finish        bool `protobuf:"varint,1,opt,name=finish,proto3" json:"finish,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_api_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *UpgradeRequest) GetFinish() bool {
+	if x != nil {
+		return x.Finish
+	}
+	return false
+}
+
+type UpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version whose commands and formats the cluster uses.
+	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The version that every process must support. It is above `cluster_version` while a finish is half done.
+	RequiredVersion uint32 `protobuf:"varint,2,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	// The newest version that any process supports.
+	NewestVersion uint32 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// Coordinators, then nodes, without those that were removed.
+	Processes []*ProcessVersions `protobuf:"bytes,4,rep,name=processes,proto3" json:"processes,omitempty"`
+	// The names of the processes that keep the cluster from its next version.
+	WaitingFor    []string `protobuf:"bytes,5,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeResponse) Reset() {
+	*x = UpgradeResponse{}
+	mi := &file_api_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeResponse) ProtoMessage() {}
+
+func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
+func (*UpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *UpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *UpgradeResponse) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
+func (x *UpgradeResponse) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *UpgradeResponse) GetProcesses() []*ProcessVersions {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+func (x *UpgradeResponse) GetWaitingFor() []string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return nil
+}
+
+type ProcessVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// node or coordinator.
+	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// What it has just stated. `oldest` rises once its data folder is marked with a later format. Unset if it did not answer.
+	Versions *Versions `protobuf:"bytes,3,opt,name=versions,proto3" json:"versions,omitempty"`
+	// Why it did not answer.
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessVersions) Reset() {
+	*x = ProcessVersions{}
+	mi := &file_api_admin_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessVersions) ProtoMessage() {}
+
+func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
+func (*ProcessVersions) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ProcessVersions) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ProcessVersions) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ProcessVersions) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *ProcessVersions) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3305,7 +3582,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3594,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3607,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type StatusResponse struct {
@@ -3351,7 +3628,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3640,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3653,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -3440,7 +3717,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3729,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3742,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Problem) GetKind() string {
@@ -3721,11 +3998,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04note\x18\a \x01(\tR\x04note\x12\x1d\n" +
 	"\n" +
 	"doubled_up\x18( \x01(\bR\tdoubledUp\"\x12\n" +
-	"\x10ListNodesRequest\"~\n" +
+	"\x10ListNodesRequest\"\xa8\x01\n" +
 	"\x11ListNodesResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +
 	"\rcatalog_bytes\x18\x02 \x01(\x03R\fcatalogBytes\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\x9e\x03\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12(\n" +
+	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\"\xd3\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3743,7 +4021,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04rate\x18\f \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04note\x18\r \x01(\tR\x04note\x12#\n" +
 	"\rplanned_bytes\x18\x14 \x01(\x03R\fplannedBytes\x129\n" +
-	"\x19maintenance_until_unix_ms\x18( \x01(\x03R\x16maintenanceUntilUnixMs\"\x89\x02\n" +
+	"\x19maintenance_until_unix_ms\x18( \x01(\x03R\x16maintenanceUntilUnixMs\x123\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"\x89\x02\n" +
 	"\x12ChangeTableRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.longshore.v1.ChangeTableRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3804,7 +4083,25 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12%\n" +
 	"\x0ematches_backup\x18\x06 \x01(\bR\rmatchesBackup\x12\x16\n" +
-	"\x06damage\x18\a \x03(\tR\x06damage\"\x0f\n" +
+	"\x06damage\x18\a \x03(\tR\x06damage\"T\n" +
+	"\bVersions\x12\x16\n" +
+	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\tR\arelease\"(\n" +
+	"\x0eUpgradeRequest\x12\x16\n" +
+	"\x06finish\x18\x01 \x01(\bR\x06finish\"\xea\x01\n" +
+	"\x0fUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x10required_version\x18\x02 \x01(\rR\x0frequiredVersion\x12%\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion\x12;\n" +
+	"\tprocesses\x18\x04 \x03(\v2\x1d.longshore.v1.ProcessVersionsR\tprocesses\x12\x1f\n" +
+	"\vwaiting_for\x18\x05 \x03(\tR\n" +
+	"waitingFor\"\x83\x01\n" +
+	"\x0fProcessVersions\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x122\n" +
+	"\bversions\x18\x03 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x0f\n" +
 	"\rStatusRequest\"\xf8\x01\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\bproblems\x18\x01 \x03(\v2\x15.longshore.v1.ProblemR\bproblems\x12(\n" +
@@ -3828,7 +4125,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\x9a\b\n" +
+	"\fSOURCE_PEERS\x10\x022\xe2\b\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -3846,7 +4143,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vLimitRepair\x12 .longshore.v1.LimitRepairRequest\x1a!.longshore.v1.LimitRepairResponse\x12F\n" +
 	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12E\n" +
 	"\x06Verify\x12\x1b.longshore.v1.VerifyRequest\x1a\x1c.longshore.v1.VerifyResponse0\x01\x12C\n" +
-	"\x06Status\x12\x1b.longshore.v1.StatusRequest\x1a\x1c.longshore.v1.StatusResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
+	"\x06Status\x12\x1b.longshore.v1.StatusRequest\x1a\x1c.longshore.v1.StatusResponse\x12F\n" +
+	"\aUpgrade\x12\x1c.longshore.v1.UpgradeRequest\x1a\x1d.longshore.v1.UpgradeResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -3861,7 +4159,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                // 0: longshore.v1.Preference
 	(Source)(0),                    // 1: longshore.v1.Source
@@ -3904,9 +4202,13 @@ var file_api_admin_proto_goTypes = []any{
 	(*VerifyRequest)(nil),          // 38: longshore.v1.VerifyRequest
 	(*VerifyResponse)(nil),         // 39: longshore.v1.VerifyResponse
 	(*VerifiedTable)(nil),          // 40: longshore.v1.VerifiedTable
-	(*StatusRequest)(nil),          // 41: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),         // 42: longshore.v1.StatusResponse
-	(*Problem)(nil),                // 43: longshore.v1.Problem
+	(*Versions)(nil),               // 41: longshore.v1.Versions
+	(*UpgradeRequest)(nil),         // 42: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),        // 43: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),        // 44: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),          // 45: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),         // 46: longshore.v1.StatusResponse
+	(*Problem)(nil),                // 47: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -3928,46 +4230,51 @@ var file_api_admin_proto_depIdxs = []int32{
 	0,  // 16: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
 	26, // 17: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
 	29, // 18: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	3,  // 19: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	4,  // 20: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	40, // 21: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	43, // 22: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	29, // 23: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 24: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 25: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	5,  // 26: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 27: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	20, // 28: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	15, // 29: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	21, // 30: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	23, // 31: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	24, // 32: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	27, // 33: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	30, // 34: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	32, // 35: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	34, // 36: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	36, // 37: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	38, // 38: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	41, // 39: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	7,  // 40: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 41: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 42: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	16, // 43: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	22, // 44: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 45: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	25, // 46: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	28, // 47: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	31, // 48: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	33, // 49: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	35, // 50: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	37, // 51: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	39, // 52: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	42, // 53: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	40, // [40:54] is the sub-list for method output_type
-	26, // [26:40] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	41, // 19: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	3,  // 20: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	4,  // 21: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	40, // 22: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	44, // 23: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	41, // 24: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	47, // 25: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	29, // 26: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 27: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 28: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	5,  // 29: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 30: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	20, // 31: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	15, // 32: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	21, // 33: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	23, // 34: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	24, // 35: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	27, // 36: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	30, // 37: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	32, // 38: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	34, // 39: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	36, // 40: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	38, // 41: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	45, // 42: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	42, // 43: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	7,  // 44: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 45: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 46: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	16, // 47: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	22, // 48: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 49: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	25, // 50: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	28, // 51: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	31, // 52: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	33, // 53: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	35, // 54: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	37, // 55: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	39, // 56: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	46, // 57: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	43, // 58: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	44, // [44:59] is the sub-list for method output_type
+	29, // [29:44] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3982,7 +4289,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   39,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -411,9 +411,13 @@ type Header struct {
 	// Covers the shards that tracing has passed over, because they were sealed and not yet published. It is unset if none was.
 	PassedOver *KeySpan `protobuf:"bytes,91,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// Shards that a lost catalog has published, as copies of other shards of their groups have said.
-	Published     *ShardSet `protobuf:"bytes,92,opt,name=published,proto3" json:"published,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Published *ShardSet `protobuf:"bytes,92,opt,name=published,proto3" json:"published,omitempty"`
+	// The cluster version whose commands and formats may be used. Zero in a catalog from before there were versions.
+	Version uint32 `protobuf:"varint,150,opt,name=version,proto3" json:"version,omitempty"`
+	// The version that every process must support, and marks its data folder with. It is never below `version`.
+	RequiredVersion uint32 `protobuf:"varint,151,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -619,6 +623,20 @@ func (x *Header) GetPublished() *ShardSet {
 		return x.Published
 	}
 	return nil
+}
+
+func (x *Header) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Header) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 // Tables that were published together, and that clients are told of once their replicas have stored that.
@@ -898,7 +916,9 @@ type NodeRecord struct {
 	// This run's epoch, after those of any earlier runs that its disk does not account for: see replication.Meet.
 	Epochs []uint64 `protobuf:"fixed64,70,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// With `epochs`: the incarnation in the record that they were worked out from.
-	Follows       uint64 `protobuf:"fixed64,71,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows uint64 `protobuf:"fixed64,71,opt,name=follows,proto3" json:"follows,omitempty"`
+	// What this run's program supports.
+	Versions      *api.Versions `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +1014,13 @@ func (x *NodeRecord) GetFollows() uint64 {
 		return x.Follows
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetVersions() *api.Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 type TableRecord struct {
@@ -1822,6 +1849,8 @@ type Command struct {
 	//	*Command_ReportTables
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
+	//	*Command_RequireVersion
+	//	*Command_UseVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2278,6 +2307,24 @@ func (x *Command) GetStepBackup() *StepBackup {
 	return nil
 }
 
+func (x *Command) GetRequireVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RequireVersion); ok {
+			return x.RequireVersion
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetUseVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_UseVersion); ok {
+			return x.UseVersion
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -2476,6 +2523,15 @@ type Command_StepBackup struct {
 	StepBackup *StepBackup `protobuf:"bytes,51,opt,name=step_backup,json=stepBackup,proto3,oneof"`
 }
 
+type Command_RequireVersion struct {
+	// The two steps of finishing an upgrade. They raise the header's `required_version` and its `version`.
+	RequireVersion uint32 `protobuf:"varint,150,opt,name=require_version,json=requireVersion,proto3,oneof"`
+}
+
+type Command_UseVersion struct {
+	UseVersion uint32 `protobuf:"varint,151,opt,name=use_version,json=useVersion,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Kind() {}
 
 func (*Command_Register) isCommand_Kind() {}
@@ -2567,6 +2623,10 @@ func (*Command_ReportTables) isCommand_Kind() {}
 func (*Command_OpenBackup) isCommand_Kind() {}
 
 func (*Command_StepBackup) isCommand_Kind() {}
+
+func (*Command_RequireVersion) isCommand_Kind() {}
+
+func (*Command_UseVersion) isCommand_Kind() {}
 
 // ShardAt names a shard, and the gen that the command expects it to have.
 type ShardAt struct {
@@ -4328,7 +4388,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xe3\a\n" +
+	"\x04kind\"\xaa\b\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -4360,7 +4420,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\buntraced\x18T \x01(\v2\x1b.longshore.internal.KeySpanR\buntraced\x12<\n" +
 	"\vpassed_over\x18[ \x01(\v2\x1b.longshore.internal.KeySpanR\n" +
 	"passedOver\x12:\n" +
-	"\tpublished\x18\\ \x01(\v2\x1c.longshore.internal.ShardSetR\tpublished\"\xc6\x01\n" +
+	"\tpublished\x18\\ \x01(\v2\x1c.longshore.internal.ShardSetR\tpublished\x12\x19\n" +
+	"\aversion\x18\x96\x01 \x01(\rR\aversion\x12*\n" +
+	"\x10required_version\x18\x97\x01 \x01(\rR\x0frequiredVersion\"\xc6\x01\n" +
 	"\n" +
 	"Unreported\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1f\n" +
@@ -4381,7 +4443,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x1b.longshore.internal.RefusalR\arefusal\"Q\n" +
 	"\aRefusal\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.longshore.v1.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd1\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -4392,7 +4454,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\x0e2$.longshore.internal.NodeRecord.StateR\x05state\x120\n" +
 	"\x14maintenance_until_ms\x18( \x01(\x03R\x12maintenanceUntilMs\x12\x16\n" +
 	"\x06epochs\x18F \x03(\x06R\x06epochs\x12\x18\n" +
-	"\afollows\x18G \x01(\x06R\afollows\"+\n" +
+	"\afollows\x18G \x01(\x06R\afollows\x123\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"+\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -4507,7 +4570,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xc4\x14\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\x94\x15\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -4567,7 +4630,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
 	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
-	"stepBackupB\x06\n" +
+	"stepBackup\x12*\n" +
+	"\x0frequire_version\x18\x96\x01 \x01(\rH\x00R\x0erequireVersion\x12\"\n" +
+	"\vuse_version\x18\x97\x01 \x01(\rH\x00R\n" +
+	"useVersionB\x06\n" +
 	"\x04kind\"1\n" +
 	"\aShardAt\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x10\n" +
@@ -4762,20 +4828,21 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*ShardSet)(nil),                  // 47: longshore.internal.ShardSet
 	(*Totals)(nil),                    // 48: longshore.internal.Totals
 	(api.Reason)(0),                   // 49: longshore.v1.Reason
-	(api.Preference)(0),               // 50: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 51: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 52: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 53: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 54: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 55: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 56: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 57: longshore.v1.Balance
-	(*Copy)(nil),                      // 58: longshore.internal.Copy
-	(*StepBackup)(nil),                // 59: longshore.internal.StepBackup
-	(*Content)(nil),                   // 60: longshore.internal.Content
-	(*Replica)(nil),                   // 61: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 62: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 63: longshore.v1.ChangeTableRequest
+	(*api.Versions)(nil),              // 50: longshore.v1.Versions
+	(api.Preference)(0),               // 51: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 52: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 53: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 54: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 55: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 56: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 57: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 58: longshore.v1.Balance
+	(*Copy)(nil),                      // 59: longshore.internal.Copy
+	(*StepBackup)(nil),                // 60: longshore.internal.StepBackup
+	(*Content)(nil),                   // 61: longshore.internal.Content
+	(*Replica)(nil),                   // 62: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 63: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 64: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
@@ -4795,89 +4862,90 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	8,  // 14: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
 	49, // 15: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,  // 16: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	1,  // 17: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 18: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	50, // 19: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	51, // 20: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	48, // 21: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	52, // 22: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12, // 23: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	53, // 24: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	54, // 25: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	55, // 26: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	56, // 27: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	52, // 28: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	57, // 29: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14, // 30: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,  // 31: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	19, // 32: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16, // 33: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	58, // 34: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	41, // 35: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	22, // 36: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	21, // 37: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	23, // 38: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	24, // 39: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	26, // 40: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	27, // 41: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	28, // 42: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	30, // 43: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	31, // 44: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	32, // 45: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	33, // 46: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	34, // 47: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	35, // 48: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	20, // 49: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	15, // 50: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	36, // 51: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	39, // 52: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	40, // 53: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	41, // 54: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	42, // 55: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	15, // 56: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	15, // 57: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	15, // 58: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	15, // 59: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	37, // 60: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	18, // 61: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	38, // 62: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	17, // 63: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	43, // 64: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 65: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	29, // 66: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	11, // 67: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	59, // 68: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	15, // 69: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	15, // 70: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	15, // 71: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 72: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11, // 73: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10, // 74: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	25, // 75: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	60, // 76: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	61, // 77: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	48, // 78: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	52, // 79: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	44, // 80: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	15, // 81: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	15, // 82: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	62, // 83: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	50, // 84: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12, // 85: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	54, // 86: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	15, // 87: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	15, // 88: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	15, // 89: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	15, // 90: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	15, // 91: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	15, // 92: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	15, // 93: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	63, // 94: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	50, // 17: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	1,  // 18: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 19: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	51, // 20: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	52, // 21: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	48, // 22: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	53, // 23: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12, // 24: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	54, // 25: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	55, // 26: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	56, // 27: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	57, // 28: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	53, // 29: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	58, // 30: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14, // 31: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,  // 32: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	19, // 33: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	16, // 34: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	59, // 35: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	41, // 36: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	22, // 37: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	21, // 38: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	23, // 39: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	24, // 40: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	26, // 41: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	27, // 42: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	28, // 43: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	30, // 44: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	31, // 45: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	32, // 46: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	33, // 47: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	34, // 48: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	35, // 49: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	20, // 50: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	15, // 51: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	36, // 52: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	39, // 53: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	40, // 54: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	41, // 55: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	42, // 56: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	15, // 57: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	15, // 58: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	15, // 59: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	15, // 60: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	37, // 61: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	18, // 62: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	38, // 63: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	17, // 64: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	43, // 65: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 66: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	29, // 67: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	11, // 68: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	60, // 69: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	15, // 70: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	15, // 71: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	15, // 72: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 73: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11, // 74: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10, // 75: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	25, // 76: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	61, // 77: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	62, // 78: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	48, // 79: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	53, // 80: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	44, // 81: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	15, // 82: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	15, // 83: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	63, // 84: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	51, // 85: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12, // 86: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	55, // 87: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	15, // 88: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	15, // 89: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	15, // 90: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	15, // 91: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	15, // 92: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	15, // 93: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	15, // 94: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	64, // 95: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -4944,6 +5012,8 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_ReportTables)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
+		(*Command_RequireVersion)(nil),
+		(*Command_UseVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

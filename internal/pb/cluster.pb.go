@@ -225,8 +225,10 @@ type Hello struct {
 	Rebuild uint64 `protobuf:"varint,102,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the node's program supports.
+	Versions      *api.Versions `protobuf:"bytes,150,opt,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -346,6 +348,13 @@ func (x *Hello) GetRebuild() uint64 {
 func (x *Hello) GetSuspectedStores() []*SuspectedStore {
 	if x != nil {
 		return x.SuspectedStores
+	}
+	return nil
+}
+
+func (x *Hello) GetVersions() *api.Versions {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -1485,6 +1494,9 @@ type Orders struct {
 	Rebuilds []uint64 `protobuf:"varint,104,rep,packed,name=rebuilds,proto3" json:"rebuilds,omitempty"`
 	// All that the node is suspected of being unable to reach.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
+	// As in the catalog's header.
+	Version         uint32 `protobuf:"varint,150,opt,name=version,proto3" json:"version,omitempty"`
+	RequiredVersion uint32 `protobuf:"varint,151,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1650,6 +1662,20 @@ func (x *Orders) GetSuspectedStores() []*SuspectedStore {
 		return x.SuspectedStores
 	}
 	return nil
+}
+
+func (x *Orders) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Orders) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 // Dismissal says why a run will never be admitted.
@@ -2669,7 +2695,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xac\x03\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xe1\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2683,7 +2709,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12)\n" +
 	"\x10earlier_rebuilds\x18e \x03(\x04R\x0fearlierRebuilds\x12\x18\n" +
 	"\arebuild\x18f \x01(\x04R\arebuild\x12M\n" +
-	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\"v\n" +
+	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x123\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"v\n" +
 	"\x0eSuspectedStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12$\n" +
@@ -2814,7 +2841,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xf5\x06\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xbc\a\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -2835,7 +2862,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\aunknown\x18f \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12'\n" +
 	"\x0funknown_growths\x18g \x01(\x04R\x0eunknownGrowths\x12\x1a\n" +
 	"\brebuilds\x18h \x03(\x04R\brebuilds\x12M\n" +
-	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x1a;\n" +
+	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x12\x19\n" +
+	"\aversion\x18\x96\x01 \x01(\rR\aversion\x12*\n" +
+	"\x10required_version\x18\x97\x01 \x01(\rR\x0frequiredVersion\x1a;\n" +
 	"\rUnneededEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
@@ -2974,70 +3003,72 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	nil,                          // 32: longshore.internal.ReplicaReport.StuckCopiesEntry
 	nil,                          // 33: longshore.internal.Orders.UnneededEntry
 	nil,                          // 34: longshore.internal.ReplicaSums.TablesEntry
-	(*Copy)(nil),                 // 35: longshore.internal.Copy
-	(*Totals)(nil),               // 36: longshore.internal.Totals
-	(*KeySpan)(nil),              // 37: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 38: longshore.v1.Traffic
-	(*Shard)(nil),                // 39: longshore.internal.Shard
-	(api.Source)(0),              // 40: longshore.v1.Source
-	(*api.Policy)(nil),           // 41: longshore.v1.Policy
-	(api.Preference)(0),          // 42: longshore.v1.Preference
+	(*api.Versions)(nil),         // 35: longshore.v1.Versions
+	(*Copy)(nil),                 // 36: longshore.internal.Copy
+	(*Totals)(nil),               // 37: longshore.internal.Totals
+	(*KeySpan)(nil),              // 38: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 39: longshore.v1.Traffic
+	(*Shard)(nil),                // 40: longshore.internal.Shard
+	(api.Source)(0),              // 41: longshore.v1.Source
+	(*api.Policy)(nil),           // 42: longshore.v1.Policy
+	(api.Preference)(0),          // 43: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	3,  // 1: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	11, // 2: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
-	7,  // 3: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
-	14, // 4: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	22, // 5: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	9,  // 6: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
-	6,  // 7: longshore.internal.Report.inventory:type_name -> longshore.internal.Inventory
-	35, // 8: longshore.internal.Inventory.copies:type_name -> longshore.internal.Copy
-	0,  // 9: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
-	10, // 10: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
-	1,  // 11: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	36, // 12: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	13, // 13: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	12, // 14: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	32, // 15: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	37, // 16: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	38, // 17: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	2,  // 18: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	39, // 19: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	18, // 20: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	19, // 21: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	20, // 22: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	17, // 23: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	16, // 24: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	33, // 25: longshore.internal.Orders.unneeded:type_name -> longshore.internal.Orders.UnneededEntry
-	37, // 26: longshore.internal.Orders.unknown:type_name -> longshore.internal.KeySpan
-	4,  // 27: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	18, // 28: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	40, // 29: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	41, // 30: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	42, // 31: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	21, // 32: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	27, // 33: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	36, // 34: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	28, // 35: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	31, // 36: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	34, // 37: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	36, // 38: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 39: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 40: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	8,  // 41: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 42: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	29, // 43: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	15, // 44: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 45: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	9,  // 46: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 47: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	30, // 48: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	44, // [44:49] is the sub-list for method output_type
-	39, // [39:44] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	35, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	3,  // 2: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
+	11, // 3: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	7,  // 4: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
+	14, // 5: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	22, // 6: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	9,  // 7: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
+	6,  // 8: longshore.internal.Report.inventory:type_name -> longshore.internal.Inventory
+	36, // 9: longshore.internal.Inventory.copies:type_name -> longshore.internal.Copy
+	0,  // 10: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
+	10, // 11: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
+	1,  // 12: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
+	37, // 13: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	13, // 14: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	12, // 15: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	32, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	38, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	39, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	2,  // 19: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
+	40, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	18, // 21: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	19, // 22: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	20, // 23: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	17, // 24: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	16, // 25: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	33, // 26: longshore.internal.Orders.unneeded:type_name -> longshore.internal.Orders.UnneededEntry
+	38, // 27: longshore.internal.Orders.unknown:type_name -> longshore.internal.KeySpan
+	4,  // 28: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	18, // 29: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	41, // 30: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	42, // 31: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	43, // 32: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	21, // 33: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	27, // 34: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	37, // 35: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	28, // 36: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	31, // 37: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	34, // 38: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	37, // 39: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 40: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 41: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	8,  // 42: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 43: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	29, // 44: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	15, // 45: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 46: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	9,  // 47: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 48: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	30, // 49: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	45, // [45:50] is the sub-list for method output_type
+	40, // [40:45] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }

@@ -7,6 +7,7 @@
 package rpcpb
 
 import (
+	api "github.com/longshore-db/longshore/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -203,10 +204,12 @@ func (x *Padding) GetPadding() []byte {
 // Opening is a caller's first message after the TLS handshake. It and the Welcome that answers it
 // each follow their length, as four big-endian bytes.
 type Opening struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Use           Opening_Use            `protobuf:"varint,1,opt,name=use,proto3,enum=longshore.transport.Opening_Use" json:"use,omitempty"`
-	RelayTo       string                 `protobuf:"bytes,2,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
-	Padding       []byte                 `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Use     Opening_Use            `protobuf:"varint,1,opt,name=use,proto3,enum=longshore.transport.Opening_Use" json:"use,omitempty"`
+	RelayTo string                 `protobuf:"bytes,2,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	Padding []byte                 `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Set by nodes and coordinators, from cluster version 4 on.
+	Versions      *api.Versions `protobuf:"bytes,4,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +265,13 @@ func (x *Opening) GetPadding() []byte {
 	return nil
 }
 
+func (x *Opening) GetVersions() *api.Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // Welcome says who answers at an address.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -272,8 +282,10 @@ type Welcome struct {
 	// Random for each run of a node.
 	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Why it closes the connection instead of serving it; empty if it serves it.
-	Refusal       string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Padding       []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
+	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Padding []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Set from cluster version 4 on.
+	Versions      *api.Versions `protobuf:"bytes,7,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,32 +362,41 @@ func (x *Welcome) GetPadding() []byte {
 	return nil
 }
 
+func (x *Welcome) GetVersions() *api.Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 var File_internal_transport_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\n" +
-	"&internal/transport/rpc/rpcpb/rpc.proto\x12\x13longshore.transport\"(\n" +
+	"&internal/transport/rpc/rpcpb/rpc.proto\x12\x13longshore.transport\x1a\x0fapi/admin.proto\"(\n" +
 	"\fReachRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
 	"\rReachResponse\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"\xa3\x01\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\xd7\x01\n" +
 	"\aOpening\x122\n" +
 	"\x03use\x18\x01 \x01(\x0e2 .longshore.transport.Opening.UseR\x03use\x12\x19\n" +
 	"\brelay_to\x18\x02 \x01(\tR\arelayTo\x12\x18\n" +
-	"\apadding\x18\x03 \x01(\fR\apadding\"/\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x122\n" +
+	"\bversions\x18\x04 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"/\n" +
 	"\x03Use\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\b\n" +
 	"\x04GRPC\x10\x01\x12\b\n" +
 	"\x04HTTP\x10\x02\x12\t\n" +
-	"\x05RELAY\x10\x03\"\xaf\x01\n" +
+	"\x05RELAY\x10\x03\"\xe3\x01\n" +
 	"\aWelcome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vcoordinator\x18\x03 \x01(\bR\vcoordinator\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x18\n" +
-	"\apadding\x18\x06 \x01(\fR\apadding2\xe2\x01\n" +
+	"\apadding\x18\x06 \x01(\fR\apadding\x122\n" +
+	"\bversions\x18\a \x01(\v2\x16.longshore.v1.VersionsR\bversions2\xe2\x01\n" +
 	"\x05Paths\x12N\n" +
 	"\x05Reach\x12!.longshore.transport.ReachRequest\x1a\".longshore.transport.ReachResponse\x12B\n" +
 	"\x04Echo\x12\x1c.longshore.transport.Padding\x1a\x1c.longshore.transport.Padding\x12E\n" +
@@ -402,20 +423,23 @@ var file_internal_transport_rpc_rpcpb_rpc_proto_goTypes = []any{
 	(*Padding)(nil),       // 3: longshore.transport.Padding
 	(*Opening)(nil),       // 4: longshore.transport.Opening
 	(*Welcome)(nil),       // 5: longshore.transport.Welcome
+	(*api.Versions)(nil),  // 6: longshore.v1.Versions
 }
 var file_internal_transport_rpc_rpcpb_rpc_proto_depIdxs = []int32{
 	0, // 0: longshore.transport.Opening.use:type_name -> longshore.transport.Opening.Use
-	1, // 1: longshore.transport.Paths.Reach:input_type -> longshore.transport.ReachRequest
-	3, // 2: longshore.transport.Paths.Echo:input_type -> longshore.transport.Padding
-	3, // 3: longshore.transport.Paths.Pulse:input_type -> longshore.transport.Padding
-	2, // 4: longshore.transport.Paths.Reach:output_type -> longshore.transport.ReachResponse
-	3, // 5: longshore.transport.Paths.Echo:output_type -> longshore.transport.Padding
-	3, // 6: longshore.transport.Paths.Pulse:output_type -> longshore.transport.Padding
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 1: longshore.transport.Opening.versions:type_name -> longshore.v1.Versions
+	6, // 2: longshore.transport.Welcome.versions:type_name -> longshore.v1.Versions
+	1, // 3: longshore.transport.Paths.Reach:input_type -> longshore.transport.ReachRequest
+	3, // 4: longshore.transport.Paths.Echo:input_type -> longshore.transport.Padding
+	3, // 5: longshore.transport.Paths.Pulse:input_type -> longshore.transport.Padding
+	2, // 6: longshore.transport.Paths.Reach:output_type -> longshore.transport.ReachResponse
+	3, // 7: longshore.transport.Paths.Echo:output_type -> longshore.transport.Padding
+	3, // 8: longshore.transport.Paths.Pulse:output_type -> longshore.transport.Padding
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_rpc_rpcpb_rpc_proto_init() }
