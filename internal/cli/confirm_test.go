@@ -3,14 +3,11 @@ package cli
 import (
 	"context"
 	"io"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/creack/pty"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 func (f *fakeAdmin) ChangeTable(_ context.Context, r *api.ChangeTableRequest) (*api.ChangeTableResponse, error) {
@@ -47,11 +44,7 @@ func TestDropAsksOnlyOnATerminal(t *testing.T) {
 
 func TestRecoverNeedsYesWithoutATerminal(t *testing.T) {
 	plan := &api.RecoverResponse{Risks: []string{"recent writes"}, Shards: []uint64{4}}
-	survivor := t.TempDir()
-	if err := os.Mkdir(filepath.Join(survivor, engine.CheckpointDir), 0o700); err != nil {
-		t.Fatal(err)
-	}
-	for _, args := range [][]string{{"--gone", "n"}, {"--shard", "4"}, {"--catalog", survivor}} {
+	for _, args := range [][]string{{"--gone", "n"}, {"--shard", "4"}} {
 		f := newFakeAdmin(t, plan, &api.RecoverResponse{})
 		f.run(t, append([]string{"recover"}, args...)...).want(2, "may lose", "nothing was changed", "--yes")
 		if len(f.requests) > 1 {

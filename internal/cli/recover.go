@@ -4,52 +4,43 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
-	"github.com/longshore-db/longshore/internal/coordinator"
-	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
 
 func newRecoverCommand(env *environment) *cobra.Command {
 	var (
-		gone, survivor string
-		shards         []string
-		dryRun, yes    bool
+		gone        string
+		shards      []string
+		dryRun, yes bool
 	)
 	command := &cobra.Command{
-		Use:   "recover (--gone NAME | --shard ID | --catalog DIR)",
+		Use:   "recover (--gone NAME | --shard ID)",
 		Short: "Go on without machines or disks that will never return",
 		Long: `Declare that a node or coordinator will never return, so that nothing waits for it any longer.
 Make sure that the process is stopped for good. To retire one that still works, use "longshore node remove".
 
 If two of a shard's three disks are lost, --shard rebuilds it from the copy that is left.
 
-If two of the three coordinators' disks are lost, stop every process of the cluster, pass the data
-folder of the coordinator that is left as --catalog, and start them all again. Run that as the user
-who owns the folder.
-
 The command first says what may be lost, and asks before it acts. Without a terminal it needs --yes.`,
-		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --shard all\n  longshore recover --catalog /var/lib/longshore/coordinator",
+		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --shard all",
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
-			if len(slices.DeleteFunc([]string{gone, survivor, strings.Join(shards, ",")}, func(s string) bool { return s == "" })) != 1 {
-				return usagef("pass one of --gone NAME, --shard ID and --catalog DIR")
+			if (gone == "") == (strings.Join(shards, ",") == "") {
+				return usagef("pass one of --gone NAME and --shard ID")
 			}
 			return nil
 		},
 	}
 	command.Flags().StringVar(&gone, "gone", "", "`name` of the node or coordinator")
 	command.Flags().StringSliceVar(&shards, "shard", nil, "rebuild the shard with this `id` from its last copy (repeatable), or all that need it")
-	command.Flags().StringVar(&survivor, "catalog", "", "rebuild the catalog from the stopped coordinator in this data `folder`")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only say what may be lost")
 	command.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	giveUp := env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
@@ -81,30 +72,13 @@ The command first says what may be lost, and asks before it acts. Without a term
 		if gone != "" {
 			return giveUp(command, args)
 		}
-		if survivor == "" {
-			request, err := shardsToRecover(shards)
-			if err != nil {
-				return err
-			}
-			return env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
-				return env.recoverShards(ctx, a, request, dryRun, yes)
-			})(command, args)
-		}
-		if err := raftgroup.CheckFolder(vfs.Default, survivor); err != nil {
+		request, err := shardsToRecover(shards)
+		if err != nil {
 			return err
 		}
-		report := "Rebuilding the catalog from one coordinator may lose data:\n  " + strings.Join(coordinator.RebuildRisks, "\n  ")
-		result := object{{"catalog", survivor}, {"dry_run", dryRun}, {"risks", coordinator.RebuildRisks}}
-		if dryRun {
-			return env.result(result, "%s", report)
-		}
-		if err := env.agree(command.Context(), report, yes); err != nil {
-			return err
-		}
-		if err := raftgroup.Rebuild(vfs.Default, survivor, slog.New(slog.DiscardHandler)); err != nil {
-			return err
-		}
-		return env.result(result, "The catalog is rebuilt. Start every process again; the other coordinators copy it.")
+		return env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+			return env.recoverShards(ctx, a, request, dryRun, yes)
+		})(command, args)
 	}
 	return command
 }

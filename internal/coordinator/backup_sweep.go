@@ -17,7 +17,7 @@ import (
 )
 
 // errNamed means that a job has written its root, though the catalog does not say that it succeeded. That
-// follows a rebuild from a coordinator which missed the job's end, or the loss of a file in the commit.
+// follows a forced recovery of a catalog which missed the job's end, or the loss of a file in the commit.
 var errNamed = errors.New("a root names them")
 
 // errStillWriting means that the job's folders were emptied, but more objects may yet arrive.

@@ -141,14 +141,11 @@ const stallCheck = time.Second
 
 // leading returns the present leader, without proof that it still leads.
 func (c *coordinator) leading() (*leader, error) {
-	switch l := c.leader.Load(); {
-	case l == nil:
+	l := c.leader.Load()
+	if l == nil {
 		return nil, c.notLeader()
-	case l.replaced.Load():
-		return nil, errReplaced
-	default:
-		return l, nil
 	}
+	return l, nil
 }
 
 // confirmed returns the leader, once its catalog has every change made before the call.

@@ -30,7 +30,7 @@ const (
 
 // Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable (P2).
 func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.LocateResponse, error) {
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -57,8 +57,6 @@ func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 	case state != pb.TableRecord_READY:
 		// Some shards have the fence and some do not, so no answer is final yet.
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being dropped or renamed", r.Table)
-	case l.view.AwaitsSurvey(t.Id):
-		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: a shard of table %q has not been heard from since the catalog was rebuilt", r.Table)
 	}
 	response := &api.LocateResponse{TableId: t.Id, Version: t.Version, MinRevision: t.MinRevision}
 	response.SignedTable = names.Key{Cluster: l.view.Cluster(), Leap: l.view.Leap()}.Sign(r.Table,

@@ -27,18 +27,3 @@ func TestGivingUpTheLastWholeCopyIsARisk(t *testing.T) {
 	l.hear(s, 1, &pb.ReplicaReport{State: pb.ReplicaReport_RUNNING, Unreadable: "rot"})
 	l.checkRisk("beside two damaged copies", away, "damage in every copy but that of "+away)
 }
-
-func TestGivingUpANodeThatARebuiltCatalogHasNotSearchedIsARisk(t *testing.T) {
-	const node = "late"
-	l := newTestLeader(t)
-	l.join(node, 1)
-	l.view.Disconnect(node)
-	l.checkRisk("with no rebuild", node, "")
-	l.beginSurvey(someRebuild, 0)
-	l.checkRisk("before the node has listed its copies", node, "has not heard of")
-	l.view.Connect(node)
-	l.survey(leaderOf(l.shards()[0]))
-	l.view.Take(node, &pb.Report{Inventory: &pb.Inventory{Leap: l.view.Leap()}})
-	l.view.Disconnect(node)
-	l.checkRisk("once it has listed none", node, "")
-}

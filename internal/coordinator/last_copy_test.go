@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
@@ -49,71 +48,6 @@ func (l testLeader) fitToSurvivor(left, right *pb.Shard) {
 	if all := l.shards(); len(all) != 1 || string(all[0].End) != string(right.End) || all[0].Reshaping() {
 		l.t.Errorf("the shards are %v", all)
 	}
-}
-
-func TestACopyThatMissedADropIsRecoveredOnlyByItsID(t *testing.T) {
-	for _, disksLost := range []bool{false, true} {
-		l := newTestLeader(t)
-		s := l.shards()[0]
-		stale := leaderOf(s)
-		stale.Leading = false
-		l.beginSurvey(someRebuild, 0)
-		l.hear(s, 0, wholeCopy())
-		for i := 1; i < catalog.Copies; i++ {
-			if l.hear(s, i, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN, Note: pb.NoteAbsent}); disksLost {
-				l.join(s.Replicas[i].Node, 2)
-			}
-		}
-		l.survey(stale)
-		if note := l.view.Note(l.shards()[0]); strings.Contains(note, "probably deleted") == disksLost {
-			t.Errorf("disks lost: %t; the shard %s", disksLost, note)
-		}
-		if _, commands, err := planSalvage(l.view, &api.RecoverRequest{Shards: []uint64{s.Id}}); err != nil || len(commands) != 1 {
-			t.Errorf("disks lost: %t; its id gave %v, %v", disksLost, commands, err)
-		}
-		if rebuilt := l.salvageAll(); (len(rebuilt) > 0) != disksLost {
-			t.Errorf("disks lost: %t; rebuilt %v", disksLost, rebuilt)
-		}
-	}
-}
-
-func TestAReplicaThatIsMissingFromALaterDiskIsNoSignOfADrop(t *testing.T) {
-	for firstRevision, seemsDropped := range map[uint64]bool{0: true, 20: true, 21: false} {
-		l := newTestLeader(t)
-		s := l.shards()[0]
-		last := leaderOf(s)
-		last.Leading, last.MembersGen = false, 20
-		l.beginSurvey(someRebuild, 0)
-		l.hear(s, 0, wholeCopy())
-		for i := 1; i < catalog.Copies; i++ {
-			l.hear(s, i, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN, Note: pb.NoteAbsent})
-		}
-		l.survey(last)
-		for _, r := range s.Replicas[1:] {
-			l.view.Take(r.Node, &pb.Report{FirstRevision: firstRevision})
-		}
-		if l.view.SeemsDropped(l.shards()[0]) != seemsDropped {
-			t.Errorf("with disks from revision %d, it should seem dropped: %t", firstRevision, seemsDropped)
-		}
-	}
-}
-
-func TestARebuiltCatalogFitsASurvivorThatMissedASplit(t *testing.T) {
-	l := newTestLeader(t)
-	left, right := l.halves()
-	unsplit := leaderOf(left)
-	unsplit.End, unsplit.Gen, unsplit.Leading = right.End, 0, false
-	l.beginSurvey(someRebuild, 0)
-	for _, r := range left.Replicas[1:] {
-		l.join(r.Node, 2)
-	}
-	l.hear(left, 0, wholeCopy())
-	l.hear(right, 0, insideOf(left))
-	l.survey(unsplit)
-	l.salvageAll()
-	unsplit.Leading, unsplit.Members, unsplit.MembersGen = true, left.Replicas[:1], l.view.Shard(left.Id).Gen
-	l.survey(unsplit)
-	l.fitToSurvivor(left, right)
 }
 
 func TestASplitIsWithdrawnFromASurvivorThatMissedAnEarlierOne(t *testing.T) {

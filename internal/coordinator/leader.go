@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,11 +36,6 @@ type leader struct {
 	// naming is held while a backup takes a cut or a restore checks its names, since a table change
 	// would void either. A round of changes shares it. It also keeps two backups' pauses from running together.
 	naming sync.RWMutex
-
-	// replaced says that a node has followed a rebuild which this catalog has missed.
-	replaced atomic.Bool
-	// followed says that most nodes follow this leader: see authoritative.
-	followed atomic.Bool
 
 	roundRequests chan roundRequest
 	roundEnded    parallel.Signal
@@ -90,10 +84,6 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	if l.propose(openingCommands()...) != nil {
 		return
 	}
-	if err := l.surveyIfRebuilt(); err != nil {
-		l.Log.Error("cannot finish rebuilding the catalog", "error", err)
-		return
-	}
 	l.clearSpools()
 	c.mu.Lock()
 	l.view = health.New(c.catalog, time.Now())
@@ -124,7 +114,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 
 // openingCommands returns a spell's first commands. Repeating them does no harm.
 func openingCommands() []*pb.Command {
-	return []*pb.Command{{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}, {Kind: &pb.Command_BeginTracing{BeginTracing: true}}}
+	return []*pb.Command{{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}}
 }
 
 // lock takes the lock for a change to the view, and returns the function that releases it.

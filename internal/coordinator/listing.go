@@ -55,8 +55,6 @@ func (l *leader) findOutages() map[uint64]outage {
 	for _, s := range v.Unhealthy() {
 		if s.Published && (v.Unavailable(s) || v.AllUnreadable(s)) {
 			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
-		} else if s.Published && s.Unconfirmed != nil { // it may yet show that its tables were dropped
-			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: it has not been heard from since the catalog was rebuilt", s.Id)}
 		}
 	}
 	return outages
@@ -82,7 +80,7 @@ func (l *leader) openings(now time.Time) *pb.Openings {
 
 // fetchListing implements directory.Fetch.
 func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snapshot) (*directory.Snapshot, error) {
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}

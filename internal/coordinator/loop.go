@@ -64,7 +64,6 @@ func entries(commands []*pb.Command) (list [][]*pb.Command) {
 // decide returns the next commands, and how long to wait if nothing happens.
 func (l *leader) decide(d *decide.Decider) (commands []*pb.Command, wait time.Duration) {
 	defer l.lock()()
-	l.countFollowers()
 	l.updateOrders()
 	next := d.Next()
 	if next.RoundEnded {

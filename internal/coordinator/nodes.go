@@ -218,8 +218,5 @@ func (l *leader) risksWithout(name string) (risks []string, err error) {
 	if lastWhole > 0 {
 		risks = append(risks, fmt.Sprintf("%d shards have damage in every copy but that of %s. What cannot be read from those will be lost. If its disk can be read, start it instead.", lastWhole, name))
 	}
-	if v.MayHoldUnknownCopies(name) {
-		risks = append(risks, fmt.Sprintf("The catalog has been rebuilt, and %s may hold tables or last copies that it has not heard of. Those will be lost. If its disk can be read, start it instead.", name))
-	}
 	return risks, nil
 }

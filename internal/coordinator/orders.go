@@ -44,12 +44,6 @@ func newSession(v *health.View, h *pb.Hello, end func()) *session {
 		shards: map[uint64]struct{}{}, peers: map[string]bool{}, jobs: map[uint64]*pb.JobOrder{},
 	}
 	maps.Copy(s.shards, v.Holding(h.Name).Shards)
-	if v.Rebuilt() {
-		// A Raft group may have members that this catalog never heard of.
-		for _, n := range v.Nodes() {
-			s.peers[n.Name], s.stale = false, true
-		}
-	}
 	return s
 }
 
@@ -69,8 +63,7 @@ func (s *session) peerChanged(name string) {
 // collect returns all that has changed for the node, and counts it as sent.
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
-	orders.Leap, orders.Unneeded, orders.Unknown = v.Leap(), v.Unneeded(s.node), v.Unknown()
-	orders.UnknownGrowths, orders.Rebuilds = v.UnknownGrowths(), v.Rebuilds()
+	orders.Leap = v.Leap()
 	orders.DiskDoubted = len(v.Node(s.node).GetEpochs()) > 1
 	tell := func(name string) {
 		if !s.peers[name] {

@@ -146,7 +146,7 @@ func (l testLeader) checkShown(when string, job *pb.JobRecord, listed string, lo
 	}
 }
 
-// If every process died before that, a rebuilt catalog would discard a table of the group.
+// Before that, the nodes' disks would not show a forced recovery that the group was published.
 func TestAGroupIsReportedOnlyOnceMostReplicasOfEachShardHaveStoredThat(t *testing.T) {
 	l := newTestLeader(t)
 	job, shards := l.publishGroup()
@@ -211,7 +211,7 @@ func TestAJobDoesNotCountATableThatNoReplicaOfALostShardKnowsAsPublished(t *test
 	l.join("node-0", 2)
 	l.join("node-1", 2)
 	if l.turn(); l.describe(l.view.Job(job.Number)).TablesDone > 0 {
-		t.Error("the job counts tables that cannot be read, and that a rebuilt catalog would discard")
+		t.Error("the job counts tables that cannot be read")
 	}
 }
 

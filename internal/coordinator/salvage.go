@@ -58,9 +58,6 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 			continue
 		}
 		last, err := survivorOf(v, id)
-		if err == nil && r.AllShards && v.SeemsDropped(s) {
-			err = fmt.Errorf("shard %d %s", id, v.Note(s))
-		}
 		if err != nil && !r.AllShards {
 			return nil, nil, err
 		} else if err != nil {
@@ -123,9 +120,6 @@ func survivorOf(v *health.View, id uint64) (*pb.Replica, error) {
 
 func salvageRisk(v *health.View, s *pb.Shard, last *pb.Replica) string {
 	risk := fmt.Sprintf("Shard %d goes on from its copy on %s. Writes that only the lost replicas had received are lost.", s.Id, last.Node)
-	if v.SeemsDropped(s) {
-		risk += " Its tables were probably dropped, and will be served again."
-	}
 	if v.Unreadable(s, last) {
 		risk += " That copy is damaged: what can be read of it will be served, but it cannot be copied."
 	}

@@ -73,12 +73,6 @@ func (l *leader) admit(ctx context.Context, h *pb.Hello) error {
 		err = l.checkReachable(ctx, h, known)
 	}
 	l.network.noteHello(h, err)
-	if err == nil {
-		err = l.leapPastNode(h)
-	}
-	if err == nil {
-		err = l.markFollowed(ctx)
-	}
 	if err != nil || known {
 		return err
 	}
@@ -175,7 +169,6 @@ func (l *leader) disconnect(s *session) {
 	}
 	delete(l.sessions, s.node)
 	l.view.Disconnect(s.node)
-	l.countFollowers()
 	l.wake.Send()
 	if l.ctx.Err() == nil {
 		l.Log.Info("lost touch with a node", "node", s.node)
@@ -204,9 +197,6 @@ func (l *leader) take(s *session, report *pb.Report) {
 		return
 	}
 	l.view.Take(s.node, report)
-	if !l.followed.Load() {
-		l.countFollowers()
-	}
 	if report.Connectivity != nil {
 		s.connectivity = report.Connectivity
 	}

@@ -33,7 +33,6 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	unanimous := l.quorum.Unanimous()
 	defer l.rlock()()
 	if l.ctx.Err() != nil {
 		return nil, errDeposed
@@ -42,7 +41,6 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	facts := problems.Facts{View: l.view, Network: l.networkFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	facts.ListedCoordinators, facts.Unwitnessed, facts.Progress = len(l.Folder.Coordinators), unwitnessed(l.view, facts.Coordinators), l.progress
-	facts.CoordinatorOut = !unanimous
 	status.Jobs, facts.Jobs, status.LastBackup = l.notableJobs()
 	facts.Jobs = append(facts.Jobs, status.Jobs...)
 	status.Problems = problems.List(facts)

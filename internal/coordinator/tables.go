@@ -27,7 +27,7 @@ func (c *coordinator) ChangeTable(ctx context.Context, r *api.ChangeTableRequest
 	if err := checkChange(r); err != nil {
 		return nil, invalid(err)
 	}
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (l *leader) changeTable(ctx context.Context, r *api.ChangeTableRequest) err
 	return context.Canceled
 }
 
-// traceTable ends a create by waiting until the table would outlast the loss of the catalog.
+// traceTable ends a create by waiting until the table's shard has stored that it exists.
 func (l *leader) traceTable(ctx context.Context, r *api.ChangeTableRequest) error {
 	id := l.answer(r.Token).GetTable()
 	trace := []*pb.Command{{Kind: &pb.Command_TraceTable{TraceTable: id}}}

@@ -83,7 +83,7 @@ func (l *leader) beginVerification(ctx context.Context, patterns []string) (*ver
 // one position of its log, so writes may go on meanwhile.
 func (c *coordinator) Verify(r *api.VerifyRequest, stream grpc.ServerStreamingServer[api.VerifyResponse]) error {
 	ctx := stream.Context()
-	l, err := c.authoritative(ctx)
+	l, err := c.confirmed(ctx)
 	if err != nil {
 		return err
 	}
@@ -235,10 +235,6 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 		return summed{span: span, problem: tableDropped, hopeless: true}
 	}
 	part := summed{span: span.Intersect(shard.Span()), hopeless: hopeless}
-	if shard.Unconfirmed != nil { // it would sum a table that it has dropped as empty
-		part.problem = fmt.Sprintf("shard %d has not been heard from since the catalog was rebuilt", shard.Id)
-		return part
-	}
 	ctx, cancel := l.pool.Watch(ctx, address)
 	defer cancel()
 	request := &pb.ChecksumRequest{Shard: shard.Id, Start: part.span.Start, End: part.span.End}

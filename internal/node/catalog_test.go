@@ -23,14 +23,11 @@ type fakeCatalog struct {
 	mu       sync.Mutex
 	cluster  uint64
 	revision uint64
-	leap     uint64
-	rebuilds []uint64
 	shards   map[uint64]*pb.Shard
 	tables   map[string]*api.LocateResponse // nil while being restored
 	hellos   map[string]*pb.Hello
 	reports  map[string]map[uint64]*pb.ReplicaReport
-	copies   map[string][]*pb.Copy // each node's latest inventory, if not nil
-	probes   []*pb.Probe           // for the next node to get orders
+	probes   []*pb.Probe // for the next node to get orders
 	probed   []*pb.ProbeResult
 	removed  map[string]bool // these nodes are refused
 	down     bool            // no node gets orders
@@ -60,9 +57,6 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 			c.mu.Lock()
 			for _, r := range report.Replicas {
 				reports[r.Shard] = r
-			}
-			if report.Inventory != nil && c.copies != nil {
-				c.copies[hello.Name] = report.Inventory.Copies
 			}
 			c.probed = append(c.probed, report.Probes...)
 			c.mu.Unlock()
@@ -96,7 +90,7 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Orders {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Leap: c.leap, Rebuilds: c.rebuilds, Probes: c.probes}
+	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Probes: c.probes}
 	c.probes = nil
 	for _, h := range c.hellos {
 		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name]})

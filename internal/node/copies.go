@@ -121,11 +121,10 @@ func (r *replica) makeUpMerge(record *pb.Shard) *pb.ShardOrder {
 }
 
 // fallsShort reports whether a survivor ends before its record because it has missed a merge.
-// It has not if it has carried out the record's split, or one that a rebuilt catalog has yet to learn of.
+// It has not if it has carried out the record's split.
 func fallsShort(state *shard.State, record *pb.Shard) bool {
 	end := state.Span.End
-	return bytes.Compare(end, record.End) < 0 && !bytes.Equal(end, record.Split.GetKey()) && state.Gen < record.Survivor.Gen &&
-		(record.Unconfirmed == nil || state.Gen < record.Unconfirmed.Gen)
+	return bytes.Compare(end, record.End) < 0 && !bytes.Equal(end, record.Split.GetKey()) && state.Gen < record.Survivor.Gen
 }
 
 // gather makes up for the merges whose right shards a survivor has only as remnants, as a disk from before their

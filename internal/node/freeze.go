@@ -29,7 +29,7 @@ type freeze struct {
 // endFreeze takes this node's next step in calling off a merge for which r has been frozen too long.
 func (n *node) endFreeze(r *replica, record *pb.Shard) (retry time.Duration) {
 	state := r.state.Load()
-	if state.FrozenGen() == 0 || record.Unconfirmed != nil {
+	if state.FrozenGen() == 0 {
 		return 0
 	}
 	if r.freeze.gen != state.Gen {

@@ -47,10 +47,8 @@ func (n *node) lead(r *replica, record *pb.Shard, status replication.Status, rep
 	}
 	report.Lagging = status.Lagging
 	settled := status.Settled >= record.Gen
-	if reached := max(state.Gen, status.Gen); reached > record.Gen {
-		report.AheadGen = reached // it has ignored the order, unless a newer record is on its way
-	}
-	applied := order == nil && !misfit && report.AheadGen == 0
+	ahead := max(state.Gen, status.Gen) > record.Gen // a newer record is on its way
+	applied := order == nil && !misfit && !ahead
 	if settled && applied && (report.Sizes != nil || record.Split == nil && record.Absorb == nil) {
 		report.DoneGen = record.Gen
 	}
@@ -73,9 +71,6 @@ func (n *node) commit(r *replica, order *pb.ShardOrder) (retry time.Duration) {
 		n.lackedRoom.Store(new(time.Now()))
 		return time.Second
 	}
-	n.mu.RLock()
-	order.Unknown = n.orders.unknown
-	n.mu.RUnlock()
 	return n.commitCommand(r, &pb.ShardCommand{Command: &pb.ShardCommand_Order{Order: order}})
 }
 

@@ -58,7 +58,6 @@ type node struct {
 	putRoom     putRoom                   // for clients' large puts
 	smallPuts   putRoom                   // for the others, which large ones must not keep waiting
 	backlog     putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
-	inventory   inventory
 	remnants    remnants
 	rechecks    *rechecks
 	repairLimit *rate.Limiter

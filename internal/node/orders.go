@@ -10,6 +10,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/probe"
 	"github.com/longshore-db/longshore/internal/storage/space"
+	"github.com/longshore-db/longshore/internal/transport/names"
 )
 
 // orders is the node's part of the catalog at one revision. Records are never
@@ -24,11 +25,6 @@ type orders struct {
 	peers    map[string]*pb.Peer
 	gone     []string // replaced, never changed
 	jobs     map[uint64]bool
-	// leap, unneeded and unknown are as in the last batch.
-	leap           uint64
-	unneeded       map[uint64]uint64
-	unknown        []*pb.KeySpan
-	unknownGrowths uint64
 }
 
 func newOrders() orders {
@@ -78,8 +74,8 @@ func (n *node) Hello() *pb.Hello {
 	return &pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone,
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
-		SeenGen: seen, EarlierRebuilds: n.binding.earlier, Rebuild: n.binding.rebuild,
-		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
+		SeenGen: seen,
+		Epoch:   run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
 	}
 }
 
@@ -99,7 +95,6 @@ func (n *node) Vitals() *pb.Report {
 	return &pb.Report{
 		FreeBytes: usage.Room(space.Loads), Disk: n.diskReport(usage), Jobs: n.loader.JobReports(),
 		MissingWitnesses: n.host.MissingWitnesses(), Witnesses: n.host.Witnesses(), WritesStuck: n.host.WritesStuck(),
-		Inventory: n.changedInventory(), FirstRevision: n.firstRevision(),
 	}
 }
 
@@ -138,7 +133,8 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	}
 
 	n.mu.Lock()
-	touched := n.followRebuild(batch)
+	n.names.Follow(names.Key{Cluster: n.binding.cluster, Leap: batch.Leap})
+	var touched []uint64
 	for _, id := range removed {
 		touched = append(touched, o.set(id, nil)...)
 		n.outbox.Forget(id)
@@ -157,9 +153,6 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	}
 	n.mu.Unlock()
 
-	if first {
-		n.inventory.forget()
-	}
 	if batch.DiskDoubted {
 		n.host.DistrustWitnesses()
 	}

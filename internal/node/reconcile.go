@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,9 +46,6 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 		// Its pairs live on. Reported as broken, it would make the shard look lost.
 		n.report(record, &pb.ReplicaReport{Shard: id, Replica: me.Id, State: pb.ReplicaReport_RECOVERING, WaitingFor: left.status().WaitingFor})
 		return recheck
-	}
-	if i < 0 && record.Unconfirmed != nil && !n.revives(record, me.Id) {
-		return max(retry, n.reportAbsent(record, me))
 	}
 	if i < 0 {
 		parent := n.create(record, me)
@@ -180,11 +176,8 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 	if status.Phase == replication.Broken {
 		report.Note, report.FrozenGen = status.Err.Error(), 0
 	}
-	if !report.Leading || record.Unconfirmed != nil {
+	if !report.Leading {
 		n.report(record, report)
-		if report.Leading {
-			return sooner(retry, n.leadUnconfirmed(r, record))
-		}
 		return retry
 	}
 	return n.lead(r, record, status, report)
@@ -214,10 +207,6 @@ func (n *node) want(record *pb.Shard) replication.Want {
 		Gen: record.Gen, Members: members(record.Replicas), Leaving: members(record.Leaving),
 		Leader: record.Leader, Gone: n.orders.gone,
 	}
-	if record.Unconfirmed != nil {
-		want.Gen, want.KnownGen = 0, record.Unconfirmed.MembersGen // so that the group runs with the members that it has
-		want.Elsewhere = slices.Sorted(maps.Keys(n.orders.peers))
-	}
 	for i, r := range slices.Backward(record.Replicas) {
 		if r.Abandoned {
 			want.Leaving = append(want.Leaving, want.Members[i])
@@ -245,7 +234,7 @@ func members(replicas []*pb.Replica) []replication.Member {
 // returns false if that must be tried again later.
 func (n *node) retire(r *replica) (done bool) {
 	n.mu.RLock()
-	parent, keep, needed := n.recordOf(r), !n.disowned(r) || n.awaitsAbsorb(r), n.mayBeNeeded(r)
+	parent, keep := n.recordOf(r), !n.disowned(r) || n.awaitsAbsorb(r)
 	n.mu.RUnlock()
 	g := r.group.Load()
 	if parent != nil {
@@ -254,9 +243,6 @@ func (n *node) retire(r *replica) (done bool) {
 			n.order(r, g, parent)
 		}
 		return true
-	}
-	if needed {
-		return true // the catalog's answer brings it here again
 	}
 	if keep || g == nil && r.fault.Load() == nil {
 		return false
@@ -275,7 +261,7 @@ func (n *node) retire(r *replica) (done bool) {
 		child.fail(errMissing)
 	}
 	r.deleteMark()
-	r.forget(groupPrefix)
+	r.forget(legacyGroupPrefix)
 	n.remove(r)
 	n.log.Debug("deleted a replica", "shard", r.shard, "replica", r.id)
 	return true

@@ -124,22 +124,3 @@ func TestARemnantGoesOnceItsReplicaIsReplaced(t *testing.T) {
 	c.awaitState(2, pb.ReplicaReport_JOINING, "c")
 	c.awaitRemnant(2, "c", false)
 }
-
-// The half has the ids of the shard that was to absorb the replica which holds its keys.
-func TestAHalfOfAMissedMergeGetsItsRemnantAfterARebuild(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	c.serve(1, 1, 1)
-	c.serve(2, 2, 1)
-	c.freeze(1, 2)
-	c.cut("c")
-	c.absorb(1, 2)
-	c.split(1, keys.Encode(2, []byte("m")), 3)
-	c.cut("a", "b")
-	c.change(func() {
-		delete(c.shards, 1)
-		c.shards[3].Unconfirmed = &pb.Unconfirmed{Gen: c.shards[3].Gen}
-		c.leap = c.revision
-	})
-	c.start("c")
-	c.await("c offers the keys", func() bool { return c.reports["c"][3].GetRemnant() })
-}

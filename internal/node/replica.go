@@ -39,8 +39,6 @@ type replica struct {
 	child atomic.Pointer[replica]
 	// leftover is the part of the replica's keys that is stored as a remnant, until that has been given its lease.
 	leftover atomic.Pointer[shard.State]
-	// search holds the last search for tables that a rebuilt catalog does not know.
-	search atomic.Pointer[tableSearch]
 	// marked says that this run has marked the replica as unpublished, and published that it is done with
 	// that mark. They are the reconciler's own.
 	marked, published bool

@@ -89,7 +89,7 @@ func (n *node) target(ctx context.Context, table names.Table, key []byte) (targe
 	if slices.ContainsFunc(record.GetFences(), func(f *pb.Fence) bool { return f.Waived && f.Refuses(table.ID, table.Version) }) {
 		return t, shard.ErrFenced
 	}
-	if record.GetUnconfirmed() != nil || state.Gen < record.GetSurvivor().GetGen() || misfits(state, record) {
+	if state.Gen < record.GetSurvivor().GetGen() || misfits(state, record) {
 		return t, errRecovering
 	}
 	if t.replica.group.Load() == nil {

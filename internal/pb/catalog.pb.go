@@ -381,7 +381,7 @@ type Header struct {
 	NamesRevision uint64 `protobuf:"varint,9,opt,name=names_revision,json=namesRevision,proto3" json:"names_revision,omitempty"`
 	// The answers to the latest commands of operators, oldest first, so that a repeat has no effect.
 	Answers []*Answer `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
-	// Raised each time the catalog is rebuilt from one survivor.
+	// Raised each time the catalog skips ids.
 	Leap uint64 `protobuf:"varint,11,opt,name=leap,proto3" json:"leap,omitempty"`
 	// The revision of the newest answer that has left `answers`.
 	ForgottenRevision uint64 `protobuf:"varint,20,opt,name=forgotten_revision,json=forgottenRevision,proto3" json:"forgotten_revision,omitempty"`
@@ -2342,7 +2342,8 @@ type Command_SetNodeState struct {
 }
 
 type Command_Leap struct {
-	// Only in the logs of earlier releases: follows the rebuild with this identity.
+	// These five are only in the logs of earlier releases: see catalog/legacy_rebuild.go.
+	// The first follows the rebuild with this identity.
 	Leap uint64 `protobuf:"varint,4,opt,name=leap,proto3,oneof"`
 }
 
@@ -2502,6 +2503,7 @@ type Command_TraceTable struct {
 }
 
 type Command_BeginTracing struct {
+	// This and the next are only in the logs of earlier releases.
 	// Sets the header's `untraced`, unless it is set. If it is empty, it takes over `passed_over`.
 	BeginTracing bool `protobuf:"varint,44,opt,name=begin_tracing,json=beginTracing,proto3,oneof"`
 }

@@ -74,7 +74,7 @@ func (x DiskReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskReport_State.Descriptor instead.
 func (DiskReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type ReplicaReport_State int32
@@ -137,7 +137,7 @@ func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaReport_State.Descriptor instead.
 func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // What has mostly held the node up lately. It is for display only.
@@ -199,7 +199,7 @@ func (x JobReport_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobReport_Limit.Descriptor instead.
 func (JobReport_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Hello struct {
@@ -219,10 +219,6 @@ type Hello struct {
 	EarlierEpochs []uint64 `protobuf:"fixed64,72,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	// The highest catalog revision that the node knows of, from its orders or its replicas.
 	SeenGen uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
-	// The rebuilds of the catalog that the node knows to have been followed by another.
-	EarlierRebuilds []uint64 `protobuf:"varint,101,rep,packed,name=earlier_rebuilds,json=earlierRebuilds,proto3" json:"earlier_rebuilds,omitempty"`
-	// The last rebuild of the catalog whose orders it has followed, or zero.
-	Rebuild uint64 `protobuf:"varint,102,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	// What the node's program supports.
@@ -327,20 +323,6 @@ func (x *Hello) GetEarlierEpochs() []uint64 {
 func (x *Hello) GetSeenGen() uint64 {
 	if x != nil {
 		return x.SeenGen
-	}
-	return 0
-}
-
-func (x *Hello) GetEarlierRebuilds() []uint64 {
-	if x != nil {
-		return x.EarlierRebuilds
-	}
-	return nil
-}
-
-func (x *Hello) GetRebuild() uint64 {
-	if x != nil {
-		return x.Rebuild
 	}
 	return 0
 }
@@ -452,11 +434,7 @@ type Report struct {
 	// In every report: a write has been waiting for its disk for 20 s.
 	WritesStuck bool `protobuf:"varint,110,opt,name=writes_stuck,json=writesStuck,proto3" json:"writes_stuck,omitempty"`
 	// In every report: all the nodes that its disk relies on as witnesses.
-	Witnesses []string `protobuf:"bytes,63,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	// If the catalog was ever rebuilt: after the session's first orders, and whenever it has changed.
-	Inventory *Inventory `protobuf:"bytes,100,opt,name=inventory,proto3" json:"inventory,omitempty"`
-	// In every report: the revision of the first orders that the node's disk followed. Zero if it has not stored that.
-	FirstRevision uint64 `protobuf:"varint,101,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	Witnesses     []string `protobuf:"bytes,63,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,83 +539,6 @@ func (x *Report) GetWitnesses() []string {
 	return nil
 }
 
-func (x *Report) GetInventory() *Inventory {
-	if x != nil {
-		return x.Inventory
-	}
-	return nil
-}
-
-func (x *Report) GetFirstRevision() uint64 {
-	if x != nil {
-		return x.FirstRevision
-	}
-	return 0
-}
-
-// Inventory lists the node's copies from before the catalog's last rebuild that no confirmed record names.
-type Inventory struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// That of the orders which it answers.
-	Leap   uint64  `protobuf:"varint,1,opt,name=leap,proto3" json:"leap,omitempty"`
-	Copies []*Copy `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
-	// Likewise.
-	UnknownGrowths uint64 `protobuf:"varint,3,opt,name=unknown_growths,json=unknownGrowths,proto3" json:"unknown_growths,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Inventory) Reset() {
-	*x = Inventory{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Inventory) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Inventory) ProtoMessage() {}
-
-func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
-func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Inventory) GetLeap() uint64 {
-	if x != nil {
-		return x.Leap
-	}
-	return 0
-}
-
-func (x *Inventory) GetCopies() []*Copy {
-	if x != nil {
-		return x.Copies
-	}
-	return nil
-}
-
-func (x *Inventory) GetUnknownGrowths() uint64 {
-	if x != nil {
-		return x.UnknownGrowths
-	}
-	return 0
-}
-
 // DiskReport describes the file system that holds a node's data folder.
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +554,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +566,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +579,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskReport) GetTotal() int64 {
@@ -717,7 +618,7 @@ type ConnectivityRequest struct {
 
 func (x *ConnectivityRequest) Reset() {
 	*x = ConnectivityRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +630,7 @@ func (x *ConnectivityRequest) String() string {
 func (*ConnectivityRequest) ProtoMessage() {}
 
 func (x *ConnectivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +643,7 @@ func (x *ConnectivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectivityRequest.ProtoReflect.Descriptor instead.
 func (*ConnectivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 // Connectivity is what a process knows of its own connections.
@@ -756,7 +657,7 @@ type Connectivity struct {
 
 func (x *Connectivity) Reset() {
 	*x = Connectivity{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +669,7 @@ func (x *Connectivity) String() string {
 func (*Connectivity) ProtoMessage() {}
 
 func (x *Connectivity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +682,7 @@ func (x *Connectivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connectivity.ProtoReflect.Descriptor instead.
 func (*Connectivity) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Connectivity) GetBroken() []*BrokenPath {
@@ -811,7 +712,7 @@ type BrokenPath struct {
 
 func (x *BrokenPath) Reset() {
 	*x = BrokenPath{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +724,7 @@ func (x *BrokenPath) String() string {
 func (*BrokenPath) ProtoMessage() {}
 
 func (x *BrokenPath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +737,7 @@ func (x *BrokenPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokenPath.ProtoReflect.Descriptor instead.
 func (*BrokenPath) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BrokenPath) GetAddress() string {
@@ -911,8 +812,6 @@ type ReplicaReport struct {
 	StuckCopies map[string]string `protobuf:"bytes,90,rep,name=stuck_copies,json=stuckCopies,proto3" json:"stuck_copies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// From the leader: the nodes of voters that need a snapshot, or are sent nothing because their disks are full.
 	Lagging []string `protobuf:"bytes,110,rep,name=lagging,proto3" json:"lagging,omitempty"`
-	// From the leader: the gen that its group has reached, if that is past the record's.
-	AheadGen uint64 `protobuf:"varint,100,opt,name=ahead_gen,json=aheadGen,proto3" json:"ahead_gen,omitempty"`
 	// The shard whose replica on this node still holds the keys, as it has yet to carry out a split.
 	Parent uint64 `protobuf:"varint,101,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The replica is empty, but its node has the keys in a remnant of an earlier shard, from which it can be recovered.
@@ -939,7 +838,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +850,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +863,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaReport) GetShard() uint64 {
@@ -1142,13 +1041,6 @@ func (x *ReplicaReport) GetLagging() []string {
 	return nil
 }
 
-func (x *ReplicaReport) GetAheadGen() uint64 {
-	if x != nil {
-		return x.AheadGen
-	}
-	return 0
-}
-
 func (x *ReplicaReport) GetParent() uint64 {
 	if x != nil {
 		return x.Parent
@@ -1239,7 +1131,7 @@ type Sizes struct {
 
 func (x *Sizes) Reset() {
 	*x = Sizes{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1143,7 @@ func (x *Sizes) String() string {
 func (*Sizes) ProtoMessage() {}
 
 func (x *Sizes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1156,7 @@ func (x *Sizes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sizes.ProtoReflect.Descriptor instead.
 func (*Sizes) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sizes) GetStored() int64 {
@@ -1306,7 +1198,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1210,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1223,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Damage) GetTable() uint64 {
@@ -1371,7 +1263,7 @@ type JobReport struct {
 
 func (x *JobReport) Reset() {
 	*x = JobReport{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1275,7 @@ func (x *JobReport) String() string {
 func (*JobReport) ProtoMessage() {}
 
 func (x *JobReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1288,7 @@ func (x *JobReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobReport.ProtoReflect.Descriptor instead.
 func (*JobReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JobReport) GetJob() uint64 {
@@ -1481,17 +1373,8 @@ type Orders struct {
 	DiskDoubted bool `protobuf:"varint,70,opt,name=disk_doubted,json=diskDoubted,proto3" json:"disk_doubted,omitempty"`
 	// Sent alone, just before the session is refused.
 	Dismissal *Dismissal `protobuf:"bytes,71,opt,name=dismissal,proto3" json:"dismissal,omitempty"`
-	// Above every id and gen from before the catalog's last rebuild; zero if there was none.
-	// A replica from before it is kept even if no record names it, until it is in `unneeded`.
+	// Above every id and gen from before the catalog last skipped ids; zero if it never has.
 	Leap uint64 `protobuf:"varint,100,opt,name=leap,proto3" json:"leap,omitempty"`
-	// The gens of all the copies in the node's inventory that may be deleted, by shard.
-	Unneeded map[uint64]uint64 `protobuf:"bytes,101,rep,name=unneeded,proto3" json:"unneeded,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The keys in which the node is to look for tables that the catalog does not know.
-	Unknown []*KeySpan `protobuf:"bytes,102,rep,name=unknown,proto3" json:"unknown,omitempty"`
-	// While this and `leap` stay the same, `unknown` only shrinks.
-	UnknownGrowths uint64 `protobuf:"varint,103,opt,name=unknown_growths,json=unknownGrowths,proto3" json:"unknown_growths,omitempty"`
-	// The rebuilds that the catalog has followed, oldest first.
-	Rebuilds []uint64 `protobuf:"varint,104,rep,packed,name=rebuilds,proto3" json:"rebuilds,omitempty"`
 	// All that the node is suspected of being unable to reach.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	// As in the catalog's header.
@@ -1503,7 +1386,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1398,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1411,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Orders) GetRevision() uint64 {
@@ -1629,34 +1512,6 @@ func (x *Orders) GetLeap() uint64 {
 	return 0
 }
 
-func (x *Orders) GetUnneeded() map[uint64]uint64 {
-	if x != nil {
-		return x.Unneeded
-	}
-	return nil
-}
-
-func (x *Orders) GetUnknown() []*KeySpan {
-	if x != nil {
-		return x.Unknown
-	}
-	return nil
-}
-
-func (x *Orders) GetUnknownGrowths() uint64 {
-	if x != nil {
-		return x.UnknownGrowths
-	}
-	return 0
-}
-
-func (x *Orders) GetRebuilds() []uint64 {
-	if x != nil {
-		return x.Rebuilds
-	}
-	return nil
-}
-
 func (x *Orders) GetSuspectedStores() []*SuspectedStore {
 	if x != nil {
 		return x.SuspectedStores
@@ -1691,7 +1546,7 @@ type Dismissal struct {
 
 func (x *Dismissal) Reset() {
 	*x = Dismissal{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1558,7 @@ func (x *Dismissal) String() string {
 func (*Dismissal) ProtoMessage() {}
 
 func (x *Dismissal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1571,7 @@ func (x *Dismissal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissal.ProtoReflect.Descriptor instead.
 func (*Dismissal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Dismissal) GetSupersededBy() uint64 {
@@ -1746,7 +1601,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1613,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1626,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witnesses) GetCandidates() []*Peer {
@@ -1801,7 +1656,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1668,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1681,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Peer) GetName() string {
@@ -1883,7 +1738,7 @@ type JobOrder struct {
 
 func (x *JobOrder) Reset() {
 	*x = JobOrder{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1750,7 @@ func (x *JobOrder) String() string {
 func (*JobOrder) ProtoMessage() {}
 
 func (x *JobOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1763,7 @@ func (x *JobOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOrder.ProtoReflect.Descriptor instead.
 func (*JobOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JobOrder) GetJob() uint64 {
@@ -2005,7 +1860,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +1872,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +1885,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -2086,7 +1941,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +1953,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +1966,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FileRange) GetFile() string {
@@ -2147,7 +2002,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2014,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2027,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -2204,7 +2059,7 @@ type AvailabilityRequest struct {
 
 func (x *AvailabilityRequest) Reset() {
 	*x = AvailabilityRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2071,7 @@ func (x *AvailabilityRequest) String() string {
 func (*AvailabilityRequest) ProtoMessage() {}
 
 func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2084,7 @@ func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type AvailabilityResponse struct {
@@ -2242,7 +2097,7 @@ type AvailabilityResponse struct {
 
 func (x *AvailabilityResponse) Reset() {
 	*x = AvailabilityResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2109,7 @@ func (x *AvailabilityResponse) String() string {
 func (*AvailabilityResponse) ProtoMessage() {}
 
 func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2122,7 @@ func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AvailabilityResponse) GetAllServing() bool {
@@ -2287,7 +2142,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2154,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2167,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -2340,7 +2195,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2207,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2220,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -2389,7 +2244,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2256,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2269,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -2451,7 +2306,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2318,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2331,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *File) GetName() string {
@@ -2527,7 +2382,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2394,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2407,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -2585,7 +2440,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2452,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2465,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -2635,7 +2490,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[28]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2502,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[28]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2515,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -2695,7 +2550,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xe1\x03\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xa8\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2706,16 +2561,14 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18F \x01(\x06R\x05epoch\x12%\n" +
 	"\x0erepaired_epoch\x18G \x01(\x06R\rrepairedEpoch\x12%\n" +
 	"\x0eearlier_epochs\x18H \x03(\x06R\rearlierEpochs\x12\x19\n" +
-	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12)\n" +
-	"\x10earlier_rebuilds\x18e \x03(\x04R\x0fearlierRebuilds\x12\x18\n" +
-	"\arebuild\x18f \x01(\x04R\arebuild\x12M\n" +
+	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x123\n" +
-	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"v\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversionsJ\x04\be\x10fJ\x04\bf\x10g\"v\n" +
 	"\x0eSuspectedStore\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12$\n" +
 	"\x0eneeded_unix_ms\x18\x03 \x01(\x03R\fneededUnixMs\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause\"\xcf\x04\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\"\xf7\x03\n" +
 	"\x06Report\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.longshore.internal.HelloR\x05hello\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.longshore.internal.ReplicaReportR\breplicas\x12\x1d\n" +
@@ -2727,13 +2580,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\fconnectivity\x182 \x01(\v2 .longshore.internal.ConnectivityR\fconnectivity\x12+\n" +
 	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\x12!\n" +
 	"\fwrites_stuck\x18n \x01(\bR\vwritesStuck\x12\x1c\n" +
-	"\twitnesses\x18? \x03(\tR\twitnesses\x12;\n" +
-	"\tinventory\x18d \x01(\v2\x1d.longshore.internal.InventoryR\tinventory\x12%\n" +
-	"\x0efirst_revision\x18e \x01(\x04R\rfirstRevision\"z\n" +
-	"\tInventory\x12\x12\n" +
-	"\x04leap\x18\x01 \x01(\x04R\x04leap\x120\n" +
-	"\x06copies\x18\x02 \x03(\v2\x18.longshore.internal.CopyR\x06copies\x12'\n" +
-	"\x0funknown_growths\x18\x03 \x01(\x04R\x0eunknownGrowths\"\xcc\x01\n" +
+	"\twitnesses\x18? \x03(\tR\twitnessesJ\x04\bd\x10eJ\x04\be\x10f\"\xcc\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +
@@ -2754,7 +2601,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\x80\v\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xe9\n" +
+	"\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -2788,8 +2636,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"fenced_gen\x18P \x01(\x04R\tfencedGen\x12U\n" +
 	"\fstuck_copies\x18Z \x03(\v22.longshore.internal.ReplicaReport.StuckCopiesEntryR\vstuckCopies\x12\x18\n" +
-	"\alagging\x18n \x03(\tR\alagging\x12\x1b\n" +
-	"\tahead_gen\x18d \x01(\x04R\baheadGen\x12\x16\n" +
+	"\alagging\x18n \x03(\tR\alagging\x12\x16\n" +
 	"\x06parent\x18e \x01(\x04R\x06parent\x12\x18\n" +
 	"\aremnant\x18f \x01(\bR\aremnant\x12/\n" +
 	"\x04gaps\x18g \x03(\v2\x1b.longshore.internal.KeySpanR\x04gaps\x12\x16\n" +
@@ -2815,7 +2662,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\aJOINING\x10\x03\x12\v\n" +
 	"\aRUNNING\x10\x04\x12\n" +
 	"\n" +
-	"\x06BROKEN\x10\x05\"s\n" +
+	"\x06BROKEN\x10\x05J\x04\bd\x10e\"s\n" +
 	"\x05Sizes\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x03R\x06stored\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x16\n" +
@@ -2841,7 +2688,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xbc\a\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xc3\x05\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
@@ -2857,17 +2704,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\frepair_limit\x18( \x01(\x03R\vrepairLimit\x12!\n" +
 	"\fdisk_doubted\x18F \x01(\bR\vdiskDoubted\x12;\n" +
 	"\tdismissal\x18G \x01(\v2\x1d.longshore.internal.DismissalR\tdismissal\x12\x12\n" +
-	"\x04leap\x18d \x01(\x04R\x04leap\x12D\n" +
-	"\bunneeded\x18e \x03(\v2(.longshore.internal.Orders.UnneededEntryR\bunneeded\x125\n" +
-	"\aunknown\x18f \x03(\v2\x1b.longshore.internal.KeySpanR\aunknown\x12'\n" +
-	"\x0funknown_growths\x18g \x01(\x04R\x0eunknownGrowths\x12\x1a\n" +
-	"\brebuilds\x18h \x03(\x04R\brebuilds\x12M\n" +
+	"\x04leap\x18d \x01(\x04R\x04leap\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x12\x19\n" +
 	"\aversion\x18\x96\x01 \x01(\rR\aversion\x12*\n" +
-	"\x10required_version\x18\x97\x01 \x01(\rR\x0frequiredVersion\x1a;\n" +
-	"\rUnneededEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
+	"\x10required_version\x18\x97\x01 \x01(\rR\x0frequiredVersionJ\x04\be\x10i\"J\n" +
 	"\tDismissal\x12#\n" +
 	"\rsuperseded_by\x18\x01 \x01(\x06R\fsupersededBy\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"Y\n" +
@@ -2966,7 +2806,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
@@ -2974,101 +2814,94 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*Hello)(nil),                // 3: longshore.internal.Hello
 	(*SuspectedStore)(nil),       // 4: longshore.internal.SuspectedStore
 	(*Report)(nil),               // 5: longshore.internal.Report
-	(*Inventory)(nil),            // 6: longshore.internal.Inventory
-	(*DiskReport)(nil),           // 7: longshore.internal.DiskReport
-	(*ConnectivityRequest)(nil),  // 8: longshore.internal.ConnectivityRequest
-	(*Connectivity)(nil),         // 9: longshore.internal.Connectivity
-	(*BrokenPath)(nil),           // 10: longshore.internal.BrokenPath
-	(*ReplicaReport)(nil),        // 11: longshore.internal.ReplicaReport
-	(*Sizes)(nil),                // 12: longshore.internal.Sizes
-	(*Damage)(nil),               // 13: longshore.internal.Damage
-	(*JobReport)(nil),            // 14: longshore.internal.JobReport
-	(*Orders)(nil),               // 15: longshore.internal.Orders
-	(*Dismissal)(nil),            // 16: longshore.internal.Dismissal
-	(*Witnesses)(nil),            // 17: longshore.internal.Witnesses
-	(*Peer)(nil),                 // 18: longshore.internal.Peer
-	(*JobOrder)(nil),             // 19: longshore.internal.JobOrder
-	(*Probe)(nil),                // 20: longshore.internal.Probe
-	(*FileRange)(nil),            // 21: longshore.internal.FileRange
-	(*ProbeResult)(nil),          // 22: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),  // 23: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil), // 24: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),      // 25: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),         // 26: longshore.internal.ManifestPart
-	(*TableFiles)(nil),           // 27: longshore.internal.TableFiles
-	(*File)(nil),                 // 28: longshore.internal.File
-	(*ChecksumRequest)(nil),      // 29: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 30: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 31: longshore.internal.ReplicaSums
-	nil,                          // 32: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                          // 33: longshore.internal.Orders.UnneededEntry
-	nil,                          // 34: longshore.internal.ReplicaSums.TablesEntry
-	(*api.Versions)(nil),         // 35: longshore.v1.Versions
-	(*Copy)(nil),                 // 36: longshore.internal.Copy
-	(*Totals)(nil),               // 37: longshore.internal.Totals
-	(*KeySpan)(nil),              // 38: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 39: longshore.v1.Traffic
-	(*Shard)(nil),                // 40: longshore.internal.Shard
-	(api.Source)(0),              // 41: longshore.v1.Source
-	(*api.Policy)(nil),           // 42: longshore.v1.Policy
-	(api.Preference)(0),          // 43: longshore.v1.Preference
+	(*DiskReport)(nil),           // 6: longshore.internal.DiskReport
+	(*ConnectivityRequest)(nil),  // 7: longshore.internal.ConnectivityRequest
+	(*Connectivity)(nil),         // 8: longshore.internal.Connectivity
+	(*BrokenPath)(nil),           // 9: longshore.internal.BrokenPath
+	(*ReplicaReport)(nil),        // 10: longshore.internal.ReplicaReport
+	(*Sizes)(nil),                // 11: longshore.internal.Sizes
+	(*Damage)(nil),               // 12: longshore.internal.Damage
+	(*JobReport)(nil),            // 13: longshore.internal.JobReport
+	(*Orders)(nil),               // 14: longshore.internal.Orders
+	(*Dismissal)(nil),            // 15: longshore.internal.Dismissal
+	(*Witnesses)(nil),            // 16: longshore.internal.Witnesses
+	(*Peer)(nil),                 // 17: longshore.internal.Peer
+	(*JobOrder)(nil),             // 18: longshore.internal.JobOrder
+	(*Probe)(nil),                // 19: longshore.internal.Probe
+	(*FileRange)(nil),            // 20: longshore.internal.FileRange
+	(*ProbeResult)(nil),          // 21: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),  // 22: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil), // 23: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),      // 24: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),         // 25: longshore.internal.ManifestPart
+	(*TableFiles)(nil),           // 26: longshore.internal.TableFiles
+	(*File)(nil),                 // 27: longshore.internal.File
+	(*ChecksumRequest)(nil),      // 28: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 29: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 30: longshore.internal.ReplicaSums
+	nil,                          // 31: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                          // 32: longshore.internal.ReplicaSums.TablesEntry
+	(*api.Versions)(nil),         // 33: longshore.v1.Versions
+	(*Totals)(nil),               // 34: longshore.internal.Totals
+	(*KeySpan)(nil),              // 35: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 36: longshore.v1.Traffic
+	(*Shard)(nil),                // 37: longshore.internal.Shard
+	(api.Source)(0),              // 38: longshore.v1.Source
+	(*api.Policy)(nil),           // 39: longshore.v1.Policy
+	(api.Preference)(0),          // 40: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	35, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	33, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
 	3,  // 2: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	11, // 3: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
-	7,  // 4: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
-	14, // 5: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	22, // 6: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	9,  // 7: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
-	6,  // 8: longshore.internal.Report.inventory:type_name -> longshore.internal.Inventory
-	36, // 9: longshore.internal.Inventory.copies:type_name -> longshore.internal.Copy
-	0,  // 10: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
-	10, // 11: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
-	1,  // 12: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	37, // 13: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	13, // 14: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	12, // 15: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	32, // 16: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	38, // 17: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	39, // 18: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	2,  // 19: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	40, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	18, // 21: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	19, // 22: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	20, // 23: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	17, // 24: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	16, // 25: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	33, // 26: longshore.internal.Orders.unneeded:type_name -> longshore.internal.Orders.UnneededEntry
-	38, // 27: longshore.internal.Orders.unknown:type_name -> longshore.internal.KeySpan
-	4,  // 28: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	18, // 29: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	41, // 30: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	42, // 31: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	43, // 32: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	21, // 33: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	27, // 34: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	37, // 35: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	28, // 36: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	31, // 37: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	34, // 38: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	37, // 39: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 40: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 41: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	8,  // 42: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 43: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	29, // 44: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	15, // 45: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 46: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	9,  // 47: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 48: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	30, // 49: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	45, // [45:50] is the sub-list for method output_type
-	40, // [40:45] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	10, // 3: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	6,  // 4: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
+	13, // 5: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	21, // 6: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	8,  // 7: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
+	0,  // 8: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
+	9,  // 9: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
+	1,  // 10: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
+	34, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	12, // 12: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	11, // 13: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	31, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	35, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	36, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	2,  // 17: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
+	37, // 18: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	17, // 19: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	18, // 20: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	19, // 21: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	16, // 22: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	15, // 23: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	4,  // 24: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	17, // 25: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	38, // 26: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	39, // 27: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	40, // 28: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	20, // 29: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	26, // 30: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	34, // 31: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	27, // 32: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	30, // 33: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	32, // 34: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	34, // 35: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 36: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	24, // 37: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 38: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	22, // 39: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	28, // 40: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	14, // 41: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	25, // 42: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 43: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	23, // 44: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	29, // 45: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	41, // [41:46] is the sub-list for method output_type
+	36, // [36:41] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -3083,7 +2916,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

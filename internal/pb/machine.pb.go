@@ -458,7 +458,7 @@ type ShardOrder struct {
 	Split  *Split                 `protobuf:"bytes,3,opt,name=split,proto3" json:"split,omitempty"`
 	Freeze *Freeze                `protobuf:"bytes,4,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	Absorb *Absorb                `protobuf:"bytes,5,opt,name=absorb,proto3" json:"absorb,omitempty"`
-	// The keys in which a rebuilt catalog may yet learn of tables.
+	// Only in data folder format 3, and ignored.
 	Unknown       []*KeySpan `protobuf:"bytes,6,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -549,7 +549,7 @@ type ShardState struct {
 	FrozenFor uint64 `protobuf:"varint,5,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
 	// The highest gen in any refuse_merge.
 	RefusedGen uint64 `protobuf:"varint,6,opt,name=refused_gen,json=refusedGen,proto3" json:"refused_gen,omitempty"`
-	// The keys whose tombstones are no drops: a rebuilt catalog has merged across them without knowing their tables.
+	// Only in data folder format 3, and ignored.
 	Unknown []*KeySpan `protobuf:"bytes,7,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// The shard has absorbed none at the last so many gens, up to gen.
 	UnmergedGens  uint64 `protobuf:"varint,8,opt,name=unmerged_gens,json=unmergedGens,proto3" json:"unmerged_gens,omitempty"`

@@ -48,9 +48,6 @@ func (s *Shard) Reshaping() bool { return s.Split != nil || s.Freeze != nil || s
 // Merging reports whether a merge is under way.
 func (s *Shard) Merging() bool { return s.Freeze != nil || s.Absorb != nil }
 
-// NoteAbsent is the note on a replica that an unconfirmed record names, and of which its node has no trace.
-const NoteAbsent = "it is not on the disk"
-
 // Span returns the keys.
 func (k *KeySpan) Span() keys.Span { return keys.Span{Start: k.Start, End: k.End} }
 

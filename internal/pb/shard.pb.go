@@ -121,8 +121,7 @@ type Shard struct {
 	Lost bool `protobuf:"varint,21,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Set from `recover --shard` until the shard has settled.
 	Survivor *Survivor `protobuf:"bytes,30,opt,name=survivor,proto3" json:"survivor,omitempty"`
-	// Set from a rebuild of the catalog until the group's leader has said how the shard stands.
-	// Meanwhile its replicas run, but carry out no order and serve no client.
+	// Set only while an earlier release's log is replayed: see catalog/legacy_rebuild.go.
 	Unconfirmed   *Unconfirmed `protobuf:"bytes,31,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -335,7 +334,6 @@ type Unconfirmed struct {
 	// Both halves are then copies from before the rebuild.
 	Split *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
 	// The gen as of which the members were right. A copy from before it may be on an old disk.
-	// Only proposers and nodes heed it, so that the logs of releases without it replay as they did.
 	MembersGen    uint64 `protobuf:"varint,3,opt,name=members_gen,json=membersGen,proto3" json:"members_gen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -392,7 +390,7 @@ func (x *Unconfirmed) GetMembersGen() uint64 {
 	return 0
 }
 
-// Copy describes a replica that has had no order since the catalog was last rebuilt.
+// Copy, in an earlier release's log, describes a replica that had had no order since the catalog was rebuilt.
 type Copy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1070,7 +1068,7 @@ func (x *Totals) GetChecksum() uint64 {
 // Fence makes a shard refuse requests for a table below a version. It is an
 // entry in the shard's log. The highest version is a tombstone, which also
 // deletes the table's data.
-// One of version zero refuses nothing. It shows a rebuilt catalog that the table exists, even if it is empty.
+// One of version zero refuses nothing. It records in the shard that the table exists, even if it is empty.
 type Fence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Table   uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`

@@ -60,8 +60,7 @@
 // acknowledgements with it. So a voter that may have run before stays silent until
 // it has had a Want and the other members' hosts have told it their terms and log
 // positions. Those are the hosts in the member list with the highest Gen, minus
-// Want.Gone; an owner that has lost track of the group adds more with Want.KnownGen and
-// Want.Elsewhere. It then casts no vote in the highest term it heard, votes only for
+// Want.Gone. It then casts no vote in the highest term it heard, votes only for
 // candidates whose logs reach the best position it heard, and campaigns only
 // once its own log does. A replica that lacks what its leader knows it
 // acknowledged becomes Broken. A learner has promised nothing, and skips all

@@ -44,7 +44,7 @@ type recovery struct {
 
 // A verdict is what the answers so far allow.
 type verdict struct {
-	// asked are the other members' nodes and any of Want.Elsewhere, and missing those whose answers are still needed.
+	// asked are the other members' nodes, and missing those whose answers are still needed.
 	asked, missing []string
 	// complete is whether there has been a Want and no answer is missing. Until then
 	// nothing below may be relied on.
@@ -79,32 +79,12 @@ func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
 			v.floor, v.holder = positionOf(answer), node
 		}
 	}
-	if c.mayHaveMoved(members, want.Gone) {
-		for _, node := range want.Elsewhere {
-			if node == c.self.Node || slices.Contains(want.Gone, node) || slices.Contains(v.asked, node) {
-				continue
-			}
-			// Only its list counts. If that is later, it names the members whose terms and logs do.
-			if v.asked = append(v.asked, node); c.answers[node] == nil && !slices.Contains(c.excused, node) {
-				v.missing = append(v.missing, node)
-			}
-		}
-	}
 	v.complete = len(v.missing) == 0
 	return v
 }
 
-// mayHaveMoved reports whether the group could have a later list of which these members can no longer tell.
-func (c *recovery) mayHaveMoved(members []Member, gone []string) bool {
-	return len(members) == 1 || slices.ContainsFunc(members, func(m Member) bool {
-		answer := c.answers[m.Node]
-		return slices.Contains(gone, m.Node) || answer != nil && answer.Roster == nil
-	})
-}
-
 // members returns the list with the highest Gen. Within one Gen a list only loses
 // members, each by a committed removal, so of several it takes what all share.
-// If that list is from before Want.KnownGen, the Want's are added, and some may then appear twice.
 func (c *recovery) members(want *Want, own *wire.Roster) []Member {
 	gen, members := want.Gen, slices.Concat(want.Members, want.Leaving)
 	consider := func(roster *wire.Roster) {
@@ -119,9 +99,6 @@ func (c *recovery) members(want *Want, own *wire.Roster) []Member {
 	consider(own)
 	for _, answer := range c.answers {
 		consider(answer.GetRoster())
-	}
-	if gen < want.KnownGen {
-		members = slices.Concat(members, want.Members, want.Leaving)
 	}
 	slices.SortFunc(members, byID)
 	return members

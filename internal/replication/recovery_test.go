@@ -16,7 +16,6 @@ func TestVerdict(t *testing.T) {
 	abc, abd := []Member{a, b, c}, []Member{a, b, d}
 	type answers = map[string]*wire.Answer
 	short, long := &wire.Answer{Term: 9, LogTerm: 5, LogIndex: 10}, &wire.Answer{Term: 4, LogTerm: 4, LogIndex: 99}
-	lost, same := &Want{Members: abc, Elsewhere: []string{"a", "b", "c", "d"}}, &wire.Answer{Roster: rosterOn(1, abc...)}
 	for _, test := range []struct {
 		name    string
 		want    *Want
@@ -49,17 +48,6 @@ func TestVerdict(t *testing.T) {
 			answers: answers{"b": {Roster: rosterOn(2, abd...)}, "d": {}}, complete: true},
 		{name: "another replica on its own node is a witness", want: &Want{Gen: 2, Members: abc, Leaving: []Member{{9, "a"}}},
 			answers: answers{"b": {}, "c": {}}, missing: []string{"a"}},
-		{name: "a later list that is no order is asked too", want: &Want{KnownGen: 2, Members: abd}, own: rosterOn(1, abc...),
-			answers: answers{"b": {}}, missing: []string{"c", "d"}},
-		{name: "but not once a list is as late", want: &Want{KnownGen: 2, Members: abc}, own: rosterOn(1, abc...),
-			answers: answers{"b": {Roster: rosterOn(2, abd...)}}, missing: []string{"d"}},
-		{name: "a sole member looks elsewhere", want: lost, own: rosterOn(1, a), answers: answers{"b": long}, missing: []string{"c", "d"}},
-		{name: "so does one whose fellow holds nothing", want: lost, own: rosterOn(1, abc...), answers: answers{"b": {}, "c": same}, missing: []string{"d"}},
-		{name: "or is gone", want: &Want{Members: abc, Elsewhere: lost.Elsewhere, Gone: []string{"b"}}, own: rosterOn(1, abc...),
-			answers: answers{"c": same}, missing: []string{"d"}},
-		{name: "a whole group does not", want: lost, own: rosterOn(1, abc...), answers: answers{"b": same, "c": same}, complete: true},
-		{name: "a later list from elsewhere sets the floor", want: lost, own: rosterOn(1, a),
-			answers: answers{"b": long, "d": {Term: 9, LogTerm: 5, LogIndex: 10, Roster: rosterOn(2, a, d)}}, complete: true, term: 9, floor: position{5, 10}},
 		{name: "a sole member needs nobody", want: &Want{Gen: 1, Members: []Member{a}}, complete: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -20,12 +20,6 @@ type Member struct {
 type Want struct {
 	// Gen rises whenever Members changes. A lower Gen than one seen is ignored.
 	Gen uint64
-	// KnownGen is for an owner that orders nothing, with Gen 0, but knows that Members and Leaving were in the group or
-	// ordered to be at this gen. Recovery asks them too, until it sees a list that is as late.
-	KnownGen uint64
-	// Elsewhere is for an owner that may have missed changes of members, and names the nodes to which the group may have gone.
-	// Recovery asks them for a later list if the replica is the only member, or another is Gone or holds no replica.
-	Elsewhere []string
 	// Members are the voters that the group should end up with.
 	Members []Member
 	// Leaving lists every other replica that may still be in the group.

@@ -8,11 +8,7 @@ import (
 
 // The last copy is from when each of two tables had a shard to itself. One has since shrunk, and they have merged.
 func TestALastCopyFromBeforeAMerge(t *testing.T) {
-	t.Run("with its catalog", func(t *testing.T) { recoverMerged(newOperator(t), false) })
-	t.Run("after a rebuild", func(t *testing.T) { recoverMerged(newOperator(t), true) })
-}
-
-func recoverMerged(o *operator, rebuild bool) {
+	o := newOperator(t)
 	left, right := contents{"left": {"a": noise(1, 2*mib)}}, contents{"right": {"k": "v", "large": noise(2, 2*mib)}}
 	o.up(3)
 	o.restore(o.importData("a", left).url)
@@ -24,9 +20,6 @@ func recoverMerged(o *operator, rebuild bool) {
 	o.run("delete", "right", "large")
 	o.eventually(func() error { return unless(len(o.shards()) == 1, "the shards have not merged") })
 	o.kill(nodeNames(3)...)
-	if rebuild {
-		o.rebuildFrom(o.leadingCoordinator())
-	}
 	o.leaveLastCopies(rollBack)
 	o.run("recover", "--yes", "--shard", "all")
 	o.checkRecovered(left.add("", right), "right")
@@ -83,11 +76,7 @@ func TestALastCopyThatMissedASplitAndADrop(t *testing.T) {
 
 // The node that has missed the split returns when the left half's table has been dropped, and the right half's other disks are lost.
 func TestALastCopyOutlivesTheOtherHalfOfItsSplit(t *testing.T) {
-	t.Run("with its catalog", func(t *testing.T) { recoverRightHalf(newOperator(t), false) })
-	t.Run("after a rebuild", func(t *testing.T) { recoverRightHalf(newOperator(t), true) })
-}
-
-func recoverRightHalf(o *operator, rebuild bool) {
+	o := newOperator(t)
 	s := o.importData("b", contents{"dropped": {"a": noise(1, mib), "z": noise(2, mib)}})
 	o.up(3)
 	o.restore(s.url, "--shard-size", "3MiB")
@@ -103,9 +92,6 @@ func recoverRightHalf(o *operator, rebuild bool) {
 	o.run("table", "drop", "dropped")
 	o.eventually(func() error { return unless(o.shards()[0].ID != first, "the left half is still there") })
 	o.kill(nodeNames(3)...)
-	if rebuild {
-		o.rebuildFrom(o.leadingCoordinator())
-	}
 	o.leaveLastCopies(rollBack)
 	o.run("recover", "--yes", "--shard", "all")
 	o.checkRecovered(want, "kept")

@@ -2,21 +2,8 @@ package e2e
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 )
-
-// rebuildFrom stops the cluster, empties the other coordinators' disks and rebuilds the catalog.
-func (o *operator) rebuildFrom(survivor string) {
-	o.Helper()
-	o.kill()
-	for _, p := range o.processes().Coordinators() {
-		if p.Name != survivor {
-			o.wipe(p.Name)
-		}
-	}
-	o.run("recover", "--yes", "--catalog", filepath.Join(o.dir, survivor))
-}
 
 // awaitLastCopies waits until every shard asks for `recover --shard`.
 func (o *operator) awaitLastCopies() {

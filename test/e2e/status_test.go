@@ -127,12 +127,10 @@ func TestTheAlertRules(t *testing.T) {
 	}
 }
 
-func TestStatusSaysThatTablesCannotBeLookedUpAndItsStepWorks(t *testing.T) {
+func TestTablesAreListedWithoutACoordinatorAndMostNodes(t *testing.T) {
 	o := newOperator(t)
 	o.up(3)
 	o.kill("node-2", "node-3", "coordinator-3")
-	o.awaitProblems("coordinator_away", "node_away", "too_few_nodes", "too_few_followers").exits(1).shows("recover --gone")
-	o.run("recover", "--yes", "--gone", "node-3")
 	o.awaitProblems("coordinator_away", "node_away", "too_few_nodes")
 	o.run("tables")
 }

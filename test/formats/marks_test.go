@@ -22,10 +22,8 @@ import (
 // This file writes and checks the optional records of format 3, which its first set lacks.
 
 const (
-	heldJob     = "held"   // has sealed shards, and has published none
-	cutOffNode  = "node-6" // could not reach that job's store
-	rebuilds    = 2
-	bindingSize = 8 * (4 + rebuilds - 1) // four numbers, and each rebuild but the last
+	heldJob    = "held"   // has sealed shards, and has published none
+	cutOffNode = "node-6" // could not reach that job's store
 )
 
 // dialAs is dial for one process, which may be cut off from the store.
@@ -69,9 +67,6 @@ func (c *cluster) checkMarks() {
 	unpublished := false
 	for _, name := range c.nodes {
 		held := c.nodeRecords(name)
-		if len(held["nfirst"]) != 8 || len(held["ncluster"]) != bindingSize {
-			c.Errorf("%s has the first revision %x and the binding %x; want a revision, and %d rebuilds", name, held["nfirst"], held["ncluster"], rebuilds)
-		}
 		if name == cutOffNode && !strings.Contains(held["nstores"], urlOf(heldJob)) {
 			c.Errorf("%s suspects the stores %q", name, held["nstores"])
 		}

@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -17,12 +16,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/cli/importer"
-	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
@@ -92,12 +88,9 @@ func (c *cluster) fill() contents {
 	c.addRecords(want.Records, "checkpointed")
 	c.forceCheckpoint()
 
-	// And this in their logs, beginning with what a rebuilt catalog learns from its shards.
-	for range rebuilds {
-		c.stop()
-		c.must(raftgroup.Rebuild(vfs.Default, filepath.Join(c.dir, coordinators[0]), slog.New(slog.DiscardHandler)))
-		c.start()
-	}
+	// And this in their logs.
+	c.stop()
+	c.start()
 	c.restore(&api.RestoreRequest{Url: urlOf("large"), Id: "logged", Prefix: "logged/"})
 	now["logged/attached"] = maps.Clone(large["attached"])
 	c.change(now, api.ChangeTableRequest_ACTION_DROP, "dropped", "")

@@ -72,7 +72,7 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	}
 	delete(b.frozen, s.Id)
 	_, report := v.Leader(s)
-	if s.State != pb.Shard_SEALED || report == nil || s.Unconfirmed != nil {
+	if s.State != pb.Shard_SEALED || report == nil {
 		return nil
 	}
 	if s.Absorb != nil && report.RefusedGen == s.Gen {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -31,7 +30,7 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 				continue
 			}
 			o := c.entries[j]
-			if o.KeepSmall || !c.viable(o) || !c.mayJoin(c.entries[min(i, j)].Shard, c.entries[max(i, j)].Shard) || !c.canMeet(e, o) {
+			if o.KeepSmall || !c.viable(o) || !c.View.Adjacent(c.entries[min(i, j)].Shard, c.entries[max(i, j)].Shard) || !c.canMeet(e, o) {
 				continue
 			}
 			pending = true
@@ -56,12 +55,6 @@ func (c *census) viable(e *entry) bool {
 		return c.byName[r.Node] == nil || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
 	}
 	return c.View.Serves(e.Shard) && !c.View.Lags(e.Shard) && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
-}
-
-// mayJoin reports whether two shards can merge without burying any table that lies between them, or what the right one knows of its group.
-func (c *census) mayJoin(left, right *pb.Shard) bool {
-	return c.View.Adjacent(left, right) && !c.View.MayHideTables(keys.Span{Start: left.End, End: right.Start}) &&
-		!c.View.AwaitsRecord(keys.Span{Start: left.Start, End: right.End}) && !c.View.InUnreportedGroup(right)
 }
 
 // better reports whether a is a better partner than b for e. One that is not doubled up in a zone

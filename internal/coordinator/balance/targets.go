@@ -161,7 +161,7 @@ func (r *Round) vacant(s *pb.Shard, from *pb.Replica, t *Target) bool {
 			return false
 		}
 	}
-	if !r.canSpare(s, from, t) || r.View.MayOverwrite(t.Name, s.Span()) {
+	if !r.canSpare(s, from, t) {
 		return false
 	}
 	// A node deletes what it has of the shard to make way, and the group may need its vote.

@@ -9,9 +9,9 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// A rebuilt catalog discards a restored shard whose disks all say that it is unpublished, and nodes hear of a publishing
-// only after the catalog has stored it. So a unit's tables are reported by a second command, once its replicas have stored
-// it too. In between, they are ready as far as shards, cancels and rebuilds go, but no client is told: see TableRecord.Shown.
+// Nodes hear of a publishing only after the catalog has stored it, and a forced recovery of the catalog can learn of it only
+// from their disks. So a unit's tables are reported by a second command, once its replicas have stored the publishing too.
+// In between, they are ready as far as shards and cancels go, but no client is told: see TableRecord.Shown.
 
 // UnreportedNote explains a table that is published and not yet reported.
 const UnreportedNote = "its nodes have yet to store that it is restored"
@@ -78,10 +78,4 @@ func (c *Catalog) editUnreported(u *pb.Unreported, change func(*pb.TableRecord))
 			c.editTable(t, change)
 		}
 	}
-}
-
-// InUnreportedGroup reports whether s is one of several shards of a group that is published and not yet reported.
-// It must not be absorbed, as its replicas may be the only ones to know that the others are published.
-func (c *Catalog) InUnreportedGroup(s *pb.Shard) bool {
-	return s.Content.GetPublishedWith() != nil && slices.ContainsFunc(c.unreported, func(u *pb.Unreported) bool { return UnreportedSpan(u).Overlaps(s.Span()) })
 }

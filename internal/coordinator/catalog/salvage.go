@@ -116,3 +116,11 @@ func withFenceOf(fences []*pb.Fence, t *pb.TableRecord) []*pb.Fence {
 	}
 	return append(fences, &pb.Fence{Table: t.Id, Version: t.Version, Waived: true})
 }
+
+// reach returns the keys that s has once it has absorbed the neighbour in its order, if any.
+func reach(s *pb.Shard) keys.Span {
+	if s.Absorb != nil {
+		return keys.Span{Start: s.Start, End: s.Absorb.End}
+	}
+	return s.Span()
+}

@@ -84,7 +84,7 @@ func (d *Decider) next() (next Decision) {
 		d.Balancer.Tick(v)
 		d.Balancer.Repair(round)
 		restore.Steal(round)
-		next.Commands = slices.Concat(next.Commands, round.Commands, balance.Survey(v), balance.Trace(v))
+		next.Commands = append(next.Commands, round.Commands...)
 	})
 	if d.stale = d.stale || len(shards)+len(next.Commands) > 0; more {
 		return next

@@ -91,12 +91,6 @@ func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 	return damaged
 }
 
-// MayHoldUnknownCopies reports whether a node may have copies that a rebuilt catalog has missed.
-func (v *View) MayHoldUnknownCopies(node string) bool {
-	inventory := v.nodes[node].inventory
-	return v.Rebuilt() && (inventory == nil || len(inventory.Copies) > 0)
-}
-
 // ledAlone reports whether a shard's leader is its only voter, and so needs no other to commit.
 func (v *View) ledAlone(s *pb.Shard) bool {
 	_, report := v.Leader(s)
@@ -142,13 +136,8 @@ func (v *View) lostNote(s *pb.Shard) string {
 		}
 		return fmt.Sprintf("%s, and the copy on %s lacks some tables; if no other node can be started, drop only %s, and then run `longshore recover --shard %d`",
 			lost, partial.Node, strings.Join(lacked, ", "), s.Id)
-	case last == nil && s.Unconfirmed != nil:
-		return lost + ", and no whole copy is left on the nodes that `longshore nodes` lists; start any other, or else drop its tables and restore them again"
 	case last == nil:
 		return lost + ", and no whole copy is left; drop its tables and restore them again"
-	case v.SeemsDropped(s):
-		return fmt.Sprintf("%s, and was probably deleted with its tables, but may have moved; start any node that `longshore nodes` does not list, "+
-			"and then drop them again, or if they were never dropped run `longshore recover --shard %d`", lost, s.Id)
 	case !v.nodes[last.Node].Live:
 		return fmt.Sprintf("%s; start %s, which has its last copy, and run `longshore recover --shard %d`", lost, last.Node, s.Id)
 	default:

@@ -56,7 +56,7 @@ func (v *View) Healthy(s *pb.Shard) bool {
 	led := false
 	for _, r := range s.Replicas {
 		report := v.Report(s, r)
-		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned || report.Unreadable != "" || len(report.StuckCopies) > 0 || report.AheadGen > s.Gen {
+		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned || report.Unreadable != "" || len(report.StuckCopies) > 0 {
 			return false
 		}
 		led = led || report.Leading
@@ -76,11 +76,7 @@ func (v *View) Voters(s *pb.Shard, without string) (count int) {
 
 // stranded reports whether a replica waits for a split that its parent has lost the means to pass on, or has skipped.
 func (v *View) stranded(s *pb.Shard, r *pb.Replica) bool {
-	id := v.Report(s, r).GetParent()
-	if id == 0 {
-		return s.Unconfirmed != nil && v.Report(s, r).GetRemnant() // no empty voter is started for such a record
-	}
-	parent := v.Shard(id)
+	parent := v.Shard(v.Report(s, r).GetParent())
 	return parent != nil && bytes.Compare(parent.Start, s.Start) < 0 && (parent.Survivor != nil || v.Lost(parent))
 }
 
@@ -94,7 +90,7 @@ func (v *View) Lost(s *pb.Shard) bool {
 		}
 	}
 	few := voters <= catalog.Copies/2 || v.noQuorumLeft(s)
-	return s.State == pb.Shard_SEALED && few && !v.ledAlone(s) && (s.Unconfirmed == nil || v.Searched)
+	return s.State == pb.Shard_SEALED && few && !v.ledAlone(s)
 }
 
 // noQuorumLeft reports whether each member that is left has said who votes, and too few of those are left.
@@ -159,7 +155,7 @@ func (v *View) lackedTables(report *pb.ReplicaReport) (names []string) {
 
 // Serves reports whether a sealed shard can answer clients, as far as is known.
 func (v *View) Serves(s *pb.Shard) bool {
-	if leader, report := v.Leader(s); leader == nil || v.disagreement(s, report) != "" {
+	if leader, report := v.Leader(s); leader == nil || missedSplitNote(s, report) != "" {
 		return false
 	}
 	running := 0
@@ -171,6 +167,15 @@ func (v *View) Serves(s *pb.Shard) bool {
 	return v.decides(s, running)
 }
 
+// missedSplitNote explains a recovered shard whose last copy has other bounds than its record, or returns "". report is its leader's, or nil.
+func missedSplitNote(s *pb.Shard, report *pb.ReplicaReport) string {
+	end := report.GetEnd()
+	if s.Survivor != nil && (!s.Reshaping() && end != nil || !s.Merging() && bytes.Compare(end, s.End) > 0) {
+		return "its last copy has missed a split, and waits for the shards that came of it to serve or be recovered"
+	}
+	return ""
+}
+
 // Sizes returns a shard's latest known sizes.
 func (v *View) Sizes(s *pb.Shard) (stored, logical int64) {
 	if _, report := v.Leader(s); report.GetSizes() != nil {
@@ -179,9 +184,10 @@ func (v *View) Sizes(s *pb.Shard) (stored, logical int64) {
 	return s.StoredBytes, s.LogicalBytes
 }
 
-// OtherEnd returns where a shard really ends, if a rebuilt catalog has missed its split or merge; or else nil.
+// OtherEnd returns where a shard really ends, if that is not where its record does; or else nil.
+// The first two releases left such records when they rebuilt a catalog that had missed a split or merge.
 func (v *View) OtherEnd(s *pb.Shard) []byte {
-	if v.LastRebuild() == 0 || s == nil || s.Split != nil || s.Absorb != nil {
+	if !v.RebuiltByEarlierRelease() || s == nil || s.Split != nil || s.Absorb != nil {
 		return nil
 	}
 	if _, report := v.Leader(s); !bytes.Equal(report.GetEnd(), s.End) {
@@ -197,7 +203,7 @@ func (v *View) Note(s *pb.Shard) string {
 	}
 	var awaited []string
 	_, leading := v.Leader(s)
-	notes := slices.DeleteFunc([]string{v.disagreement(s, leading), v.surveyNote(s), v.witnessNote(s)}, func(note string) bool { return note == "" })
+	notes := slices.DeleteFunc([]string{missedSplitNote(s, leading), v.witnessNote(s)}, func(note string) bool { return note == "" })
 	for _, r := range s.Members() {
 		switch report := v.Report(s, r); {
 		case v.Unrecoverable(s, r):

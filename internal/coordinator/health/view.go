@@ -32,9 +32,6 @@ type View struct {
 	// Unplaced holds the shards with a replica that must move and that no disk has room for, each
 	// with that replica's node. Package balance fills it afresh in every round of repair.
 	Unplaced map[uint64]string
-	// Searched says that every node has listed its copies, and that a rebuilt catalog can learn no more from
-	// them. Until then no unconfirmed shard counts as lost. Package balance sets it in every round.
-	Searched bool
 
 	grace  time.Time // until when nodes may still be finding this leader
 	nodes  map[string]*Status
@@ -68,9 +65,6 @@ type Status struct {
 
 	since   time.Time                    // when Live last changed
 	reports map[uint64]*pb.ReplicaReport // nil until it first connects
-
-	inventory     *pb.Inventory // nil until this session has sent one
-	firstRevision uint64        // of the orders that its disk has followed; zero if unknown
 
 	missingWitnesses []string // as it last reported them
 
@@ -157,7 +151,7 @@ func (v *View) Connect(node string) {
 	for shard := range n.reports {
 		v.setReport(n, shard, nil)
 	}
-	n.reports, n.inventory = map[uint64]*pb.ReplicaReport{}, nil
+	n.reports = map[uint64]*pb.ReplicaReport{}
 	if incarnation := v.Node(node).Incarnation; n.Incarnation != incarnation {
 		n.Incarnation = incarnation
 		v.setJobs(n, nil)
@@ -187,11 +181,8 @@ func (v *View) Take(node string, report *pb.Report) {
 			v.Touch(r.Shard)
 		}
 	}
-	if report.Inventory != nil && report.Inventory.Leap == v.Leap() {
-		n.inventory = report.Inventory
-	}
 	n.Free, n.reliance = report.FreeBytes, Reliance{Known: true, Witnesses: report.Witnesses}
-	n.WritesStuck, n.firstRevision = report.WritesStuck, report.FirstRevision
+	n.WritesStuck = report.WritesStuck
 	v.takeMissingWitnesses(node, report.MissingWitnesses)
 	if report.Connectivity != nil {
 		n.expiresUnix = report.Connectivity.CertificateExpiresUnix

@@ -23,8 +23,6 @@ type Facts struct {
 	Coordinators []*api.Node
 	// ListedCoordinators counts the coordinators' addresses in the cluster folder.
 	ListedCoordinators int
-	// CoordinatorOut says that not every coordinator is known to keep this catalog, so the leader needs most of the nodes.
-	CoordinatorOut bool
 	// Jobs are those that have not ended, and those that have failed and still matter.
 	Jobs     []*api.Job
 	Progress Progress

@@ -103,21 +103,3 @@ func TestAJobThatStandsStillIsAProblem(t *testing.T) {
 		t.Errorf("after progress: %q", summaries(f))
 	}
 }
-
-func TestTooFewFollowersAreAProblemOnlyWhileACoordinatorIsOut(t *testing.T) {
-	v := newView()
-	named := func(coordinatorOut bool) []string {
-		all := List(Facts{View: v, CoordinatorOut: coordinatorOut})
-		return all[slices.IndexFunc(all, func(p *api.Problem) bool { return p.Kind == "too_few_followers" })].Subjects
-	}
-	away := []string{"a1", "b1", "c1", "c2", "c3"}
-	for i, name := range away {
-		if got := named(true); got != nil {
-			t.Fatalf("with %d of 8 nodes away, it names %q", i, got)
-		}
-		v.Disconnect(name)
-	}
-	if out, in := named(true), named(false); !slices.Equal(out, away) || in != nil {
-		t.Errorf("it names %q with a coordinator out, and %q with none", out, in)
-	}
-}

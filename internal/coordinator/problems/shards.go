@@ -18,13 +18,7 @@ var shardChecks = []check{{
 	kind:  "shard_last_copy",
 	title: "Shards that have lost all but one copy, and are unavailable",
 	next:  "With the node of that copy running, run `longshore recover --shard all`.",
-	find:  eachShard(func(f Facts, s *pb.Shard) bool { return f.Lost(s) && f.LastCopy(s) != nil && !f.SeemsDropped(s) }),
-}, {
-	kind:  "shard_seems_dropped",
-	title: "Shards whose tables were probably dropped before the catalog was rebuilt",
-	next: "Start any node that `longshore nodes` does not list, as the shards may have moved there. " +
-		"Then drop again the tables that `longshore tables` shows as unavailable for this reason. If they were never dropped, run `longshore recover --shard ID`.",
-	find: eachShard(func(f Facts, s *pb.Shard) bool { return f.SeemsDropped(s) }),
+	find:  eachShard(func(f Facts, s *pb.Shard) bool { return f.Lost(s) && f.LastCopy(s) != nil }),
 }, {
 	kind:  "shard_no_copy",
 	title: "Shards with no whole copy",

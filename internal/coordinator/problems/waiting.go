@@ -11,21 +11,6 @@ import (
 
 // waitingChecks name the states in which a group with a majority of its members must still wait.
 var waitingChecks = []check{{
-	kind:  "too_few_followers",
-	title: "Table look-ups, table changes and jobs' commands are unavailable, because a coordinator is out and too many nodes are away",
-	next: "Start the missing coordinator, or enough of these nodes. For those that will never return, run `longshore recover --gone NAME`, " +
-		"which may lose writes that only they hold.",
-	find: func(f Facts) (subjects []subject) {
-		if f.CoordinatorOut && !f.MostFollow() {
-			for _, n := range f.Nodes() {
-				if f.MustFollow(n) && !f.Status(n.Name).Live {
-					subjects = append(subjects, subject{name: n.Name})
-				}
-			}
-		}
-		return subjects
-	},
-}, {
 	kind:  "shard_waiting",
 	title: "Shards that wait for an absent node, because a restarted node cannot prove that its disk is not old",
 	next:  "Bring back the absent node. If it will never return, run `longshore recover --gone NAME`, which may lose writes that only it holds.",

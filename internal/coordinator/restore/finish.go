@@ -60,7 +60,6 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 	var pastBounds string
 	if job.TablesFailed == 0 {
 		for s := range v.ShardsFrom(catalog.JobSpan(job).Start) {
-			// A rebuilt catalog would discard a shard whose disks all say that it is unpublished.
 			if _, leading := v.Leader(s); balance.Owns(job, s) && (!v.Healthy(s) || leading.GetUnpublished()) {
 				return nil, fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
 			}

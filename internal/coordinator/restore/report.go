@@ -10,7 +10,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Report returns the command, if any, that reports the published units which a rebuilt catalog would now find.
+// Report returns the command, if any, that reports the published units whose replicas have stored the publishing.
 func Report(v *health.View) []*pb.Command {
 	report := &pb.ReportTables{}
 	for _, u := range v.Unreported() {

@@ -103,7 +103,6 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 		}
 	}
 	next.fences = s.fences.raise(raised)
-	next.Unknown = next.droppedOf(order.Unknown)
 	dead = slices.DeleteFunc(dead, func(r run) bool { return !next.fences.buries(r) })
 	for _, r := range (fences{}).raise(dead).within(next.Span) {
 		change.Drop = append(change.Drop, keys.TablesSpan(r.first, r.end-r.first))
@@ -111,7 +110,7 @@ func (s *State) Apply(id uint64, order *pb.ShardOrder, right *State) (*Change, e
 
 	if key := order.Split.GetKey(); next.Span.Contains(key) && !bytes.Equal(key, next.Span.Start) {
 		span := keys.Span{Start: key, End: next.Span.End}
-		change.Right = &State{Span: span, Gen: order.Gen, Unknown: next.Unknown, fences: next.fences.within(span)}
+		change.Right = &State{Span: span, Gen: order.Gen, fences: next.fences.within(span)}
 		next.Span.End = key
 		next.fences = next.fences.within(next.Span)
 	}

@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,10 +35,7 @@ type State struct {
 	RefusedGen uint64
 	// UnmergedGens says that the shard has absorbed none at the last so many gens, up to Gen. So 0 claims nothing.
 	UnmergedGens uint64
-	// Unknown has the keys whose tombstones are no drops: a rebuilt catalog has merged across them without
-	// knowing their tables. It may reach past Span.
-	Unknown []*pb.KeySpan
-	fences  fences
+	fences       fences
 }
 
 // First returns the state with which a shard's group begins.
@@ -107,19 +103,6 @@ func (s *State) Buries(key []byte) bool {
 	return s.fences.at(table) == pb.Tombstone
 }
 
-// droppedOf returns the parts of spans that have tombstones.
-func (s *State) droppedOf(spans []*pb.KeySpan) (parts []*pb.KeySpan) {
-	for _, span := range spans {
-		if !span.Span().Overlaps(s.Span) {
-			continue
-		}
-		for _, dropped := range s.Part(span.Span().Intersect(s.Span)).Dropped() {
-			parts = append(parts, &pb.KeySpan{Start: dropped.Start, End: dropped.End})
-		}
-	}
-	return parts
-}
-
 // Outlived reports whether s proves that the shard with the state o is no more.
 // A shard never gives up its first key, so a later owner of that key has
 // absorbed it, or the gap that it left.
@@ -127,14 +110,14 @@ func (s *State) Outlived(o *State) bool { return s.Gen > o.Gen && s.Span.Contain
 
 // Part returns the state of the keys of span, which are among those of s, once they have no log. It is not frozen.
 func (s *State) Part(span keys.Span) *State {
-	return &State{Span: span, Gen: s.Gen, Unknown: s.Unknown, fences: s.fences.within(span)}
+	return &State{Span: span, Gen: s.Gen, fences: s.fences.within(span)}
 }
 
 // Joined returns the Part that is made of s and the one that begins where s ends.
 func (s *State) Joined(right *State) *State {
 	return &State{
 		Span: keys.Span{Start: s.Span.Start, End: right.Span.End}, Gen: max(s.Gen, right.Gen),
-		Unknown: slices.Concat(s.Unknown, right.Unknown), fences: higher(s.fences, right.fences),
+		fences: higher(s.fences, right.fences),
 	}
 }
 
@@ -142,7 +125,7 @@ func (s *State) Joined(right *State) *State {
 func (s *State) Marshal() []byte {
 	data, err := proto.Marshal(&pb.ShardState{
 		Start: s.Span.Start, End: s.Span.End, Gen: s.Gen, FrozenFor: s.FrozenFor, RefusedGen: s.RefusedGen,
-		UnmergedGens: s.UnmergedGens, Fences: s.fences.pack(), Unknown: s.Unknown,
+		UnmergedGens: s.UnmergedGens, Fences: s.fences.pack(),
 	})
 	if err != nil {
 		panic(err) // the message has no field that can fail
@@ -161,6 +144,6 @@ func Unmarshal(data []byte) (*State, error) {
 	}
 	return &State{
 		Span: keys.Span{Start: m.Start, End: m.End}, Gen: m.Gen, FrozenFor: m.FrozenFor, RefusedGen: m.RefusedGen,
-		UnmergedGens: m.UnmergedGens, Unknown: m.Unknown, fences: unpack(m.Fences),
+		UnmergedGens: m.UnmergedGens, fences: unpack(m.Fences),
 	}, nil
 }
