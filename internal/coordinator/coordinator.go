@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -21,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/transport/directory"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 type coordinator struct {
@@ -85,6 +84,8 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	case <-asked:
 		config.BeforeStop(c.quorum.StepAside, nil)
 	case <-ctx.Done():
+	case <-c.quorum.Versions.Stopped():
+		broken = c.quorum.Versions.Err()
 	case <-c.quorum.Broken():
 		broken = process.ErrLogCorrupt
 	case <-c.quorum.Superseded():
@@ -97,17 +98,17 @@ func serve(ctx context.Context, config process.Config) (err error) {
 }
 
 // Apply implements raftgroup.State. Its result is a []error, one for each command.
-func (c *coordinator) Apply(index uint64, command []byte) any {
+func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 	var batch pb.Batch
-	if err := proto.Unmarshal(command, &batch); err != nil {
-		panic(fmt.Sprintf("catalog entry %d: %v", index, err))
+	if err := version.Decode(command, &batch); err != nil {
+		return nil, fmt.Errorf("read an entry of the catalog's log: %w", err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	errs := c.catalog.Apply(index, &batch)
 	close(c.applied)
 	c.applied = make(chan struct{})
-	return errs
+	return errs, nil
 }
 
 // Capture implements raftgroup.State.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
@@ -84,23 +82,4 @@ func (n *node) takesNoWrites() bool {
 	const timeToElect = 10 * time.Second
 	lacked := n.lackedRoom.Load()
 	return n.engine.Frozen() || n.engine.ReadOnly() || lacked != nil && time.Since(*lacked) < timeToElect
-}
-
-// isPut implements replication.Config.Grows.
-func isPut(command []byte) bool {
-	var c pb.ShardCommand
-	return proto.Unmarshal(command, &c) == nil && c.GetWrite() != nil && !c.GetWrite().Delete
-}
-
-// KeyOf implements replication.KeyedMachine. A mark changes no key. Nor does the order of a move, which holds only a gen:
-// a replica that lacks it refuses at least the reads that it would refuse with it. Any other order may change any key.
-func (*replica) KeyOf(command []byte) (key []byte, single bool) {
-	var c pb.ShardCommand
-	switch err := proto.Unmarshal(command, &c); c.Command.(type) {
-	case *pb.ShardCommand_Write, *pb.ShardCommand_Mark:
-		return c.GetWrite().GetKey(), err == nil
-	case *pb.ShardCommand_Order:
-		return nil, err == nil && proto.Equal(c.GetOrder(), &pb.ShardOrder{Gen: c.GetOrder().GetGen()})
-	}
-	return nil, false
 }

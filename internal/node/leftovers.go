@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // A replica that has missed a split holds keys of the right half, and may never apply that split: its shard may be
@@ -143,6 +144,9 @@ func (r *replica) storeRemnant(b *pebble.Batch, from []byte, commands iter.Seq[[
 		value, err := proto.Marshal(w)
 		return errors.Join(err, b.Set(prefixed(prefix, w.Key), value, nil))
 	})
+	if errors.Is(err, version.ErrTooOld) {
+		r.n.versions.Stop(err)
+	}
 	if err != nil || !keeps {
 		return err
 	}

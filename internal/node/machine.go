@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/node/shard"
@@ -22,9 +20,9 @@ const gapTimeout = time.Minute
 // Apply implements replication.Machine. Its result is nil, the error that refuses a
 // write, or for a mark the count of changes before it.
 func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error) {
-	var command pb.ShardCommand
-	if err := proto.Unmarshal(data, &command); err != nil {
-		return nil, nil, fmt.Errorf("read a log entry: %w", err)
+	command, err := shard.DecodeCommand(data)
+	if err != nil {
+		return nil, nil, err
 	}
 	switch c := command.Command.(type) {
 	case *pb.ShardCommand_Write:
@@ -44,8 +42,11 @@ func (r *replica) Apply(_ uint64, data []byte) (any, *replication.Effect, error)
 		r.applyMark(c.Mark)
 		return r.changes.Load(), nil, nil
 	}
-	return nil, nil, errors.New("a log entry holds an unknown command; upgrade this node")
+	return nil, nil, errors.New("a log entry holds no command")
 }
+
+// KeyOf implements replication.KeyedMachine.
+func (*replica) KeyOf(command []byte) (key []byte, single bool) { return shard.KeyOf(command) }
 
 // applyWrite checks the write again, because an order may have got into the log before it.
 func (r *replica) applyWrite(w *pb.ShardWrite) (refusal, err error) {

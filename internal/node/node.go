@@ -30,6 +30,7 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/route"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // A node is one opening of a data directory.
@@ -42,6 +43,7 @@ type node struct {
 	opened      chan struct{}   // closed once open has returned
 	removed     parallel.Signal // sent if the node is removed from the cluster while it takes part
 	engine      *engine.Engine
+	versions    *version.Gate
 	server      *rpc.Server
 	pool        *rpc.Pool
 	host        *replication.Host
@@ -95,13 +97,15 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if n.engine, err = engine.Open(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log, CacheSize: cfg.CacheSize, OnDamage: n.damaged}); err != nil {
 		return nil, err
 	}
+	n.versions = version.NewGate(n.engine)
 	n.deletes = newDeletePace(n.engine.SmallestVolume())
 	if err := n.readBinding(); err != nil {
 		return nil, err
 	}
 	n.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DB: n.engine.LogDB(), LockID: n.engine.LockID(), Server: n.server, Pool: n.pool, Log: cfg.Log,
-		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: isPut,
+		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: shard.IsPut,
+		OnTooOld: n.versions.Stop,
 		Frozen:   n.takesNoWrites,
 		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },
 	})

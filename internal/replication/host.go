@@ -62,6 +62,9 @@ type Config struct {
 	// Frozen, if set, reports whether the owner has found that the disk takes no writes. The host then counts as stalled, although
 	// its own writes may go to volumes that work. It must be quick.
 	Frozen func() bool
+	// OnTooOld, if set, is called when a replica has stopped with version.ErrTooOld. The replica
+	// is not broken: a later release goes on from the entry that this one cannot read.
+	OnTooOld func(error)
 	// OnChange, if set, is called when a replica's Status has changed, perhaps before
 	// the call that starts the replica has returned. It must not block.
 	OnChange func(*Group)

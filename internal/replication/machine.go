@@ -11,8 +11,8 @@ import (
 type Machine interface {
 	// Apply carries out a committed command, which it may keep but not change.
 	// It must be deterministic. The result goes to the proposer, so a refusal is
-	// a result. An error means this replica cannot go on, and breaks it. The
-	// effect is usually nil.
+	// a result. An error means this replica cannot go on, and breaks it, except
+	// that version.ErrTooOld only stops it. The effect is usually nil.
 	Apply(index uint64, command []byte) (result any, effect *Effect, err error)
 
 	// Capture cheaply pins the data as it is now, to fill another replica.

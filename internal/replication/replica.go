@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // standing is how far a replica's memory of its own promises can be trusted.
@@ -289,6 +290,11 @@ func (r *replica) breakForGood(cause error) {
 
 func (r *replica) breakDown(cause error) {
 	if errors.Is(cause, ErrClosed) {
+		r.stop()
+	} else if errors.Is(cause, version.ErrTooOld) {
+		if tell := r.host.config.OnTooOld; tell != nil {
+			tell(fmt.Errorf("group %d: %w", r.log.group, cause))
+		}
 		r.stop()
 	} else if r.standing != halted {
 		r.logger().Error("the replica is broken and must be replaced", "error", cause)

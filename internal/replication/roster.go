@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // Rosters are never changed once made, and a nil one is that of an empty replica.
@@ -219,8 +220,8 @@ func (m move) confChange() *raftpb.ConfChange {
 // decodeMove reads a configuration entry.
 func decodeMove(entry *raftpb.Entry) (*raftpb.ConfChange, *wire.Roster) {
 	change, roster := new(raftpb.ConfChange), new(wire.Roster)
-	must(proto.Unmarshal(entry.Data, change))
-	must(proto.Unmarshal(change.Context, roster))
+	must(version.Decode(entry.Data, change))
+	must(version.Decode(change.Context, roster))
 	return change, roster
 }
 

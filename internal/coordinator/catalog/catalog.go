@@ -245,6 +245,6 @@ func (c *Catalog) apply(command *pb.Command) error {
 	case *pb.Command_StepBackup:
 		return c.stepBackup(k.StepBackup)
 	}
-	// Skipping a command would let this copy drift from the others.
-	panic(fmt.Sprintf("catalog: unknown command %v; this coordinator is older than its peers", command))
+	// Skipping a command would let this copy drift from the others. Those of later releases never get here: see version.Decode.
+	panic(fmt.Sprintf("catalog: no code applies the command %v", command))
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // maxRecord bounds a checkpoint's records. The largest is a job that claims its names, at 8 bytes each.
@@ -68,7 +69,11 @@ func Read(from io.Reader) (*Catalog, error) {
 	c, r := New(), bufio.NewReader(from)
 	for {
 		var record pb.Record
-		if err := (protodelim.UnmarshalOptions{MaxSize: maxRecord}).UnmarshalFrom(r, &record); err != nil {
+		err := protodelim.UnmarshalOptions{MaxSize: maxRecord}.UnmarshalFrom(r, &record)
+		if err == nil {
+			err = version.CheckKnown(&record)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("reading the catalog's checkpoint: %w", err)
 		}
 		switch k := record.Kind.(type) {

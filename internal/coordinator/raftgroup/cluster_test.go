@@ -21,6 +21,7 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 const dataDir = "/coordinator"
@@ -31,15 +32,19 @@ type history struct {
 	commands []string
 	captures int
 	size     atomic.Int64 // what it says of itself
+	tooOld   atomic.Bool  // it knows no further command
 }
 
 func (h *history) Size() int64 { return h.size.Load() }
 
-func (h *history) Apply(_ uint64, command []byte) any {
+func (h *history) Apply(_ uint64, command []byte) (any, error) {
+	if h.tooOld.Load() {
+		return nil, version.ErrTooOld
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.commands = append(h.commands, string(command))
-	return len(h.commands)
+	return len(h.commands), nil
 }
 
 func (h *history) Capture() func(io.Writer) error {

@@ -8,10 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // A command's first byte says whom it is for.
@@ -100,14 +99,14 @@ func (m *machine) Apply(index uint64, command []byte) (result any, _ *replicatio
 	switch kind, body := command[0], command[1:]; kind {
 	case stateCommand:
 		m.used.Store(true)
-		result = m.state.Apply(index, body)
+		result, err = m.state.Apply(index, body)
 	case rosterCommand:
 		roster := &quorumpb.Roster{}
-		if err = proto.Unmarshal(body, roster); err == nil {
+		if err = version.Decode(body, roster); err == nil {
 			err = m.store.learn(roster, nil)
 		}
 	default:
-		err = fmt.Errorf("entry %d is of the unknown kind %q", index, kind)
+		err = fmt.Errorf("entry %d is of the unknown kind %q: %w", index, kind, version.ErrTooOld)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -46,6 +46,7 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // beat is shorter than the nodes', so that a new leader is there by the time callers give up on a
@@ -55,7 +56,8 @@ const beat = 300 * time.Millisecond
 // State is what the group replicates. Its methods are called one at a time.
 type State interface {
 	// Apply carries out a command, deterministically. The result goes to the proposer.
-	Apply(index uint64, command []byte) any
+	// An error has the effect that it has in replication.Machine.
+	Apply(index uint64, command []byte) (any, error)
 	// Capture pins the state as it is now. The function that it returns writes that out, at most
 	// once and beside later calls.
 	Capture() func(io.Writer) error
@@ -67,6 +69,9 @@ type State interface {
 
 // Quorum is one coordinator's part in the group. It is safe for concurrent use.
 type Quorum struct {
+	// Versions is the process's gate. The owner must close the quorum once that has stopped.
+	Versions *version.Gate
+
 	log    *slog.Logger
 	self   *quorumpb.Seat
 	listed []string // the coordinators' addresses in the cluster folder
@@ -106,6 +111,7 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	}
 	q := &Quorum{log: cfg.Log, listed: cfg.Folder.Coordinators, state: state, pool: pool, disk: disk, peers: newPeers()}
 	q.ctx, q.cancel = context.WithCancel(context.Background())
+	q.Versions = version.NewGate(disk)
 	q.close = sync.OnceValue(q.shutDown)
 	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone, Disk: disk.DiskID()}
 	if err := q.start(cfg, server); err != nil {
@@ -137,6 +143,7 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 		LockID:       q.disk.LockID(),
 		Resolve:      q.addressOf,
 		Full:         q.refusesFiles,
+		OnTooOld:     q.Versions.Stop,
 		OnFailedRead: q.disk.ReadFailed,
 		Grows:        func([]byte) bool { return false }, // refuse no command, since freeing space needs one too
 		OnChange:     func(*replication.Group) { q.changes.raise() },

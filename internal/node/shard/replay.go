@@ -1,11 +1,8 @@
 package shard
 
 import (
-	"fmt"
 	"iter"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -16,9 +13,9 @@ import (
 func (s *State) ReplayWrites(id uint64, commands iter.Seq[[]byte], use func(w *pb.ShardWrite, frozenGen uint64) error) error {
 	parts := []*State{{Span: s.Span}}
 	for data := range commands {
-		var command pb.ShardCommand
-		if err := proto.Unmarshal(data, &command); err != nil {
-			return fmt.Errorf("read a log entry: %w", err)
+		command, err := DecodeCommand(data)
+		if err != nil {
+			return err
 		}
 		switch c := command.Command.(type) {
 		case *pb.ShardCommand_Order:

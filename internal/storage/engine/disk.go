@@ -85,6 +85,9 @@ type Disk struct {
 	closing      chan struct{}
 	beginClose   func()
 	lastTries    atomic.Int64 // counts the writes that have been repeated since
+
+	formatting sync.Mutex // held to raise format
+	format     atomic.Uint32
 }
 
 // OpenDisk opens the log database in cfg.Dir alone, for a process that stores no tables. If it is

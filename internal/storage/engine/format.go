@@ -3,22 +3,38 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // Before a release stores anything that earlier ones would misread, it makes an empty file in the data
-// directory that names its format. The first format has none.
+// directory that names its format. The first format has none. Formats are numbered as cluster versions are.
 const (
 	formatPrefix = "FORMAT-"
-	formatFile   = formatPrefix + "3"
+	// openedFormat is the format that merely opening a disk gives it. Later ones wait for MarkFormat.
+	openedFormat = 3
 )
 
-// knownFormats are the marks of the formats that this release reads.
-var knownFormats = []string{formatPrefix + "2", formatFile}
+// Format returns the highest format that the disk is marked with.
+func (d *Disk) Format() uint32 { return d.format.Load() }
+
+// MarkFormat durably marks the disk, which keeps releases that lack the format from opening it.
+func (d *Disk) MarkFormat(format uint32) error {
+	d.formatting.Lock()
+	defer d.formatting.Unlock()
+	if format <= d.Format() {
+		return nil
+	}
+	if err := d.mark(fmt.Sprint(formatPrefix, format)); err != nil {
+		return err
+	}
+	d.format.Store(format)
+	return nil
+}
 
 // ErrLaterFormat refuses a disk that a later release has used. Nothing on it has been changed.
 var ErrLaterFormat = errors.New("a later release of Longshore wrote this data; run that release or a newer one")
@@ -30,8 +46,12 @@ func (d *Disk) checkFormat() error {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && !slices.Contains(knownFormats, name) {
-			return fmt.Errorf("%w (it holds %s)", ErrLaterFormat, name)
+		if number, found := strings.CutPrefix(name, formatPrefix); found {
+			format, err := strconv.ParseUint(number, 10, 32)
+			if err != nil || uint32(format) > version.Newest {
+				return fmt.Errorf("%w (it holds %s)", ErrLaterFormat, name)
+			}
+			d.format.Store(max(d.Format(), uint32(format)))
 		}
 	}
 	for _, database := range []string{logDir, dataDir} {

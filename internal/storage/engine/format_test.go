@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 func TestAUsedDiskNamesItsFormat(t *testing.T) {
@@ -21,7 +23,7 @@ func TestAUsedDiskNamesItsFormat(t *testing.T) {
 func TestALaterFormatIsRefusedAndLeftAlone(t *testing.T) {
 	t.Parallel()
 	marker := fmt.Sprintf("marker.format-version.000099.%03d", diskFormat+1)
-	for _, name := range []string{"FORMAT-4", logDir + "/" + marker, dataDir + "/" + marker} {
+	for _, name := range []string{fmt.Sprint("FORMAT-", version.Newest+1), "FORMAT-x", logDir + "/" + marker, dataDir + "/" + marker} {
 		disk, id, data := usedDisk(t)
 		path := disk.PathJoin(testDir, name)
 		check(t, must(disk.Create(path, vfs.WriteCategoryUnspecified)).Close())

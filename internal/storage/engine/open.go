@@ -158,7 +158,7 @@ func (d *Disk) openOnce(openRest func(fresh bool) error) error {
 		_, err = d.checkLogFiles(context.Background(), unpaced)
 	}
 	if err == nil {
-		err = d.markOnce(formatFile) // which keeps earlier releases from opening the disk
+		err = d.MarkFormat(openedFormat)
 	}
 	if err == nil {
 		err = d.takeFolders(fresh)

@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/version"
+)
+
+// DecodeCommand reads an entry of a shard's log. Nothing else may. It fails with
+// version.ErrTooOld if the entry holds a command or field of a later release.
+func DecodeCommand(entry []byte) (*pb.ShardCommand, error) {
+	command := new(pb.ShardCommand)
+	if err := version.Decode(entry, command); err != nil {
+		return nil, fmt.Errorf("read an entry of a shard's log: %w", err)
+	}
+	return command, nil
+}
+
+// IsPut reports whether a log entry stores a pair.
+func IsPut(entry []byte) bool {
+	command, _ := DecodeCommand(entry) // an error is reported when the entry is applied
+	return command.GetWrite() != nil && !command.GetWrite().Delete
+}
+
+// KeyOf returns the key that a log entry may change, if it can change nothing else.
+// A mark changes no key. Nor does the order of a move, which holds only a gen: a replica that lacks it refuses at
+// least the reads that it would refuse with it. Any other entry, and one that cannot be read, may change any key.
+func KeyOf(entry []byte) (key []byte, single bool) {
+	command, _ := DecodeCommand(entry)
+	switch c := command.GetCommand().(type) {
+	case *pb.ShardCommand_Write:
+		return c.Write.Key, true
+	case *pb.ShardCommand_Mark:
+		return nil, true
+	case *pb.ShardCommand_Order:
+		return nil, proto.Equal(c.Order, &pb.ShardOrder{Gen: c.Order.Gen})
+	}
+	return nil, false
+}

@@ -1,0 +1,80 @@
+package version
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Decode reads a log entry into m. It fails with [ErrTooOld] if the entry has a command, field or enum
+// value that this program does not know, since a replica that ignored one would drift from the others.
+func Decode(entry []byte, m proto.Message) error {
+	entry, err := unwrap(entry)
+	if err == nil {
+		err = proto.Unmarshal(entry, m)
+	}
+	if err != nil {
+		return err
+	}
+	return CheckKnown(m)
+}
+
+// CheckKnown makes the check of [Decode] on replicated state that has been read already.
+// Numbers that the .proto file reserves pass: they are from earlier releases, not later ones.
+func CheckKnown(m proto.Message) error {
+	if what := findLater(m.ProtoReflect(), Newest); what != "" {
+		return fmt.Errorf("unknown %s: %w", what, ErrTooOld)
+	}
+	return nil
+}
+
+// findLater describes the first part of m that a cluster version lacks, or returns "".
+func findLater(m protoreflect.Message, version uint32) (what string) {
+	for unknown := m.GetUnknown(); len(unknown) > 0; {
+		number, _, size := protowire.ConsumeField(unknown)
+		if size < 0 || !m.Descriptor().ReservedRanges().Has(number) {
+			return fmt.Sprintf("field %d of %s", number, m.Descriptor().Name())
+		}
+		unknown = unknown[size:]
+	}
+	fields := m.Descriptor().Fields()
+	for i := 0; i < fields.Len() && what == ""; i++ {
+		field := fields.Get(i)
+		later := isLater(field, version)
+		switch {
+		case !later && field.Message() == nil && field.Enum() == nil, !m.Has(field):
+		case later:
+			what = fmt.Sprintf("field %s of %s", field.Name(), m.Descriptor().Name())
+		case field.IsMap():
+			m.Get(field).Map().Range(func(_ protoreflect.MapKey, value protoreflect.Value) bool {
+				what = findLaterInValue(field.MapValue(), value, version)
+				return what == ""
+			})
+		case field.IsList():
+			for list, j := m.Get(field).List(), 0; j < list.Len() && what == ""; j++ {
+				what = findLaterInValue(field, list.Get(j), version)
+			}
+		default:
+			what = findLaterInValue(field, m.Get(field), version)
+		}
+	}
+	return what
+}
+
+func findLaterInValue(field protoreflect.FieldDescriptor, value protoreflect.Value, version uint32) string {
+	if field.Message() != nil {
+		return findLater(value.Message(), version)
+	}
+	if enum := field.Enum(); enum != nil && !enum.ReservedRanges().Has(value.Enum()) {
+		if known := enum.Values().ByNumber(value.Enum()); known == nil || isLater(known, version) {
+			return fmt.Sprintf("value %d of %s", value.Enum(), enum.FullName())
+		}
+	}
+	return ""
+}
+
+func isLater(d protoreflect.Descriptor, version uint32) bool {
+	return introduced[d.FullName()] > version
+}

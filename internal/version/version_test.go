@@ -1,0 +1,98 @@
+package version
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func withField[M proto.Message](m M, number protowire.Number) M {
+	m.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), 1))
+	return m
+}
+
+func registering(n *pb.NodeRecord) *pb.Batch {
+	return &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Found{Found: 1}}, {Kind: &pb.Command_Register{Register: n}}}}
+}
+
+func TestDecodeNamesWhatItDoesNotKnow(t *testing.T) {
+	for _, test := range []struct {
+		entry proto.Message
+		want  string
+	}{
+		{registering(&pb.NodeRecord{State: pb.NodeRecord_GONE}), ""},
+		{withField(&pb.JobReport{}, 20), ""}, // reserved
+		{withField(&pb.Batch{}, 5000), "field 5000 of Batch"},
+		{&pb.Batch{Commands: []*pb.Command{withField(&pb.Command{}, 5000)}}, "field 5000 of Command"},
+		{registering(withField(&pb.NodeRecord{}, 5000)), "field 5000 of NodeRecord"},
+		{registering(&pb.NodeRecord{State: 77}), "value 77 of longshore.internal.NodeRecord.State"},
+		{&pb.SumResponse{Tables: map[uint64]*pb.Totals{1: {}, 2: withField(&pb.Totals{}, 5000), 3: {}}}, "field 5000 of Totals"},
+	} {
+		entry, err := proto.Marshal(test.entry)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = Decode(entry, test.entry.ProtoReflect().New().Interface())
+		if test.want == "" && err != nil || test.want != "" && (!errors.Is(err, ErrTooOld) || !strings.Contains(err.Error(), test.want)) {
+			t.Errorf("decoding %v gave %v, want %q", test.entry, err, test.want)
+		}
+	}
+}
+
+type testFolder struct {
+	format uint32
+	err    error
+}
+
+func (f *testFolder) Format() uint32 { return f.format }
+
+func (f *testFolder) MarkFormat(format uint32) error {
+	if f.err == nil {
+		f.format = format
+	}
+	return f.err
+}
+
+func TestAGateMarksTheFolderOnlyWhenTold(t *testing.T) {
+	folder := &testFolder{format: Unstated, err: errors.New("disk full")}
+	g := NewGate(folder)
+	if err := g.Follow(Newest, Newest); !errors.Is(err, folder.err) || g.InUse() != Oldest || g.Err() != nil {
+		t.Fatalf("a failed mark gave %v, version %d and the stop %v", err, g.InUse(), g.Err())
+	}
+	folder.err = nil
+	if err := g.Follow(0, 0); err != nil || folder.format != Oldest {
+		t.Fatalf("a catalog without versions gave %v and format %d", err, folder.format)
+	}
+	if err := g.Follow(Newest+1, Oldest); !errors.Is(err, ErrTooOld) || !errors.Is(g.Err(), ErrTooOld) || folder.format != Oldest {
+		t.Fatalf("an unsupported version gave %v, format %d and the stop %v", err, folder.format, g.Err())
+	}
+}
+
+func TestANewCommandWaitsForItsVersion(t *testing.T) {
+	for name, command := range map[protoreflect.FullName]proto.Message{
+		"longshore.internal.Command.register": registering(&pb.NodeRecord{}),
+		"longshore.internal.NodeRecord.zone":  registering(&pb.NodeRecord{Zone: "a"}),
+		"longshore.internal.NodeRecord.GONE":  registering(&pb.NodeRecord{State: pb.NodeRecord_GONE}),
+	} {
+		introduced[name] = Oldest + 1
+		g := NewGate(&testFolder{})
+		if _, err := g.Encode(command); api.ReasonOf(err) != api.Reason_REASON_REFUSED {
+			t.Errorf("before its version, %s gave %v", name, err)
+		}
+		if _, err := g.Encode(&pb.Batch{UnixMs: 1}); err != nil {
+			t.Errorf("a command without %s gave %v", name, err)
+		}
+		g.inUse.Store(Oldest + 1)
+		if _, err := g.Encode(command); err != nil {
+			t.Errorf("at its version, %s gave %v", name, err)
+		}
+		delete(introduced, name)
+	}
+}
