@@ -97,10 +97,8 @@ func TestAJobThatCanGoOnKeepsItsNames(t *testing.T) {
 
 // The second release had this planner, and stored no hashes for so many tables.
 func TestAHugeStuckJobOfTheSecondReleaseHoldsOnlyItsOwnNames(t *testing.T) {
-	knownbug.Open(t, "A stuck restore of over 1.5 million tables that the second release began can hold every table name")
 	l := newTestLeader(t)
 	l.openWithoutHashes(plan.Version)
-	if err := l.catalog.CheckUnclaimed("another"); err != nil {
-		t.Errorf("an unrelated name is refused: %v", err)
-	}
+	knownbug.Expect(t, "A stuck restore of over 1.5 million tables that the second release began can hold every table name",
+		"is claiming its table names", l.catalog.CheckUnclaimed("another"))
 }

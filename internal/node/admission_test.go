@@ -35,7 +35,6 @@ func TestNodesThatAreToldOfTheirRemovalStopServing(t *testing.T) {
 }
 
 func TestANodeThatRestartsWhileTheCatalogIsDownTakesPart(t *testing.T) {
-	knownbug.Open(t, "A node that restarts while the catalog is down takes no part in its shards until the catalog is back")
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
 	c.put("t1", "k", "v")
@@ -46,9 +45,8 @@ func TestANodeThatRestartsWhileTheCatalogIsDownTakesPart(t *testing.T) {
 	c.cut("c")
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	if _, err := c.router.Put(ctx, &api.PutRequest{Table: "t1", Key: []byte("k"), Value: []byte("w")}); err != nil {
-		t.Errorf("a put with a and b running: %v", err)
-	}
+	_, err := c.router.Put(ctx, &api.PutRequest{Table: "t1", Key: []byte("k"), Value: []byte("w")})
+	knownbug.Expect(t, "A node that restarts while the catalog is down takes no part in its shards until the catalog is back", "unavailable", err)
 }
 
 func TestANodeWhoseCertificateHasExpiredHandsItsShardsOver(t *testing.T) {

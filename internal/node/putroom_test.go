@@ -148,8 +148,7 @@ func TestANodesPutsAndItsBacklogsDoNotTakeEachOthersRoom(t *testing.T) {
 }
 
 func TestAFollowerTakesNoValueThatOverflowsItsVolume(t *testing.T) {
-	knownbug.Open(t, "Large puts can still fill a very small volume")
 	if new(putRoom).take(16*megabyte, volumeOf(128, 92)) {
-		t.Fatal("a volume with 10 MB free took a value of 16 MB")
+		knownbug.Expect(t, "Large puts can still fill a very small volume", "took a value", errors.New("a volume with 10 MB free took a value of 16 MB"))
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -54,15 +55,17 @@ func stopInQuickSuccession(t *testing.T, restart func(*world, *simNode)) {
 }
 
 func TestACleanStopMakesARestartedWitnessSure(t *testing.T) {
-	stopCleanlyAfterAWitness(t, (*cluster).restartProcess)
+	if err := stopCleanlyAfterAWitness(t, (*cluster).restartProcess); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestACleanStopMakesARebootedWitnessSure(t *testing.T) {
-	knownbug.Open(t, rebootBesideALostZone)
-	stopCleanlyAfterAWitness(t, (*cluster).restart)
+	knownbug.Expect(t, rebootBesideALostZone, "a is proven", stopCleanlyAfterAWitness(t, (*cluster).restart))
 }
 
-func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) {
+// stopCleanlyAfterAWitness restarts a witness and then the node that it vouches for, and returns an error unless that node is proven.
+func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) error {
 	c := newCluster(t, 6, longBeat)
 	for _, node := range c.nodes {
 		c.process(node).host.Repaired()
@@ -93,7 +96,7 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) {
 	a.StepAside(t.Context())
 	restart(c, "a")
 	a = c.process("a").host
-	c.eventually("a is proven", func() bool {
+	return c.await("a is proven", func() bool {
 		findD(0)
 		return a.Proven()
 	})
@@ -187,10 +190,10 @@ func TestOneMoreNodeInASmallZoneGivesEveryNodeWitnesses(t *testing.T) {
 }
 
 func TestSixNodesInZonesOfThreeAndOneHaveWitnesses(t *testing.T) {
-	knownbug.Open(t, "A cluster whose nodes are all in one zone but for three, each in a zone of its own, has no witnesses")
 	candidates := mapped([]string{"a1", "a2", "a3", "c1", "d1"}, func(name string) Candidate { return Candidate{Name: name, Zone: name[:1]} })
 	if chooseWitnesses("b", candidates, func(string) bool { return true }, func(string) bool { return false }) == nil {
-		t.Error("b1 has no witnesses, so its shards wait after a restart beside an absent member")
+		knownbug.Expect(t, "A cluster whose nodes are all in one zone but for three, each in a zone of its own, has no witnesses",
+			"has no witnesses", errors.New("b1 has no witnesses, so its shards wait after a restart beside an absent member"))
 	}
 }
 

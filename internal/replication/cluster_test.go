@@ -289,11 +289,19 @@ func (c *cluster) describe() string {
 
 func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
+	if err := c.await(what, done); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// await waits until done returns true, and returns an error if it never does.
+func (c *cluster) await(what string, done func() bool) error {
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			c.t.Fatalf("never happened: %s%s", what, c.describe())
+			return fmt.Errorf("never happened: %s%s", what, c.describe())
 		}
 	}
+	return nil
 }
 
 // always checks that something holds for long enough that many timers have run.

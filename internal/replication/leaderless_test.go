@@ -162,7 +162,6 @@ func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
 }
 
 func TestFollowersServeReadsWhenAWriteIsTheFirstToFindTheirDisksFull(t *testing.T) {
-	knownbug.Open(t, "Followers can serve no reads if their disks stall without warning and the leader then fails")
 	c := newCluster(t, 3)
 	c.found(1, allKeys, "abc")
 	c.put(1, "first")
@@ -176,9 +175,8 @@ func TestFollowersServeReadsWhenAWriteIsTheFirstToFindTheirDisksFull(t *testing.
 	proposeAside(c.replica("a", 1).handle, putCommand(2, "under way"))
 	c.eventually("b knows that no leader can be elected", b.cannotElect)
 	c.powerOff("a")
-	if err := c.readRangeAt(t.Context(), "b", 1); err != nil {
-		t.Fatal(err)
-	}
+	knownbug.Expect(t, "Followers can serve no reads if their disks stall without warning and the leader then fails",
+		"does not lead", c.readRangeAt(t.Context(), "b", 1))
 }
 
 // A tail says nothing of the moves before it, so a round that counted the earlier voters could miss a write.

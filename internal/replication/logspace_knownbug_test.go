@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 )
 
 func TestPutsWaitWhileDeletedEntriesCannotBeCompacted(t *testing.T) {
-	knownbug.Open(t, "Large puts can still fill a very small volume")
 	const disk, value = 8 << 20, 64 << 10
 	c := three(t, 3, realDisk)
 	p := c.process("a")
@@ -28,7 +28,8 @@ func TestPutsWaitWhileDeletedEntriesCannotBeCompacted(t *testing.T) {
 		_ = c.tryPropose(ctx, putCommand(2, string(noise)), 2) // holding it back is right
 		cancel()
 		if used := p.logs.Metrics().DiskSpaceUsage(); used > disk {
-			t.Fatalf("the log database takes %d bytes of a disk of %d", used, disk)
+			knownbug.Expect(t, "Large puts can still fill a very small volume", "the log database takes",
+				fmt.Errorf("the log database takes %d bytes of a disk of %d", used, disk))
 		}
 	}
 }

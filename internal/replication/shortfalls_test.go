@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -13,17 +14,18 @@ import (
 const rebootBesideALostZone = "A reboot just as a zone is lost, or a second stop before it is proven, makes shards wait for that zone"
 
 func TestAMachineMayRebootAsAZoneIsLost(t *testing.T) {
-	knownbug.Open(t, rebootBesideALostZone)
-	playScript(t, 6, func(w *world, r *simRecord) {
+	t.Parallel()
+	err := tryScript(6, func(w *world, r *simRecord) {
 		w.setApart(w.zone("0")...)
 		w.restart(pick(w, w.zone("1")...))
 		w.mustServe(r.keys.lo)
 	})
+	knownbug.Expect(t, rebootBesideALostZone, "does not serve", err)
 }
 
 func TestMachinesMayRebootInTurnAsAZoneIsLost(t *testing.T) {
-	knownbug.Open(t, rebootBesideALostZone)
-	playScript(t, 6, func(w *world, r *simRecord) {
+	t.Parallel()
+	err := tryScript(6, func(w *world, r *simRecord) {
 		w.keepZoneAway("0")
 		w.restartInTurn(w.restart)
 		w.mustServe(r.keys.lo)
@@ -31,11 +33,12 @@ func TestMachinesMayRebootInTurnAsAZoneIsLost(t *testing.T) {
 			n.absent = false
 		}
 	})
+	knownbug.Expect(t, rebootBesideALostZone, "some disk was not proven after", err)
 }
 
 func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
-	knownbug.Open(t, rebootBesideALostZone)
-	playScript(t, 6, func(w *world, r *simRecord) {
+	t.Parallel()
+	err := tryScript(6, func(w *world, r *simRecord) {
 		members := w.shuffledMembers(r)
 		w.setApart(w.zone(members[1].zone)...)
 		w.runFor(15 * time.Second)
@@ -43,17 +46,16 @@ func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
 		w.restartProcess(members[0])
 		w.mustServe(r.keys.lo)
 	})
+	knownbug.Expect(t, rebootBesideALostZone, "does not serve", err)
 }
 
 func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
-	knownbug.Open(t, "A node's change of witnesses can stay unfinished while a zone is away")
 	if _, failure := simulate(8074229, nil); failure != "" {
-		t.Error(failure)
+		knownbug.Expect(t, "A node's change of witnesses can stay unfinished while a zone is away", "some disk was not proven after", errors.New(failure))
 	}
 }
 
 func TestReadsGoOnWithoutAMemberAndThreeWitnesses(t *testing.T) {
-	knownbug.Open(t, "Reads wait while a member and three witnesses of another are absent")
 	c := three(t, 6, realBeat)
 	c.witnessAll()
 	c.put(1, "v")
@@ -63,9 +65,12 @@ func TestReadsGoOnWithoutAMemberAndThreeWitnesses(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(c.beat) {
-		if value, ok := c.tryGet(ctx, 1); ok && value == "v" {
+		if value, ok := c.tryGet(ctx, 1); ok {
+			if value != "v" {
+				t.Errorf("read %q", value)
+			}
 			return
 		}
 	}
-	t.Error("no read was served")
+	knownbug.Expect(t, "Reads wait while a member and three witnesses of another are absent", "no read was served", errors.New("no read was served"))
 }

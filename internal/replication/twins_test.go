@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,13 @@ import (
 // playScript runs a script in several worlds of a given size, from when every disk has its witnesses, with all the simulation's checks.
 func playScript(t *testing.T, nodes int, script func(w *world, r *simRecord)) {
 	t.Parallel()
+	if err := tryScript(nodes, script); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// tryScript is playScript that returns the first failure.
+func tryScript(nodes int, script func(w *world, r *simRecord)) error {
 	for seed, played := uint64(1), 0; played < 6; seed++ {
 		if len(newWorld(seed, nil).nodes) != nodes {
 			continue
@@ -23,9 +31,10 @@ func playScript(t *testing.T, nodes int, script func(w *world, r *simRecord)) {
 			w.awaitWhole()
 			w.clients.finish()
 		}); failure != "" {
-			t.Fatalf("seed %d: %s", seed, failure)
+			return fmt.Errorf("seed %d: %s", seed, failure)
 		}
 	}
+	return nil
 }
 
 // leaderFirst returns the nodes of a whole group's members.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
@@ -102,12 +103,16 @@ func TestEmptyingADiskWithABadSectorEndsTheWaitForIt(t *testing.T) {
 func TestABadSectorIsRepairedAfterEverythingHasCrashed(t *testing.T) {
 	for _, victim := range []string{"node-1", "coordinator-1"} {
 		t.Run(victim, func(t *testing.T) {
-			knownbug.Open(t, "Without witnesses, a bad sector that is met when everything restarts waits for an operator")
-			o := newTidyOperator(t)
+			o := newOperator(t)
 			o.upWithValue("value")
 			o.kill()
 			o.failReads(victim)
 			o.startBeside(victim, 1)
+			err := o.poll(time.Minute, func() error {
+				get := o.start("get", "t", "key", "--timeout", "3s")
+				return unless(get.status() == 0, "%s", get)
+			})
+			knownbug.Expect(t, "Without witnesses, a bad sector that is met when everything restarts waits for an operator", "unavailable", err)
 			o.awaitValue("value")
 			o.awaitRepair()
 		})

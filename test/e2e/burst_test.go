@@ -18,7 +18,6 @@ import (
 var peakMemory = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
 
 func TestABurstOfLargeWritesStaysNearTheBudget(t *testing.T) {
-	knownbug.Open(t, "Writes of large values can take a node's memory far past its budget for requests")
 	if runtime.GOOS != "linux" {
 		t.Skip("reads /proc")
 	}
@@ -33,6 +32,7 @@ func TestABurstOfLargeWritesStaysNearTheBudget(t *testing.T) {
 		writers.Go(func() error { return c.Put(o.ctx, "t", fmt.Append(nil, i), value) })
 	}
 	o.must(writers.Wait())
+	var excess error
 	for _, node := range nodeNames(3) {
 		pid, err := o.processes().Pid(node)
 		o.must(err)
@@ -41,7 +41,8 @@ func TestABurstOfLargeWritesStaysNearTheBudget(t *testing.T) {
 		kib, err := strconv.Atoi(string(peakMemory.FindSubmatch(status)[1]))
 		o.must(err)
 		if kib<<10 > 4*budget {
-			t.Errorf("one budget's worth of writes took %s to %d MiB", node, kib>>10)
+			excess = fmt.Errorf("one budget's worth of writes took %s to %d MiB", node, kib>>10)
 		}
 	}
+	knownbug.Expect(t, "Writes of large values can take a node's memory far past its budget for requests", "worth of writes took", excess)
 }

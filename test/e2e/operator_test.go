@@ -89,17 +89,24 @@ func (o *operator) must(err error) {
 // eventually waits until check returns nil.
 func (o *operator) eventually(check func() error) {
 	o.Helper()
-	ctx, cancel := context.WithTimeout(o.ctx, patience)
+	if err := o.poll(patience, check); err != nil {
+		o.Fatalf("gave up waiting: %v", err)
+	}
+}
+
+// poll repeats check until it returns nil or the timeout has passed, and returns its last result.
+func (o *operator) poll(timeout time.Duration, check func() error) error {
+	ctx, cancel := context.WithTimeout(o.ctx, timeout)
 	defer cancel()
 	for pause := 50 * time.Millisecond; ; pause = min(pause*5/4, time.Second) {
 		err := check()
 		if err == nil {
-			return
+			return nil
 		}
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
-			o.Fatalf("gave up waiting: %v", err)
+			return err
 		}
 	}
 }

@@ -15,8 +15,7 @@ const (
 )
 
 func TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit(t *testing.T) {
-	knownbug.Open(t, fullDisksStall)
-	o := newTidyOperator(t)
+	o := newOperator(t)
 	setRoom := o.upCramped(3, 1<<30, "node-3")
 	o.run("table", "create", "t")
 	setRoom(10 * mib)
@@ -27,13 +26,13 @@ func TestADeleteGoesOnWhenWhatAFullDiskHasMissedDoesNotFit(t *testing.T) {
 	}
 	time.Sleep(8 * time.Second) // for the others to cut their logs
 	o.kill(o.shards()[0].Leader)
-	o.run("delete", "t", "0", "--timeout", "20s")
+	deletion := o.start("delete", "t", "0", "--timeout", "20s")
+	knownbug.Expect(t, fullDisksStall, "unavailable", unless(deletion.status() == 0, "%s", deletion))
 }
 
 func TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit(t *testing.T) {
-	knownbug.Open(t, fullDisksStall)
 	const size = 200 * mib
-	o := newTidyOperator(t)
+	o := newOperator(t)
 	pairs := map[string]string{}
 	for i := range 160 {
 		pairs[fmt.Sprintf("k%03d", i)] = string(incompressible(256 << 10))
@@ -51,5 +50,6 @@ func TestDeletesFreeSpaceWhenWhatIsLeftOfAFileDoesNotFit(t *testing.T) {
 			o.must(c.Delete(o.ctx, "t", fmt.Appendf(nil, "k%03d", i)))
 		}
 	}
-	o.soon(func() error { return c.Put(o.ctx, "t", []byte("k"), []byte("v")) })
+	err := o.poll(15*time.Second, func() error { return c.Put(o.ctx, "t", []byte("k"), []byte("v")) })
+	knownbug.Expect(t, fullDisksStall, "disk full", err)
 }

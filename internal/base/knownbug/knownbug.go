@@ -1,46 +1,79 @@
-// Package knownbug marks the tests that show open bugs, so that they run without failing the build.
+// Package knownbug marks the one check in a test that an open bug makes fail. The rest of the test
+// must pass as usual.
 package knownbug
 
 import (
+	"bytes"
+	"errors"
 	"os"
-	"os/exec"
+	"path/filepath"
 	"regexp"
-	"strings"
+	"slices"
 	"testing"
 )
 
-// Variable names the setting that makes marked tests run like any other, and so fail. Set it to
+// Variable names the environment variable that makes marked checks fail like any other. Set it to
 // work on one of these bugs.
 const Variable = "LONGSHORE_SHOW_KNOWN_BUGS"
 
-// Open marks the calling test as expected to fail because of the bug with that title in the
-// README's known issues. Call it first. It runs the test in a process of its own, where a crash
-// or a hang also counts as failing, and then skips it here with the outcome. A pass is no error,
-// since some bugs show only now and then.
-func Open(t *testing.T, title string) {
+// Expect judges err, the result of a check that the known issue with the given title makes fail.
+//
+//   - If err matches the regular expression symptom, the test ends as skipped.
+//   - If err is any other error, the test fails.
+//   - If err is nil, the test goes on, since some bugs show only now and then.
+//
+// The test also fails if the manual lists no known issue with that title.
+func Expect(t testing.TB, title, symptom string, err error) {
 	t.Helper()
-	if os.Getenv(Variable) != "" {
-		return
-	}
-	t.Parallel()
-	levels := strings.Split(t.Name(), "/")
-	for i, level := range levels {
-		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
-	}
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(levels, "/"), "-test.timeout=5m")
-	// A test that fails keeps its data. This is not t.TempDir, which fails the test if a crashed run's processes still write there.
-	scratch, err := os.MkdirTemp("", "longshore-known-bug-")
-	if err != nil {
+	titles, readErr := listed()
+	switch {
+	case readErr != nil:
+		t.Fatal(readErr)
+	case !slices.Contains(titles, title):
+		t.Fatalf("%q is not in docs/known-issues.md: list it there, or remove the mark", title)
+	case err == nil:
+		t.Logf("known bug %q did not show this time; if it is fixed, remove the mark", title)
+	case os.Getenv(Variable) != "":
 		t.Fatal(err)
+	case !regexp.MustCompile(symptom).MatchString(err.Error()):
+		t.Fatalf("%v\nThis is not the known bug %q, whose error matches %q.", err, title, symptom)
+	default:
+		t.Skipf("known bug %q: %.2000s", title, err)
 	}
-	defer os.RemoveAll(scratch)
-	child.Env = append(os.Environ(), Variable+"=1", "TMPDIR="+scratch)
-	output, err := child.CombinedOutput()
-	if child.ProcessState == nil {
-		t.Fatalf("run the test of the known bug %q: %v", title, err)
+}
+
+var boldTitle = regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`)
+
+// listed returns the titles of the manual's known issues.
+func listed() ([]string, error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		t.Skipf("known bug %q did not show this time; if it is fixed, remove the mark", title)
+	var titles []string
+	for _, page := range []string{"README.md", "docs/known-issues.md"} {
+		text, err := os.ReadFile(filepath.Join(root, page))
+		if err != nil {
+			return nil, err
+		}
+		_, issues, _ := bytes.Cut(text, []byte("# Known issues\n"))
+		for _, match := range boldTitle.FindAllSubmatch(issues, -1) {
+			titles = append(titles, string(match[1]))
+		}
 	}
-	t.Skipf("known bug %q failed as expected:\n%.2000s", title, output)
+	return titles, nil
+}
+
+// moduleRoot returns the nearest folder at or above the working one that has a go.mod.
+func moduleRoot() (string, error) {
+	dir, err := os.Getwd()
+	if err != nil {
+		return "", err
+	}
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir, nil
+		}
+	}
+	return "", errors.New("the test does not run inside the repository")
 }

@@ -1,40 +1,77 @@
 package knownbug
 
 import (
+	"errors"
+	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 )
 
-// traces names the folder in which the marked tests below show that they ran.
-const traces = "KNOWNBUG_TRACES"
+// recorder notes how Expect ends a test.
+type recorder struct {
+	testing.TB
+	outcome string
+}
 
-func TestAMarkedTestRunsAndDoesNotFail(t *testing.T) {
-	marksAreOn := os.Getenv(Variable) == ""
-	if marksAreOn {
-		if err := os.Setenv(traces, t.TempDir()); err != nil { // t.Setenv forbids parallel subtests
-			t.Fatal(err)
-		}
-	} else if os.Getenv(traces) == "" {
-		t.Skip("marks are off")
+func (r *recorder) Fatal(...any)          { r.outcome = "fails" }
+func (r *recorder) Fatalf(string, ...any) { r.outcome = "fails" }
+func (r *recorder) Skipf(string, ...any)  { r.outcome = "is skipped" }
+
+func TestOnlyTheKnownSymptomIsExcused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(
+		os.WriteFile("go.mod", nil, 0o600),
+		os.WriteFile("README.md", []byte("- **A feature.** It works.\n"), 0o600),
+		os.Mkdir("docs", 0o700),
+		os.WriteFile("docs/known-issues.md", []byte("# Known issues\n\n- **Reads wait.** For long.\n"), 0o600),
+	); err != nil {
+		t.Fatal(err)
 	}
-	for name, end := range map[string]func(*testing.T){
-		"fails (a+b)": func(t *testing.T) { t.Fatal("wrong") },
-		"crashes":     func(*testing.T) { panic("wrong") },
-		"passes":      func(*testing.T) {},
+	timeout := errors.New("the read timed out")
+	for _, c := range []struct {
+		title, show string
+		err         error
+		want        string
+	}{
+		{"Reads wait", "", timeout, "is skipped"},
+		{"Reads wait", "", nil, "goes on"},
+		{"Reads wait", "", errors.New("the read gave an old value"), "fails"},
+		{"Reads wait", "1", timeout, "fails"},
+		{"A feature", "", timeout, "fails"},
+		{"A fixed bug", "", nil, "fails"},
 	} {
-		trace := filepath.Join(os.Getenv(traces), name)
-		t.Run(name, func(t *testing.T) {
-			Open(t, "An example")
-			if err := os.WriteFile(trace, nil, 0o600); err != nil {
-				t.Fatal(err)
-			}
-			end(t)
-		})
-		t.Cleanup(func() {
-			if _, err := os.Stat(trace); err != nil && marksAreOn {
-				t.Errorf("the test that %s did not run: %v", name, err)
-			}
-		})
+		t.Setenv(Variable, c.show)
+		test := &recorder{TB: t, outcome: "goes on"}
+		if Expect(test, c.title, "timed out", c.err); test.outcome != c.want {
+			t.Errorf("with %+v, the test %s", c, test.outcome)
+		}
+	}
+}
+
+func TestEveryKnownIssueHasAMarkedTest(t *testing.T) {
+	root, err := moduleRoot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	untested, err := listed()
+	if err != nil {
+		t.Fatal(err)
+	}
+	files := os.DirFS(root)
+	if err := fs.WalkDir(files, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(files, path)
+		untested = slices.DeleteFunc(untested, func(title string) bool { return strings.Contains(string(source), strconv.Quote(title)) })
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for _, title := range untested {
+		t.Errorf("no test is marked with the known issue %q", title)
 	}
 }

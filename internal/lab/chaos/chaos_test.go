@@ -43,10 +43,15 @@ func run(t *testing.T, options chaos.Options) chaos.Result {
 func mustPass(t *testing.T, options chaos.Options) chaos.Result {
 	t.Helper()
 	result := run(t, options)
+	checkPassed(t, result)
+	return result
+}
+
+func checkPassed(t *testing.T, result chaos.Result) {
+	t.Helper()
 	if !result.Passed {
 		t.Errorf("seed %d failed, and left its history and logs in %s: %v\n%s", result.Seed, result.Dir, result.Violations, evidence(result.Dir))
 	}
-	return result
 }
 
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that has ever failed")

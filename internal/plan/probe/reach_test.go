@@ -49,11 +49,12 @@ func TestAPathPassesHoweverTheTrialIsCalledABadRequest(t *testing.T) {
 }
 
 func TestAPathThatRefusesRealUploadsFailsABackupsTest(t *testing.T) {
-	knownbug.Open(t, "A node whose gateway refuses its uploads may not be named, and can pause a backup")
+	var missed error
 	if reachThrough(t, http.StatusRequestEntityTooLarge, func(r *http.Request) bool { return r.ContentLength > 64<<10 }) == nil {
-		t.Error("a path that takes only small uploads passes")
+		missed = errors.New("a path that takes only small uploads passes")
 	}
 	if reachThrough(t, http.StatusBadRequest, func(*http.Request) bool { return true }) == nil {
-		t.Error("a path that calls every upload a bad request passes")
+		missed = errors.Join(missed, errors.New("a path that calls every upload a bad request passes"))
 	}
+	knownbug.Expect(t, "A node whose gateway refuses its uploads may not be named, and can pause a backup", "a path that .* passes", missed)
 }

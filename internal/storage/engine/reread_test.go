@@ -161,11 +161,10 @@ func TestDamageThatWouldFailAnInstallIsFoundBeforehand(t *testing.T) {
 
 // The neighbour may never be replaced, as when all of its copies are damaged.
 func TestASpanCanBeRefilledBesideDamageThatStays(t *testing.T) {
-	knownbug.Open(t, "A replica that shares a damaged block cannot be copied back until its neighbours are replaced")
 	lease := besideSharedDamage(t)
 	check(t, lease.Release())
 	_, err := lease.engine.Claim(lease.Span())
-	check(t, err)
+	knownbug.Expect(t, "A replica that shares a damaged block cannot be copied back until its neighbours are replaced", "damaged beside it", err)
 }
 
 func TestDroppingTheDamagedTableFreesItsNeighboursSpan(t *testing.T) {
