@@ -50,6 +50,12 @@ func (s *fileSet) Found(name string, size int64) {
 	}
 }
 
+// Listed reports whether a file was found with its size.
+func (s *fileSet) Listed(name string) bool {
+	size := s.size(name)
+	return size != nil && *size < 0
+}
+
 // Missing returns the name of an expected file that was not found with its size, or "".
 func (s *fileSet) Missing() string {
 	for writer, sizes := range s.sizes {

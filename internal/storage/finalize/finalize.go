@@ -72,7 +72,8 @@ func Root(ctx context.Context, store Store, root []byte, folder string) (result 
 }
 
 // Check reads all of b's pages and finds each of its data files, at its size, in a listing of folder.
-// It returns the other objects of that listing. Without the right to list, it asks for each file and returns none.
+// It returns the other objects of that listing. A listing may be denied, or come from an address that lags,
+// so it reads the size of each file that is not listed.
 func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (strays []string, err error) {
 	tables, err := b.Tables(ctx, backup.Selection{})
 	if err != nil {
@@ -87,21 +88,24 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 			strays = append(strays, e.Name)
 		}
 	})
-	if errors.Is(err, objstore.ErrDenied) {
-		return nil, findEach(ctx, store, b, tables)
+	if errors.Is(err, objstore.ErrDenied) || err == nil && files.Missing() != "" {
+		err = findUnlisted(ctx, store, b, tables, &files)
 	}
-	if name := files.Missing(); err == nil && name != "" {
-		return nil, incomplete(name)
+	if err != nil {
+		return nil, err
 	}
-	return strays, err
+	return strays, nil
 }
 
-// findEach asks the store for the size of each of the tables' files.
-func findEach(ctx context.Context, store Store, b *backup.Backup, tables []backup.Table) error {
+// findUnlisted asks the store for the size of each of the tables' files that the listing did not show.
+func findUnlisted(ctx context.Context, store Store, b *backup.Backup, tables []backup.Table, files *fileSet) error {
 	const atOnce = 32
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(atOnce)
 	err := b.Files(ctx, tables, func(_ int, f backup.File) error {
+		if files.Listed(f.Name) {
+			return nil
+		}
 		asking.Go(func() error {
 			size, err := store.Size(ctx, f.Name)
 			if absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && size != f.Size {

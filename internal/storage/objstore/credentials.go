@@ -1,131 +1,137 @@
 package objstore
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
-	"github.com/aws/aws-sdk-go-v2/credentials/processcreds"
-	"github.com/aws/aws-sdk-go-v2/credentials/ssocreds"
-	"github.com/aws/smithy-go"
-	"github.com/aws/smithy-go/logging"
 )
 
 const (
-	// reloadInterval keeps a flood of refused requests from becoming a flood of reloads.
+	// reloadInterval keeps a flood of failed requests from becoming a flood of reloads.
 	reloadInterval = time.Second
-	// sourceTimeout bounds a request for credentials. The SDK sets no bound, ignores its callers'
-	// contexts there, and has every later caller wait for the request in flight.
+	// reloadWait is how long a fetch may hold up requests that could use the credentials from before it.
+	reloadWait = 4 * time.Second
+	// sourceTimeout bounds one request to a source of credentials, and fetchTimeout a whole fetch.
 	sourceTimeout = 10 * time.Second
+	fetchTimeout  = time.Minute
+	// defaultLifetime is assumed for credentials that state no expiry.
+	defaultLifetime = 24 * time.Hour
 )
 
-// loadSettings reads the standard AWS settings. A region that is not empty overrides theirs.
-func loadSettings(ctx context.Context, region string) (aws.Config, error) {
-	client := awshttp.NewBuildableClient().WithTimeout(sourceTimeout)
-	return config.LoadDefaultConfig(ctx, config.WithRegion(region), config.WithDefaultRegion(defaultRegion),
-		config.WithHTTPClient(client), config.WithLogger(logging.Nop{}),
-		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }))
+// credentials gives one store's requests their keys or token, of type T.
+//
+// They are fetched when the store is first used, after a denial, and when half of their remaining life has passed.
+// Only a fetch that succeeds replaces them, so an outage of their source goes unnoticed until they expire.
+type credentials[T any] struct {
+	// fetch reads the cloud's settings anew and asks the source that they name. The expiry may be zero.
+	fetch  func(context.Context) (value T, expiry time.Time, err error)
+	opened time.Time
+	*credentialCache[T]
 }
 
-// credentialError says why there are no credentials to sign a request with.
+// credentialCaches maps a bucket and its settings to a *credentialCache. It is shared by the whole process,
+// since a job opens its store many times.
+var credentialCaches sync.Map
+
+type credentialCache[T any] struct {
+	mu      sync.Mutex
+	value   T
+	fetched time.Time // when the fetch that gave value began
+	expiry  time.Time // zero while there is no value
+	renewAt time.Time
+	denied  time.Time // when the store last denied a request, to within reloadInterval
+
+	began   time.Time     // of the latest fetch
+	running chan struct{} // closed when that fetch ends, and nil afterwards
+	err     error         // of the last fetch that ended
+}
+
+func newCredentials[T any](at location, fetch func(context.Context) (T, time.Time, error)) credentials[T] {
+	at.prefix = ""
+	cache, _ := credentialCaches.LoadOrStore(strings.Join(append(os.Environ(), at.String()), "\x00"), new(credentialCache[T]))
+	return credentials[T]{fetch, time.Now(), cache.(*credentialCache[T])}
+}
+
+// reload makes the next request start a fetch.
+func (c credentials[T]) reload() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.denied) >= reloadInterval {
+		c.denied = time.Now()
+	}
+}
+
+// get returns the credentials for a request. While it has unexpired ones, it waits for a fetch only if those
+// are from before the store was opened or, for a retry, from before the last denial.
+func (c credentials[T]) get(ctx context.Context) (none T, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if c.running == nil && (now.After(c.renewAt) || c.began.Before(c.opened) || c.began.Before(c.denied)) {
+		c.began, c.running = now, make(chan struct{})
+		go c.renew()
+	}
+	usable := now.Before(c.expiry)
+	outdated := c.fetched.Before(c.opened) || c.fetched.Before(c.denied) && routeOf(ctx).failures > 0
+	if running := c.running; running != nil && (!usable || outdated && c.err == nil) {
+		var timeout <-chan time.Time
+		if usable {
+			timeout = time.After(c.began.Add(reloadWait).Sub(now))
+		}
+		c.mu.Unlock()
+		select {
+		case <-running:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		c.mu.Lock()
+	}
+	switch {
+	case ctx.Err() != nil:
+		return none, context.Cause(ctx)
+	case now.Before(c.expiry):
+		return c.value, nil
+	}
+	return none, credentialError{c.err}
+}
+
+func (c credentials[T]) renew() {
+	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+	defer cancel()
+	value, expiry, err := c.fetch(ctx)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if expiry.IsZero() {
+		expiry = now.Add(defaultLifetime)
+	} else if soonest := now.Add(2 * reloadInterval); expiry.Before(soonest) {
+		expiry = soonest // the store may accept them still, as when this machine's clock is ahead
+	}
+	if c.err = err; err == nil {
+		c.value, c.fetched, c.expiry = value, c.began, expiry
+	}
+	c.renewAt = now.Add(max(reloadInterval, c.expiry.Sub(now)/2))
+	close(c.running)
+	c.running = nil
+}
+
+// credentialError says why there are no credentials to send a request with.
 type credentialError struct{ error }
 
 func (e credentialError) Unwrap() error { return e.error }
 
-// explainCredentials sorts a provider's error. It never quotes that error, which can hold a token or the output of a
-// credential process.
-func explainCredentials(err error) error {
-	if _, ok := errors.AsType[*processcreds.ProviderError](err); ok {
-		return fmt.Errorf("%w: the profile's credential_process failed: run it by hand as this process's user", ErrDenied)
-	}
-	if _, ok := errors.AsType[*ssocreds.InvalidTokenError](err); ok {
-		return fmt.Errorf("%w: run `aws sso login` as this process's user", ErrExpired)
-	}
-	// The SDK keeps only the text of these errors.
-	if text := err.Error(); strings.Contains(text, "failed to retrieve jwt") || strings.Contains(text, "failed to read authorization token") {
-		return fmt.Errorf("%w: the role's token file cannot be read: check the file that AWS_WEB_IDENTITY_TOKEN_FILE, "+
-			"AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE or the profile names", ErrDenied)
-	}
-	call, ok := errors.AsType[*smithy.OperationError](err)
-	if !ok || call.ServiceID == "ec2imds" { // the metadata service is the last resort when nothing is set
-		return fmt.Errorf("%w: no usable AWS credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
-			"or a profile or role, for this process", ErrDenied)
-	}
-	// With a chain of roles, the innermost call is the one that failed.
-	for inner := call; ok; inner, ok = errors.AsType[*smithy.OperationError](inner.Err) {
-		call = inner
-	}
-	source := fmt.Sprintf("the source of AWS credentials (%s %s)", call.ServiceID, call.OperationName)
-	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return fmt.Errorf("%w: the certificate of %s is not trusted: name its authority in AWS_CA_BUNDLE", ErrDenied, source)
-	}
-	var status int
-	if answer, ok := errors.AsType[interface {
-		error
-		HTTPStatusCode() int
-	}](err); ok {
-		status = answer.HTTPStatusCode()
-	}
-	code := cmp.Or(errorCode(err), http.StatusText(status))
-	_, throttling := awsretry.DefaultThrottleErrorCodes[code]
+// sourceFailure sorts a failed request for credentials by its HTTP status, which is 0 if there was no answer.
+func sourceFailure(source string, status int, code, advice string) error {
 	switch {
 	case status == 0:
 		return fmt.Errorf("%s does not answer: check that this process can reach it", source)
-	case status/100 != 4 || status == http.StatusTooManyRequests || throttling || code == "IDPCommunicationError":
+	case status/100 != 4 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
 		return fmt.Errorf("%s failed (%s)", source, code)
 	}
-	return fmt.Errorf("%w: %s refused this process (%s): check the role's trust policy, and the keys or token that ask for the role", ErrDenied, source, code)
-}
-
-// credentials reads the standard AWS settings again after the store has refused what they gave.
-// The SDK refreshes only credentials whose expiry it knows, which excludes keys in a shared file.
-type credentials struct {
-	region string
-
-	mu       sync.Mutex
-	provider aws.CredentialsProvider
-	refused  bool
-	reloaded time.Time
-}
-
-// distrust makes a later Retrieve read the settings again.
-func (c *credentials) distrust() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.refused = true
-}
-
-func (c *credentials) Retrieve(ctx context.Context) (aws.Credentials, error) {
-	keys, err := c.current(ctx).Retrieve(ctx)
-	switch {
-	case err == nil:
-		return keys, nil
-	case ctx.Err() != nil:
-		return keys, context.Cause(ctx)
-	}
-	return keys, credentialError{explainCredentials(err)}
-}
-
-func (c *credentials) current(ctx context.Context) aws.CredentialsProvider {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.refused && time.Since(c.reloaded) >= reloadInterval {
-		c.reloaded = time.Now()
-		// Settings that are being rewritten may not parse; the old keys stay until they do.
-		if cfg, err := loadSettings(ctx, c.region); err == nil {
-			c.provider, c.refused = cfg.Credentials, false
-		}
-	}
-	return c.provider
+	return fmt.Errorf("%w: %s refused this process (%s): %s", ErrDenied, source, code, advice)
 }

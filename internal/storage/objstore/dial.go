@@ -28,13 +28,15 @@ type spreadingDialer struct {
 	lookup    func(ctx context.Context, host string) ([]string, error)
 	closeIdle func() // closes the pooled connections, some of which lead to a silent address
 
+	firstTurn int // random, so that processes start at different addresses
+
 	mu      sync.Mutex
-	turn    int
+	dials   int
 	avoided map[string]time.Time // until when, by address
 }
 
 func newSpreadingDialer(o Options, closeIdle func()) *spreadingDialer {
-	d := &spreadingDialer{dial: o.Dial, lookup: o.LookupHost, closeIdle: closeIdle, turn: rand.N(1 << 16), avoided: map[string]time.Time{}}
+	d := &spreadingDialer{dial: o.Dial, lookup: o.LookupHost, closeIdle: closeIdle, firstTurn: rand.N(1 << 16), avoided: map[string]time.Time{}}
 	if d.dial == nil {
 		d.dial = new(net.Dialer).DialContext
 	}
@@ -63,7 +65,11 @@ func (d *spreadingDialer) DialContext(ctx context.Context, network, addr string)
 		return nil, err
 	}
 	if len(addresses) == 1 {
-		return d.dial(ctx, network, addresses[0])
+		conn, err := d.dial(ctx, network, addresses[0])
+		if err != nil {
+			return nil, err
+		}
+		return &storeConn{Conn: conn, dialer: d, name: addr, address: addresses[0]}, nil
 	}
 	type result struct {
 		conn    net.Conn
@@ -93,7 +99,7 @@ func (d *spreadingDialer) DialContext(ctx context.Context, network, addr string)
 			d.avoid(addresses[started-1])
 		case r := <-results:
 			if r.err == nil {
-				return &watchedConn{Conn: r.conn, dialer: d, address: r.address}, nil
+				return &storeConn{Conn: r.conn, dialer: d, name: addr, address: r.address, watched: true}, nil
 			}
 			d.avoid(r.address)
 			failed, firstErr = failed+1, cmp.Or(firstErr, r.err)
@@ -106,6 +112,10 @@ func (d *spreadingDialer) DialContext(ctx context.Context, network, addr string)
 
 // resolve returns the addresses of a host and port, in the order in which to try them.
 func (d *spreadingDialer) resolve(ctx context.Context, addr string) ([]string, error) {
+	route := routeOf(ctx)
+	if route.address != "" {
+		return []string{route.address}, nil
+	}
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil || net.ParseIP(host) != nil {
 		return []string{addr}, err
@@ -125,10 +135,17 @@ func (d *spreadingDialer) resolve(ctx context.Context, addr string) ([]string, e
 			avoided = append(avoided, address)
 		}
 	}
-	d.turn++
+	turn := d.firstTurn + route.failures
+	if route.failures == 0 {
+		d.dials++
+		turn += d.dials
+	}
 	rotate := func(list []string) []string {
-		first := d.turn % max(1, len(list))
+		first := turn % max(1, len(list))
 		return slices.Concat(list[first:], list[:first])
+	}
+	if route.failures > len(preferred) { // each preferred address has failed this request
+		return rotate(append(preferred, avoided...)), nil
 	}
 	return append(rotate(preferred), rotate(avoided)...), nil
 }
@@ -142,23 +159,43 @@ func (d *spreadingDialer) avoid(address string) bool {
 	return wasPreferred
 }
 
-// watchedConn has its address avoided if it is closed after waiting for an answer for silenceTimeout. That is what
-// happens when a caller abandons a request to a machine that has died or hangs.
-type watchedConn struct {
+// errRetired fails a write to a connection on which an earlier request failed.
+var errRetired = errors.New("the connection is no longer in use")
+
+// storeConn is a connection to one address of a store or proxy.
+//
+// If it is watched, its address is avoided when it is closed after waiting for an answer for silenceTimeout.
+// That is what happens when a caller abandons a request to a machine that has died or hangs.
+type storeConn struct {
 	net.Conn
-	dialer  *spreadingDialer
-	address string
-	asked   atomic.Pointer[time.Time] // the first write since the last bytes arrived
+	dialer        *spreadingDialer
+	name, address string                    // both with a port
+	watched       bool                      // set if there were other addresses to choose from
+	asked         atomic.Pointer[time.Time] // the first write since the last bytes arrived
+	// retired makes writes fail, after which the pool closes the connection. Closing it directly could
+	// lose the answer to a request that has taken it from the pool meanwhile.
+	retired atomic.Bool
 }
 
-func (c *watchedConn) Write(p []byte) (int, error) {
-	if c.asked.Load() == nil {
+// otherAddresses looks up the connection's name again. It returns none if that fails.
+func (c *storeConn) otherAddresses(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, otherAddressTimeout)
+	defer cancel()
+	addresses, _ := c.dialer.resolve(ctx, c.name)
+	return slices.DeleteFunc(addresses, func(address string) bool { return address == c.address })
+}
+
+func (c *storeConn) Write(p []byte) (int, error) {
+	if c.retired.Load() {
+		return 0, errRetired
+	}
+	if c.watched && c.asked.Load() == nil {
 		c.asked.Store(new(time.Now()))
 	}
 	return c.Conn.Write(p)
 }
 
-func (c *watchedConn) Read(p []byte) (int, error) {
+func (c *storeConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.asked.Store(nil)
@@ -166,7 +203,7 @@ func (c *watchedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *watchedConn) Close() error {
+func (c *storeConn) Close() error {
 	if asked := c.asked.Swap(nil); asked != nil && time.Since(*asked) >= silenceTimeout && c.dialer.avoid(c.address) {
 		go c.dialer.closeIdle() // the transport may hold its locks while it closes this connection
 	}

@@ -53,7 +53,7 @@ func TestConnectionsGoToEveryAddressThatAnswers(t *testing.T) {
 						_ = conn.SetDeadline(time.Now().Add(time.Second))
 						_, _ = conn.Write([]byte{0})
 						if _, err := conn.Read([]byte{0}); err == nil {
-							counts[conn.(*watchedConn).address]++
+							counts[conn.(*storeConn).address]++
 						}
 						_ = conn.Close()
 					}

@@ -9,25 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	parallelDeletes = 32
-	// afterKey starts the token of a page that the store gave none for. The last key follows it.
-	// XML cannot carry this character, so no store's token starts with it.
-	afterKey = "\x00"
-)
+const parallelDeletes = 32
 
-var coldClasses = []types.ObjectStorageClass{
-	types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive, types.ObjectStorageClassIntelligentTiering,
-}
+var errListingStuck = errors.New("the store's listing is truncated, and gives no way to go on")
 
 // Entry is one object of a listing.
 type Entry struct {
@@ -57,9 +46,9 @@ func (p PatientStore) List(ctx context.Context, folder string, each func(Entry))
 }
 
 // ListRange calls each for the objects whose names sort after the first and up to the last, so that
-// several callers can share a long listing. Only S3 lists in order: a directory fails with errors.ErrUnsupported.
+// several callers can share a long listing. Only a bucket lists in order: a directory fails with errors.ErrUnsupported.
 func (p PatientStore) ListRange(ctx context.Context, after, last string, each func(Entry)) error {
-	s, ok := p.store.(*s3Store)
+	s, ok := p.store.(*cloudStore)
 	if !ok {
 		return fmt.Errorf("list a range of names: %w", errors.ErrUnsupported)
 	}
@@ -122,47 +111,6 @@ func (p PatientStore) DeleteAll(ctx context.Context, names []string) error {
 		deletes.Go(func() error { return p.Delete(live, names[i]) })
 	}
 	return cmp.Or(deletes.Wait(), ctx.Err())
-}
-
-func (s *s3Store) list(ctx context.Context, folder, token string) (page []Entry, next string, err error) {
-	return s.listAfter(ctx, folder+"/", "", token)
-}
-
-// listAfter returns one page of the objects whose names start with start and sort after after.
-func (s *s3Store) listAfter(ctx context.Context, start, after, token string) (page []Entry, next string, err error) {
-	base := strings.TrimPrefix(s.key("")+"/", "/")
-	request := &s3.ListObjectsV2Input{Bucket: &s.at.bucket, Prefix: new(base + start)}
-	if key, ok := strings.CutPrefix(token, afterKey); ok {
-		request.StartAfter = &key
-	} else if token != "" {
-		request.ContinuationToken = &token
-	} else if after != "" {
-		request.StartAfter = new(base + after)
-	}
-	reply, err := s.client.ListObjectsV2(ctx, request)
-	if err == nil && reply.IsTruncated == nil && reply.Name == nil { // the SDK takes any markup for an empty listing
-		err = errForeignAnswer
-	}
-	if err != nil {
-		return nil, "", s.fail("list", start, sdkRefusal(err))
-	}
-	for _, o := range reply.Contents {
-		// Some stores list their own folders, with a slash at the end.
-		if name, ok := strings.CutPrefix(aws.ToString(o.Key), base); ok && strings.HasPrefix(name, start) && fs.ValidPath(name) {
-			page = append(page, Entry{name, aws.ToInt64(o.Size), slices.Contains(coldClasses, o.StorageClass)})
-		}
-	}
-	if !aws.ToBool(reply.IsTruncated) {
-		return page, "", nil
-	}
-	next = aws.ToString(reply.NextContinuationToken)
-	if n := len(reply.Contents); next == "" && n > 0 {
-		next = afterKey + aws.ToString(reply.Contents[n-1].Key)
-	}
-	if next == "" || next == token {
-		return nil, "", s.fail("list", start, errors.New("the store's listing is truncated, and gives no way to go on"))
-	}
-	return page, next, nil
 }
 
 // list returns the whole folder as one page, so it may rightly take longer than a stall.

@@ -1,7 +1,8 @@
-// Package objstore reads and writes the objects of a backup, in S3 or in a directory.
+// Package objstore reads and writes the objects of a backup, in a cloud's bucket or in a directory.
 //
-// A Store makes exactly one request per call and never retries, so that a caller which paces its own
-// downloads sees every 503 and every stall. Callers that only want the bytes wrap it with Patient.
+// A Store never repeats a request after passing trouble, so that a caller which paces its own downloads sees
+// every 503 and every stall. Such a caller marks its retries with [Retry].
+// Callers that only want the bytes wrap it with Patient.
 //
 // Errors are sorted by what the caller does next. Those that match fs.ErrNotExist, fs.ErrExist,
 // fs.ErrInvalid or one of the sentinels below have a known cause; any other is passing trouble, worth
@@ -35,7 +36,7 @@ var (
 
 	errNoObject error = absent("no such object")
 	// errForeignAnswer is passing trouble, whatever status came with it.
-	errForeignAnswer = errors.New("the answer is not an S3 store's: check the endpoint, and any gateway on the way")
+	errForeignAnswer = errors.New("the answer is not the store's: check the endpoint, and any gateway on the way")
 )
 
 // absent is an fs.ErrNotExist that says what is missing.
@@ -71,7 +72,7 @@ const UnknownSize = -1
 
 // Options adjusts how a store is reached.
 type Options struct {
-	// Dial opens connections to S3. Nil means an ordinary TCP dial.
+	// Dial opens connections to a cloud store. Nil means an ordinary TCP dial.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// LookupHost returns the addresses of a store's or proxy's name. Nil means the system's resolver.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
@@ -93,7 +94,7 @@ func Open(ctx context.Context, url string, o Options) (Store, error) {
 	if at.dir != "" {
 		return newDirStore(at.dir, o), nil
 	}
-	return openS3(ctx, at, o)
+	return openCloud(ctx, at, o)
 }
 
 // Lasting reports whether err has a cause that an immediate retry cannot cure.

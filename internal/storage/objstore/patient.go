@@ -24,6 +24,10 @@ const (
 	stallCost    = 20
 	errorCost    = 6
 	throttleCost = 1
+
+	// denialRetries is how often a denied call is repeated. The retries have reloaded credentials, and
+	// at least one of two goes to another address than the first try.
+	denialRetries = 2
 )
 
 // stallPatience is how long a request may go without a byte moving, after so many stalls in a row.
@@ -76,28 +80,40 @@ func (p PatientStore) PutNew(ctx context.Context, name string, body io.ReadSeeke
 // PutNewIf is like PutNew, but calls check before every attempt, and gives up with its first error.
 func (p PatientStore) PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error {
 	var (
-		attempts int
-		refused  error
+		uncertain bool // an attempt may have stored the object
+		refused   error
 	)
 	err := retry(ctx, func(outer *watchdog) error {
 		outer.timer.Stop() // check may take long
 		if refused = check(); refused != nil {
 			return nil
 		}
-		attempts++
-		w := watch(ctx, outer.limit)
-		return w.end(p.store.PutNew(w.ctx, name, watchedBody{body, w}))
+		w := watch(unwatched(outer.ctx), outer.limit)
+		err := w.end(p.store.PutNew(w.ctx, name, watchedBody{body, w}))
+		uncertain = uncertain || !Lasting(err)
+		return err
 	})
 	if refused != nil {
 		return refused
 	}
-	// An attempt whose answer was lost may be what took the name.
-	if attempts > 1 && errors.Is(err, fs.ErrExist) {
-		if ours, err := p.holds(ctx, name, body); err != nil {
-			return fmt.Errorf("cannot tell whether %s was written: %w", name, err)
-		} else if ours {
-			return nil
-		}
+	if uncertain {
+		return p.settle(ctx, name, body, err)
+	}
+	return err
+}
+
+// settle returns the outcome of a write that ended in err after an attempt whose answer was lost. That attempt may be
+// what took the name, and a write-once store denies a write to a name that is taken.
+func (p PatientStore) settle(ctx context.Context, name string, body io.ReadSeeker, err error) error {
+	taken := errors.Is(err, fs.ErrExist)
+	if !taken && !errors.Is(err, ErrDenied) && !errors.As(err, new(badRequestError)) {
+		return err
+	}
+	switch ours, readErr := p.holds(ctx, name, body); {
+	case readErr == nil && ours:
+		return nil
+	case readErr != nil && taken:
+		return fmt.Errorf("cannot tell whether %s was written: %w", name, readErr)
 	}
 	return err
 }
@@ -123,7 +139,7 @@ func (p PatientStore) holds(ctx context.Context, name string, body io.ReadSeeker
 func retry(ctx context.Context, attempt func(*watchdog) error) error {
 	var failures backoff
 	for {
-		w := watch(ctx, stallPatience.After(failures.stalls))
+		w := watch(Retry(ctx, failures.attempts), stallPatience.After(failures.stalls))
 		err := w.end(attempt(w))
 		if err == nil {
 			return nil
@@ -135,7 +151,7 @@ func retry(ctx context.Context, attempt func(*watchdog) error) error {
 }
 
 // backoff counts failures since the last progress.
-type backoff struct{ attempts, stalls, cost int }
+type backoff struct{ attempts, denials, stalls, cost int }
 
 // wait sleeps before the next attempt, or returns the error to give up with.
 func (b *backoff) wait(ctx context.Context, err error) error {
@@ -143,14 +159,15 @@ func (b *backoff) wait(ctx context.Context, err error) error {
 	switch {
 	case ctx.Err() != nil:
 		return err
-	case errors.Is(err, ErrExpired) && b.attempts == 1: // the next attempt has reloaded credentials
+	case (errors.Is(err, ErrDenied) || errors.Is(err, ErrExpired)) && b.denials < denialRetries:
+		b.denials++
 	case Lasting(err):
 		return err
-	case errors.Is(err, ErrThrottled):
-		b.cost += throttleCost
 	case errors.Is(err, errStalled):
 		b.cost += stallCost
 		b.stalls++
+	case errors.Is(err, ErrThrottled), errors.As(err, new(partialFailure)):
+		b.cost += throttleCost
 	default:
 		b.cost += errorCost
 	}
@@ -227,7 +244,7 @@ type resumingReader struct {
 
 func (r *resumingReader) open() error {
 	for {
-		r.watchdog = watch(r.ctx, stallPatience.After(r.failures.stalls))
+		r.watchdog = watch(Retry(r.ctx, r.requests), stallPatience.After(r.failures.stalls))
 		r.requests++
 		object, err := r.store.Read(r.watchdog.ctx, r.name, r.offset, -1)
 		if r.size == UnknownSize && errors.Is(err, ErrOutOfRange) { // the last body broke just after the last byte

@@ -23,12 +23,14 @@ func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) 
 	if err != nil {
 		return err
 	}
-	return retry(ctx, func(outer *watchdog) error {
+	uncertain := false // an attempt may have stored the object
+	stored := p.uploads.stored.Load()
+	err = retry(ctx, func(outer *watchdog) error {
 		outer.timer.Stop()
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		w := watch(context.WithoutCancel(ctx), max(outer.limit, p.uploads.Get()))
+		w := watch(context.WithoutCancel(unwatched(outer.ctx)), max(outer.limit, p.uploads.Get()))
 		upload := &uploadBody{body: watchedBody{body, w}, ctx: ctx, size: size, lastRead: time.Now()}
 		defer context.AfterFunc(ctx, func() {
 			if !upload.sent() {
@@ -41,9 +43,23 @@ func (p PatientStore) Put(ctx context.Context, name string, body io.ReadSeeker) 
 		} else if errors.Is(err, errStalled) {
 			p.uploads.stalled(w.limit)
 		}
+		uncertain = uncertain || !Lasting(err)
+		if now := p.uploads.stored.Load(); err != nil && now != stored {
+			stored, err = now, partialFailure{err}
+		}
 		return err
 	})
+	if uncertain {
+		return p.settle(ctx, name, body, err)
+	}
+	return err
 }
+
+// partialFailure marks the error of an upload while the store takes others. A rate limit may show as any error,
+// so this counts as throttling does.
+type partialFailure struct{ error }
+
+func (e partialFailure) Unwrap() error { return e.error }
 
 // uploadBody gives no more of a body once its context has ended.
 type uploadBody struct {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // slowAnswers reads so many bytes of each upload, and then waits to be told to answer.
@@ -42,6 +43,35 @@ func TestCancellingAnUploadWaitsOnlyIfItsBodyWasSent(t *testing.T) {
 			close(store.answer)
 			if err := <-result; !errors.Is(err, want) {
 				t.Errorf("with %d of 4 bytes sent, got %v, want %v", read, err, want)
+			}
+		})
+	}
+}
+
+// limited is a store that fails so many uploads of one name, and takes all others.
+type limited struct {
+	Store
+	failures *int
+}
+
+func (s limited) Put(_ context.Context, name string, _ io.ReadSeeker) error {
+	if name == "unlucky" && *s.failures > 0 {
+		*s.failures--
+		return errors.New("connection reset")
+	}
+	return nil
+}
+
+func TestAnUploadIsRetriedLongerWhileTheStoreTakesOthers(t *testing.T) {
+	for _, others := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p, result := Patient(limited{failures: new(20)}), make(chan error, 1)
+			go func() { result <- p.Put(t.Context(), "unlucky", strings.NewReader("")) }()
+			for ; others && len(result) == 0; time.Sleep(10 * time.Millisecond) {
+				_ = p.Put(t.Context(), "other", strings.NewReader(""))
+			}
+			if err := <-result; (err == nil) != others {
+				t.Errorf("with other uploads: %t, got %v", others, err)
 			}
 		})
 	}

@@ -3,22 +3,25 @@ package objstore
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net"
 	"net/http"
-	"path"
-	"strconv"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyauth "github.com/aws/smithy-go/auth"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/aws/smithy-go/middleware"
@@ -26,60 +29,81 @@ import (
 )
 
 const (
-	// idleConnections is above any caller's concurrency. Paced downloads come in bursts, and a smaller
-	// pool would close and redial connections between them.
-	idleConnections = 2048
 	defaultRegion   = "us-east-1"
 	unsignedPayload = "UNSIGNED-PAYLOAD"
+	// afterKey starts the token of a page that the store gave none for. The last key follows it.
+	// XML cannot carry this character, so no store's token starts with it.
+	afterKey = "\x00"
 )
 
-// s3Store writes through the SDK's client. It reads with the SDK's endpoint rules and signer but a
+var coldClasses = []types.ObjectStorageClass{
+	types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive, types.ObjectStorageClassIntelligentTiering,
+}
+
+// s3Bucket writes through the SDK's client. It reads with the SDK's endpoint rules and signer but a
 // plain HTTP request, which takes under half of the CPU and half of the header bytes.
-type s3Store struct {
+type s3Bucket struct {
 	at              location
 	bucketURL       string // without a trailing slash
 	service, region string // that requests are signed for
 	checksums       bool
+	payer           types.RequestPayer
 	client          *s3.Client
-	transport       namingTransport
+	transport       *transport
 	signer          *v4.Signer
-	credentials     *credentials
+	credentials     credentials[aws.Credentials]
 }
 
-func openS3(ctx context.Context, at location, o Options) (*s3Store, error) {
-	cfg, err := loadSettings(ctx, at.region)
-	if err != nil {
-		return nil, fmt.Errorf("%w: the AWS settings cannot be read: %w", ErrDenied, err)
+func checkS3Options(options map[string]string) error {
+	endpoint, _ := url.Parse(options["endpoint"]) // checked already
+	switch class := types.StorageClass(options["storage_class"]); {
+	case class == types.StorageClassGlacier || class == types.StorageClassDeepArchive:
+		return errors.New("a backup is read back as it is written, which the URL's storage_class does not allow: use GLACIER_IR, or a lifecycle rule")
+	case options["kms_key"] != "" && options["sse"] == string(types.ServerSideEncryptionAes256):
+		return errors.New("the backup URL has a kms_key, which sse=AES256 does not use: remove one of them")
+	case options["addressing"] == "virtual" && net.ParseIP(endpoint.Hostname()) != nil:
+		return errors.New("addressing=virtual puts the bucket in the host's name, so the backup URL's endpoint cannot be an IP address")
 	}
-	s := &s3Store{
+	return nil
+}
+
+func openS3(ctx context.Context, at location, t *transport) (bucket, error) {
+	cfg, err := loadAWSSettings(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	if roots := awsAuthorities(cfg); roots != nil {
+		t.trust(roots)
+		t.authorities = func(ctx context.Context) (*x509.CertPool, error) {
+			cfg, err := loadAWSSettings(ctx, at)
+			if err != nil {
+				return nil, err
+			}
+			return awsAuthorities(cfg), nil
+		}
+	}
+	s := &s3Bucket{
 		at:          at,
 		service:     "s3",
 		region:      cfg.Region,
 		checksums:   cfg.RequestChecksumCalculation == aws.RequestChecksumCalculationWhenSupported,
-		transport:   newNamingTransport(cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()), // carries any AWS_CA_BUNDLE
+		transport:   t,
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
-		credentials: &credentials{region: at.region, provider: cfg.Credentials},
+		credentials: newCredentials(at, func(ctx context.Context) (aws.Credentials, time.Time, error) { return fetchAWSKeys(ctx, at) }),
 	}
-	s.transport.MaxConnsPerHost = 0
-	s.transport.MaxIdleConns = idleConnections
-	s.transport.MaxIdleConnsPerHost = idleConnections
-	s.transport.DisableCompression = true
-	s.transport.Protocols = new(http.Protocols)
-	s.transport.Protocols.SetHTTP1(true) // stores cap each connection, so do not share one
-	s.transport.TLSClientConfig.NextProtos, s.transport.TLSNextProto = nil, nil
-	s.transport.DialContext = newSpreadingDialer(o, s.transport.CloseIdleConnections).DialContext
+	if at.options["requester_pays"] == "true" {
+		s.payer = types.RequestPayerRequester
+	}
 	s.client = s3.NewFromConfig(cfg, func(o *s3.Options) {
-		if at.endpoint != "" {
-			o.BaseEndpoint = &at.endpoint
+		if endpoint := at.options["endpoint"]; endpoint != "" {
+			o.BaseEndpoint = &endpoint
 		}
-		o.UsePathStyle = o.BaseEndpoint != nil
+		addressing := at.options["addressing"]
+		o.UsePathStyle = addressing == "path" || addressing == "" && o.BaseEndpoint != nil
 		o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
-		o.Credentials = s.credentials
+		o.Credentials = aws.CredentialsProviderFunc(s.credentials.get)
 		o.DisableS3ExpressSessionAuth = new(true) // a directory bucket also takes the signature that reads use
-		o.HTTPClient = &http.Client{
-			Transport:     s.transport,
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		}
+		o.HTTPClient = t
 	})
 	options := s.client.Options()
 	endpoint, err := options.EndpointResolverV2.ResolveEndpoint(ctx, s3.EndpointParameters{
@@ -104,101 +128,67 @@ func openS3(ctx context.Context, at location, o Options) (*s3Store, error) {
 	return s, nil
 }
 
-func (s *s3Store) key(name string) string { return path.Join(s.at.prefix, name) }
+func (s *s3Bucket) reloadCredentials() { s.credentials.reload() }
 
-// isRange reports whether a read needs a Range header. Only such a read can be out of range.
-func isRange(offset, length int64) bool { return offset > 0 || length > 0 }
-
-func (s *s3Store) Read(ctx context.Context, name string, offset, length int64) (Object, error) {
-	if err := checkName(name); err != nil {
+func (s *s3Bucket) get(ctx context.Context, key string, offset, length int64) (Object, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.bucketURL+"/"+httpbinding.EscapePath(key, false), nil)
+	if err != nil {
 		return Object{}, err
 	}
-	resp, err := s.get(ctx, name, offset, length)
+	keys, err := s.credentials.get(ctx)
 	if err != nil {
-		return Object{}, s.fail("read", name, err)
-	}
-	size, err := objectSize(resp, offset)
-	if err != nil {
-		return Object{}, s.fail("read", name, errors.Join(err, resp.Body.Close()))
-	}
-	if length >= 0 && (resp.ContentLength > length || size == UnknownSize) {
-		return Object{body{io.LimitReader(resp.Body, length), resp.Body}, size}, nil
-	}
-	return Object{resp.Body, size}, nil
-}
-
-func (s *s3Store) get(ctx context.Context, name string, offset, length int64) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.bucketURL+"/"+httpbinding.EscapePath(s.key(name), false), nil)
-	if err != nil {
-		return nil, err
-	}
-	keys, err := s.credentials.Retrieve(ctx)
-	if err != nil {
-		return nil, err
+		return Object{}, err
 	}
 	req.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
+	if s.payer != "" {
+		req.Header.Set("X-Amz-Request-Payer", string(s.payer))
+	}
 	if err := s.signer.SignHTTP(ctx, keys, req, unsignedPayload, s.service, s.region, time.Now()); err != nil {
-		return nil, err
+		return Object{}, err
 	}
 	req.Header.Set("User-Agent", "") // omits the header
-	if length > 0 {
-		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
-	} else if offset > 0 {
-		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
-	}
-	return s.transport.RoundTrip(req)
-}
-
-// objectSize checks that resp is a body that starts at offset, and returns the whole object's size.
-func objectSize(resp *http.Response, offset int64) (int64, error) {
-	// An object may have any type, but S3 sends each with an ETag.
-	if resp.StatusCode == http.StatusOK && resp.Header.Get("Etag") == "" && strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html") {
-		return 0, errForeignAnswer
-	}
-	contentRange := resp.Header.Get("Content-Range")
-	switch {
-	case resp.StatusCode == http.StatusOK && contentRange == "":
-		if offset == 0 {
-			return max(resp.ContentLength, UnknownSize), nil
-		}
-	case resp.StatusCode == http.StatusOK, resp.StatusCode == http.StatusPartialContent: // rclone sends a range with 200
-		span, total, _ := strings.Cut(contentRange, "/")
-		size, err := strconv.ParseInt(total, 10, 64)
-		if err == nil && strings.HasPrefix(span, "bytes "+strconv.FormatInt(offset, 10)+"-") {
-			return size, nil
-		}
-	default:
-		return 0, readRefusal(resp)
-	}
-	return 0, errors.New("the store answered with another range than was asked for")
-}
-
-func (s *s3Store) Put(ctx context.Context, name string, body io.ReadSeeker) error {
-	return s.put(ctx, name, body, &s3.PutObjectInput{})
-}
-
-func (s *s3Store) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
-	return s.put(ctx, name, body, &s3.PutObjectInput{IfNoneMatch: new("*")})
-}
-
-// put completes request, which has only its conditions, and sends it.
-func (s *s3Store) put(ctx context.Context, name string, body io.ReadSeeker, request *s3.PutObjectInput) error {
-	if err := checkName(name); err != nil {
-		return err
-	}
-	request.Bucket, request.Key, request.Body = &s.at.bucket, new(s.key(name)), body
-	_, err := body.Seek(0, io.SeekStart)
-	if err == nil && s.checksums {
-		request.ChecksumCRC32, err = checksum(body)
-	}
+	setRange(req, offset, length)
+	resp, err := s.transport.Do(req)
 	if err != nil {
-		return s.fail("write", name, err)
+		return Object{}, err
+	}
+	if !isServed(resp) {
+		defer resp.Body.Close()
+		return Object{}, readRefusal(resp)
+	}
+	return servedObject(resp, offset, length)
+}
+
+func (s *s3Bucket) put(ctx context.Context, key string, body io.ReadSeeker, mode putMode) error {
+	request := &s3.PutObjectInput{
+		Bucket: &s.at.bucket, Key: &key, Body: body, RequestPayer: s.payer,
+		StorageClass:         types.StorageClass(s.at.options["storage_class"]),
+		ServerSideEncryption: types.ServerSideEncryption(s.at.options["sse"]),
+	}
+	if kmsKey := s.at.options["kms_key"]; kmsKey != "" {
+		request.SSEKMSKeyId = &kmsKey
+		request.ServerSideEncryption = cmp.Or(request.ServerSideEncryption, types.ServerSideEncryptionAwsKms)
+	}
+	switch mode {
+	case putIfAbsent:
+		request.IfNoneMatch = new("*")
+	case putCorrupt:
+		request.ContentMD5 = new(base64.StdEncoding.EncodeToString(make([]byte, md5.Size)))
+	}
+	// Left to the SDK, the checksum would follow the body over TLS, in a framing that some stores
+	// refuse and others keep as part of the object.
+	if s.checksums {
+		sum, err := checksum(crc32.NewIEEE(), body)
+		if err != nil {
+			return err
+		}
+		request.ChecksumCRC32 = &sum
 	}
 	reply, err := s.client.PutObject(ctx, request)
 	if err == nil && hasBody(reply.ResultMetadata) {
 		err = errForeignAnswer
 	}
-	return s.fail("write", name, sdkRefusal(err))
+	return sdkRefusal(err)
 }
 
 // hasBody reports whether an answer came with a body, as S3's to a write or a deletion never does.
@@ -208,41 +198,40 @@ func hasBody(reply middleware.Metadata) bool {
 	return resp.ContentLength > 0 || resp.ContentLength < 0 && resp.Header.Get("Etag") == ""
 }
 
-// checksum returns the header for body, and rewinds it. Left to the SDK, the checksum would follow
-// the body over TLS, in a framing that some stores refuse and others keep as part of the object.
-func checksum(body io.ReadSeeker) (*string, error) {
-	sum := crc32.NewIEEE()
-	_, readErr := io.Copy(sum, body)
-	_, seekErr := body.Seek(0, io.SeekStart)
-	return new(base64.StdEncoding.EncodeToString(sum.Sum(nil))), errors.Join(readErr, seekErr)
-}
-
-func (s *s3Store) Delete(ctx context.Context, name string) error {
-	if err := checkName(name); err != nil {
-		return err
-	}
-	reply, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.at.bucket, Key: new(s.key(name))})
+func (s *s3Bucket) delete(ctx context.Context, key string) error {
+	reply, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.at.bucket, Key: &key, RequestPayer: s.payer})
 	if err == nil && hasBody(reply.ResultMetadata) {
 		err = errForeignAnswer
 	}
-	if err = sdkRefusal(err); errors.Is(err, errNoObject) {
-		return nil
-	}
-	return s.fail("delete", name, err)
+	return sdkRefusal(err)
 }
 
-func (s *s3Store) Close() error {
-	s.transport.CloseIdleConnections()
-	return nil
-}
-
-// fail names the object in a non-nil err, and has refused credentials read again.
-func (s *s3Store) fail(verb, name string, err error) error {
-	if err == nil {
-		return nil
+func (s *s3Bucket) list(ctx context.Context, prefix, after, token string) (page []Entry, next string, err error) {
+	request := &s3.ListObjectsV2Input{Bucket: &s.at.bucket, Prefix: &prefix, RequestPayer: s.payer}
+	if key, ok := strings.CutPrefix(token, afterKey); ok {
+		request.StartAfter = &key
+	} else if token != "" {
+		request.ContinuationToken = &token
+	} else if after != "" {
+		request.StartAfter = &after
 	}
-	if errors.Is(err, ErrExpired) || errors.Is(err, ErrDenied) {
-		s.credentials.distrust()
+	reply, err := s.client.ListObjectsV2(ctx, request)
+	if err == nil && reply.IsTruncated == nil && reply.Name == nil { // the SDK takes any markup for an empty listing
+		err = errForeignAnswer
 	}
-	return fmt.Errorf("%s s3://%s/%s: %w", verb, s.at.bucket, s.key(name), err)
+	if err != nil {
+		return nil, "", sdkRefusal(err)
+	}
+	for _, o := range reply.Contents {
+		page = append(page, Entry{aws.ToString(o.Key), aws.ToInt64(o.Size), slices.Contains(coldClasses, o.StorageClass)})
+	}
+	switch next = aws.ToString(reply.NextContinuationToken); {
+	case !aws.ToBool(reply.IsTruncated):
+		return page, "", nil
+	case next != "":
+		return page, next, nil
+	case len(page) > 0:
+		return page, afterKey + page[len(page)-1].Name, nil
+	}
+	return nil, "", errListingStuck
 }

@@ -66,20 +66,25 @@ func TestThrottling(t *testing.T) {
 	}
 }
 
-func TestExpiredCredentialsAreReloaded(t *testing.T) {
+// keysInAFile makes a shared credentials file the only source of keys, and returns a function that rewrites it.
+func keysInAFile(t *testing.T) (issue func(id string)) {
 	objstoretest.SetEnv(t)
 	file := filepath.Join(t.TempDir(), "credentials")
-	issue := func(id string) {
-		wantError(t, os.WriteFile(file, fmt.Appendf(nil, "[default]\naws_access_key_id=%s\naws_secret_access_key=x\n", id), 0o600), nil)
-	}
-	issue("old")
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	return func(id string) {
+		wantError(t, os.WriteFile(file, fmt.Appendf(nil, "[default]\naws_access_key_id=%s\naws_secret_access_key=x\n", id), 0o600), nil)
+	}
+}
+
+func TestExpiredCredentialsAreReloaded(t *testing.T) {
+	issue := keysInAFile(t)
+	issue("old")
 	e := objstoretest.Emulator(t, emulator.Config{Faults: emulator.Faults{Expired: true, AccessKeyID: "new"}})
 	s := open(t, e.URL)
 	wantError(t, s.Put(t.Context(), "x", strings.NewReader("x")), objstore.ErrExpired)
 	issue("new")
-	put(t, s, "x", nil)
+	wantError(t, s.Put(objstore.Retry(t.Context(), 1), "x", strings.NewReader("x")), nil)
 }
 
 func TestMissingCredentials(t *testing.T) {

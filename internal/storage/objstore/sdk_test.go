@@ -125,7 +125,9 @@ func TestAWriteOfUnknownOutcomeIsNotCalledTaken(t *testing.T) {
 	objstoretest.SetEnv(t)
 	statuses := []int{http.StatusInternalServerError, http.StatusConflict, http.StatusPreconditionFailed, http.StatusForbidden}
 	var requests atomic.Int32
-	s := open(t, "s3://b?endpoint="+serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(statuses[requests.Add(1)-1]) }))
+	s := open(t, "s3://b?endpoint="+serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(statuses[min(int(requests.Add(1)), len(statuses))-1])
+	}))
 	err := objstore.Patient(s).PutNew(t.Context(), "x", strings.NewReader("x"))
 	if err == nil || errors.Is(err, fs.ErrExist) {
 		t.Errorf("got %v", err)

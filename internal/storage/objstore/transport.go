@@ -2,12 +2,17 @@ package objstore
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // errProxyRefuses is an ErrDenied that no change of the store's credentials would cure.
@@ -15,17 +20,68 @@ var errProxyRefuses = fmt.Errorf("%w by the proxy", ErrDenied)
 
 const checkProxy = "check the proxy's rules, and this process's HTTPS_PROXY, HTTP_PROXY and NO_PROXY"
 
-// namingTransport says which of the resolver, the proxy and the store is to blame for a failure.
-type namingTransport struct{ *http.Transport }
+const (
+	// idleConnections is above any caller's concurrency. Paced downloads come in bursts, and a smaller
+	// pool would close and redial connections between them.
+	idleConnections  = 2048
+	idleTimeout      = 90 * time.Second
+	handshakeTimeout = 10 * time.Second
+)
 
-func newNamingTransport(t *http.Transport) namingTransport {
-	t.OnProxyConnectResponse = func(_ context.Context, proxy *url.URL, _ *http.Request, resp *http.Response) error {
-		if resp.StatusCode == http.StatusOK {
-			return nil
-		}
-		return proxyAnswer{proxy.Host, resp.StatusCode}
+// transport carries one store's requests, each on the connection that its route asks for. It follows no redirect.
+// Its errors say which of the resolver, the proxy and the store is to blame.
+type transport struct {
+	dialer *spreadingDialer
+	pools  atomic.Pointer[pools]
+	// These two may be replaced before the first request.
+	proxy       func(*http.Request) (*url.URL, error)
+	authorities func(context.Context) (*x509.CertPool, error)
+
+	reloading sync.Mutex // guards reloaded
+	reloaded  time.Time
+}
+
+// pools holds the connections that were made under one set of authorities.
+type pools struct{ shared, singleUse *http.Transport }
+
+func newTransport(o Options) *transport {
+	t := &transport{proxy: http.ProxyFromEnvironment, authorities: systemAuthorities}
+	t.dialer = newSpreadingDialer(o, t.closeIdle)
+	t.trust(nil)
+	return t
+}
+
+// trust replaces the pools with ones that accept these authorities. Nil means the system's.
+func (t *transport) trust(roots *x509.CertPool) {
+	shared := &http.Transport{
+		DialContext: t.dialer.DialContext,
+		Proxy:       func(req *http.Request) (*url.URL, error) { return t.proxy(req) },
+		OnProxyConnectResponse: func(_ context.Context, proxy *url.URL, _ *http.Request, resp *http.Response) error {
+			if resp.StatusCode == http.StatusOK {
+				return nil
+			}
+			return proxyAnswer{proxy.Host, resp.StatusCode}
+		},
+		TLSClientConfig:       &tls.Config{RootCAs: roots},
+		TLSHandshakeTimeout:   handshakeTimeout,
+		ExpectContinueTimeout: time.Second,
+		MaxIdleConnsPerHost:   idleConnections,
+		IdleConnTimeout:       idleTimeout,
+		DisableCompression:    true,
+		Protocols:             new(http.Protocols),
 	}
-	return namingTransport{t}
+	shared.Protocols.SetHTTP1(true) // stores cap each connection, so do not multiplex
+	singleUse := shared.Clone()
+	singleUse.MaxIdleConnsPerHost = -1
+	if old := t.pools.Swap(&pools{shared, singleUse}); old != nil {
+		old.shared.CloseIdleConnections()
+	}
+}
+
+func (t *transport) closeIdle() {
+	p := t.pools.Load()
+	p.shared.CloseIdleConnections()
+	p.singleUse.CloseIdleConnections() // ends the dials that nobody waits for
 }
 
 // proxyAnswer is a proxy's own answer to a request for the store. It holds only the proxy's host,
@@ -50,9 +106,14 @@ func (a proxyAnswer) Unwrap() error {
 	return nil
 }
 
-// RoundTrip implements http.RoundTripper.
-func (t namingTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	resp, err := t.Transport.RoundTrip(req)
+// Do sends one request. It makes the transport an HTTP client for the clouds' SDKs.
+func (t *transport) Do(req *http.Request) (*http.Response, error) {
+	p := t.pools.Load()
+	pool := p.shared
+	if routeOf(req.Context()) != (route{}) {
+		pool = p.singleUse
+	}
+	resp, err := pool.RoundTrip(req)
 	if err == nil {
 		// Without TLS there is no tunnel, and a proxy's refusal arrives as if it were the store's, which is always XML.
 		answer := proxyAnswer{status: resp.StatusCode}
@@ -76,11 +137,9 @@ func (t namingTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 }
 
 // proxyFor returns the host of the proxy that req goes through, or "".
-func (t namingTransport) proxyFor(req *http.Request) string {
-	if t.Proxy != nil {
-		if proxy, _ := t.Proxy(req); proxy != nil {
-			return proxy.Host
-		}
+func (t *transport) proxyFor(req *http.Request) string {
+	if proxy, _ := t.proxy(req); proxy != nil {
+		return proxy.Host
 	}
 	return ""
 }

@@ -52,8 +52,8 @@ func TestAFailureToReachTheStoreNamesItsCause(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer store.Close()
-		if store.(*s3Store).transport.Proxy = nil; c.proxy != 0 {
-			store.(*s3Store).transport.Proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: "proxy.invalid:3128", User: url.UserPassword("u", "hunter2")})
+		if store.(*cloudStore).transport.proxy = http.ProxyURL(nil); c.proxy != 0 {
+			store.(*cloudStore).transport.proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: "proxy.invalid:3128", User: url.UserPassword("u", "hunter2")})
 		}
 		_, readErr := store.Read(t.Context(), "x", 0, -1)
 		for _, err := range []error{readErr, store.Put(t.Context(), "x", strings.NewReader("x"))} {

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ const maxUploadTimeout = 10 * time.Minute
 type UploadTimeout struct {
 	mu      sync.Mutex
 	timeout time.Duration
+
+	stored atomic.Int64 // uploads that have succeeded
 }
 
 // Get returns the timeout, which is zero before the first upload has ended.
@@ -37,5 +40,6 @@ func (t *UploadTimeout) stalled(silence time.Duration) {
 func (t *UploadTimeout) succeeded(silence time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.stored.Add(1)
 	t.timeout = max(t.timeout-t.timeout/8, 3*silence)
 }

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/url"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -18,10 +20,10 @@ import (
 type location struct {
 	dir string // absolute
 
-	bucket   string
-	prefix   string // without leading or trailing slashes
-	endpoint string
-	region   string
+	scheme  string // a key of schemes
+	bucket  string
+	prefix  string // without leading or trailing slashes
+	options map[string]string
 }
 
 var (
@@ -30,25 +32,20 @@ var (
 	escapePattern = regexp.MustCompile(`%[0-9A-Fa-f]{2}`)
 	// escapesPattern takes in all the bytes of a character.
 	escapesPattern = regexp.MustCompile(`(%[0-9A-Fa-f]{2})+`)
-	// mistypedPattern is a URL that has lost a slash, as when paths are joined, or gained a space.
-	mistypedPattern = regexp.MustCompile(`(?i)^\s*(s3|file):`)
-	regionPattern   = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
+	regionPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 
 	// A refused URL may hold a secret anywhere, so these errors never quote it.
-	errURLForm     = errors.New("the backup URL is not valid: use s3://bucket/prefix, file:///path or a plain path")
-	errURLSecret   = errors.New("the backup URL holds credentials: remove them, and give them to each process through the standard AWS settings")
-	errURLOption   = errors.New("the backup URL has an unknown or repeated option: s3:// URLs take only endpoint and region, and credentials come from the standard AWS settings; write a ? that is part of a name as %3F")
-	errURLHash     = errors.New("the backup URL has a #: write it as %23")
-	errURLPercent  = errors.New("the backup URL has a % that starts no escape: write it as %25")
-	errURLPrefix   = errors.New("the backup URL's prefix is not valid: use UTF-8 text with single slashes, and no . or .. parts")
-	errURLMistyped = errors.New("the backup URL must begin with exactly s3:// or file://; for a folder of this name, put ./ in front")
-	errURLEndpoint = errors.New("the backup URL's endpoint is not valid: use http://host:port or https://host")
-	errURLText     = errors.New("the backup's path is not UTF-8: rename the folder, or give a link to it")
-	errURLRegion   = errors.New("the backup URL's region is not valid: use a name such as us-east-1")
+	errURLForm    = errors.New("the backup URL is not valid: use s3://bucket/prefix, file:///path or a plain path")
+	errURLSecret  = errors.New("the backup URL holds credentials: remove them, and give them to each process through the cloud's standard settings")
+	errURLOption  = errors.New("the backup URL has an unknown or repeated option: write a ? that is part of a name as %3F")
+	errURLHash    = errors.New("the backup URL has a #: write it as %23")
+	errURLPercent = errors.New("the backup URL has a % that starts no escape: write it as %25")
+	errURLPrefix  = errors.New("the backup URL's prefix is not valid: use UTF-8 text with single slashes, and no . or .. parts")
+	errURLText    = errors.New("the backup's path is not UTF-8: rename the folder, or give a link to it")
 )
 
 // Normalize checks a backup URL and returns its one canonical spelling. It accepts
-// s3://bucket/prefix with optional endpoint and region options, file:///path, and a plain path, which
+// SCHEME://bucket/prefix with that scheme's options, file:///path, and a plain path, which
 // it makes absolute. The result holds no credentials, so it can be stored and logged.
 func Normalize(url string) (string, error) {
 	at, err := parseLocation(url)
@@ -58,11 +55,11 @@ func Normalize(url string) (string, error) {
 	return at.String(), nil
 }
 
-// NormalizeTyped is Normalize for a URL that a user typed. In an s3:// prefix, it also refuses the
+// NormalizeTyped is Normalize for a URL that a user typed. In a bucket's prefix, it also refuses the
 // escapes that only the canonical spelling has, such as %20.
 func NormalizeTyped(typed string) (string, error) {
 	canonical, err := Normalize(typed)
-	if err != nil || !strings.HasPrefix(canonical, "s3://") {
+	if err != nil || !isCloud(canonical) {
 		return canonical, err
 	}
 	path, _, _ := strings.Cut(typed, "?")
@@ -79,14 +76,14 @@ func NormalizeTyped(typed string) (string, error) {
 	return canonical, nil
 }
 
-// typedEscaped reports whether a character of an s3:// prefix is typed as an escape.
+// typedEscaped reports whether a character of a bucket's prefix is typed as an escape.
 func typedEscaped(char rune) bool {
 	return strings.ContainsRune("%#?", char) || unicode.IsControl(char)
 }
 
 // Typed returns the spelling of a canonical URL that is shown to users, and that NormalizeTyped takes back.
 func Typed(canonical string) string {
-	if !strings.HasPrefix(canonical, "s3://") {
+	if !isCloud(canonical) {
 		return canonical
 	}
 	path, _, _ := strings.Cut(canonical, "?")
@@ -109,14 +106,11 @@ func (l location) String() string {
 		return (&url.URL{Scheme: "file", Path: filepath.ToSlash(l.dir)}).String()
 	}
 	var options []string
-	if l.endpoint != "" {
+	for _, name := range slices.Sorted(maps.Keys(l.options)) {
 		// Colons and slashes are legal in a query, and the URL stays readable with them.
-		options = append(options, "endpoint="+strings.NewReplacer("%3A", ":", "%2F", "/").Replace(url.QueryEscape(l.endpoint)))
+		options = append(options, name+"="+strings.NewReplacer("%3A", ":", "%2F", "/").Replace(url.QueryEscape(l.options[name])))
 	}
-	if l.region != "" {
-		options = append(options, "region="+l.region)
-	}
-	return (&url.URL{Scheme: "s3", Host: l.bucket, Path: l.prefix, RawQuery: strings.Join(options, "&")}).String()
+	return (&url.URL{Scheme: l.scheme, Host: l.bucket, Path: l.prefix, RawQuery: strings.Join(options, "&")}).String()
 }
 
 func parseLocation(raw string) (location, error) {
@@ -124,8 +118,9 @@ func parseLocation(raw string) (location, error) {
 		return location{}, errURLForm
 	}
 	if !schemePattern.MatchString(raw) {
-		if mistypedPattern.MatchString(raw) {
-			return location{}, errURLMistyped
+		// A URL may have lost a slash, as when paths are joined, or gained a space.
+		if name, _, ok := strings.Cut(strings.ToLower(strings.TrimSpace(raw)), ":"); ok && (name == "file" || isCloud(name+"://")) {
+			return location{}, fmt.Errorf("the backup URL must begin with exactly %s://; for a folder of this name, put ./ in front", name)
 		}
 		return directory(raw)
 	}
@@ -148,12 +143,12 @@ func parseLocation(raw string) (location, error) {
 	switch {
 	case u.ForceQuery:
 		return location{}, errURLOption
-	case u.Scheme == "s3":
+	case isCloud(u.String()):
 		typed, _, _ := strings.Cut(rest, "?")
 		if err := checkEscapes(typed); err != nil {
 			return location{}, err
 		}
-		return parseS3(u)
+		return parseBucket(u)
 	case u.Scheme != "file" || u.Host != "" && u.Host != "localhost" || u.Path == "":
 		return location{}, errURLForm
 	case u.RawQuery != "":
@@ -188,8 +183,8 @@ func directory(path string) (location, error) {
 	return location{dir: path}, nil
 }
 
-func parseS3(u *url.URL) (location, error) {
-	at := location{bucket: u.Host}
+func parseBucket(u *url.URL) (location, error) {
+	at := location{scheme: u.Scheme, bucket: u.Host}
 	if !bucketPattern.MatchString(at.bucket) {
 		return location{}, errURLForm
 	}
@@ -198,27 +193,14 @@ func parseS3(u *url.URL) (location, error) {
 			return location{}, errURLPrefix
 		}
 	}
-	options, err := url.ParseQuery(u.RawQuery)
-	if err != nil {
-		return location{}, errURLOption
-	}
-	for name, values := range options {
-		if name != "endpoint" && name != "region" || len(values) > 1 {
-			return location{}, errURLOption
-		}
-	}
-	if at.region = options.Get("region"); at.region != "" && !regionPattern.MatchString(at.region) {
-		return location{}, errURLRegion
-	}
-	if at.endpoint = strings.TrimRight(options.Get("endpoint"), "/"); at.endpoint == "" {
-		return at, nil
-	}
-	if strings.Contains(at.endpoint, "@") {
-		return location{}, errURLSecret
-	}
-	endpoint, err := url.Parse(at.endpoint)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || strings.ContainsAny(at.endpoint, "?#") {
-		return location{}, errURLEndpoint
-	}
-	return at, nil
+	var err error
+	at.options, err = parseOptions(u.Scheme, u.RawQuery)
+	return at, err
+}
+
+// isCloud reports whether a canonical URL names a bucket.
+func isCloud(canonical string) bool {
+	name, _, _ := strings.Cut(canonical, "://")
+	_, ok := schemes[name]
+	return ok
 }

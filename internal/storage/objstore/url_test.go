@@ -44,18 +44,24 @@ func TestNormalizeRefusesWithoutEchoing(t *testing.T) {
 
 func TestAnAmbiguousURLIsRefusedWithTheWayToWriteIt(t *testing.T) {
 	for in, want := range map[string]string{
-		"s3://b/build#42":   "%23",
-		"s3://b/100%":       "%25",
-		"s3://b/at=02%3A00": "write : for that character, or %253A",
-		"s3://b/a%2Fb":      "%252F",
-		"s3://b/why?":       "%3F",
-		"s3://b/why?not":    "%3F",
-		"file:///why?":      "%3F",
-		"s3://b//p":         "single slashes",
-		"s3:/b/p":           "s3://",
-		"S3:b":              "s3://",
-		" s3://b":           "s3://",
-		"file:/x":           "file://",
+		"s3://b/build#42":              "%23",
+		"s3://b/100%":                  "%25",
+		"s3://b/at=02%3A00":            "write : for that character, or %253A",
+		"s3://b/a%2Fb":                 "%252F",
+		"s3://b/why?":                  "%3F",
+		"s3://b/why?not":               "%3F",
+		"file:///why?":                 "%3F",
+		"s3://b//p":                    "single slashes",
+		"s3:/b/p":                      "s3://",
+		"S3:b":                         "s3://",
+		" s3://b":                      "s3://",
+		"s3://b?sse=kms":               "aws:kms",
+		"s3://b?addressing=host":       "path or virtual",
+		"s3://b?requester_pays=1":      "true or false",
+		"s3://b?storage_class=GLACIER": "GLACIER_IR",
+		"s3://b?sse=AES256&kms_key=k":  "remove one",
+		"s3://b?addressing=virtual&endpoint=http://127.0.0.1": "IP address",
+		"file:/x": "file://",
 	} {
 		if got, err := objstore.Normalize(in); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("Normalize(%q) = %q, %v; want advice with %q", in, got, err, want)
