@@ -26,7 +26,7 @@ func (c *coordinator) Backup(ctx context.Context, r *api.BackupRequest) (*api.Jo
 	if err := checkBackup(r); err != nil {
 		return nil, invalid(err)
 	}
-	l, err := c.confirmed(ctx)
+	l, err := c.authoritative(ctx)
 	if err != nil {
 		return nil, err
 	}

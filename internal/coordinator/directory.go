@@ -30,7 +30,7 @@ const (
 
 // Locate implements api.DirectoryServer. Nodes rely on it to keep unreported tables unreadable (P2).
 func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.LocateResponse, error) {
-	l, err := c.confirmed(ctx)
+	l, err := c.authoritative(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -141,7 +141,7 @@ func (l *leader) describeJobs(from uint64) *api.ListJobsResponse {
 
 // ControlJob implements api.AdminServer.
 func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) (*api.Job, error) {
-	l, err := c.confirmed(ctx)
+	l, err := c.authoritative(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (c *coordinator) Restore(ctx context.Context, r *api.RestoreRequest) (*api.
 	if err := checkRestore(r); err != nil {
 		return nil, invalid(err)
 	}
-	l, err := c.confirmed(ctx)
+	l, err := c.authoritative(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -367,6 +367,10 @@ type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and set once.
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Random. It is zero until the first BeginLineage, and changes at each forced recovery.
+	Lineage uint64 `protobuf:"fixed64,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The forced recoveries that led to this lineage, oldest first.
+	Forks []*Fork `protobuf:"bytes,181,rep,name=forks,proto3" json:"forks,omitempty"`
 	// The log index of the last batch applied, plus `leap`.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The highest ids given out. None is ever reused.
@@ -455,6 +459,20 @@ func (x *Header) GetCluster() uint64 {
 		return x.Cluster
 	}
 	return 0
+}
+
+func (x *Header) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Header) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
 }
 
 func (x *Header) GetRevision() uint64 {
@@ -1806,6 +1824,7 @@ type Command struct {
 	//	*Command_Found
 	//	*Command_Register
 	//	*Command_SetNodeState
+	//	*Command_BeginLineage
 	//	*Command_Leap
 	//	*Command_LeapJobs
 	//	*Command_BeginSurvey
@@ -1915,6 +1934,15 @@ func (x *Command) GetSetNodeState() *SetNodeState {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetNodeState); ok {
 			return x.SetNodeState
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBeginLineage() *BeginLineage {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginLineage); ok {
+			return x.BeginLineage
 		}
 	}
 	return nil
@@ -2341,6 +2369,10 @@ type Command_SetNodeState struct {
 	SetNodeState *SetNodeState `protobuf:"bytes,3,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
 }
 
+type Command_BeginLineage struct {
+	BeginLineage *BeginLineage `protobuf:"bytes,180,opt,name=begin_lineage,json=beginLineage,proto3,oneof"`
+}
+
 type Command_Leap struct {
 	// These five are only in the logs of earlier releases: see catalog/legacy_rebuild.go.
 	// The first follows the rebuild with this identity.
@@ -2540,6 +2572,8 @@ func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_SetNodeState) isCommand_Kind() {}
 
+func (*Command_BeginLineage) isCommand_Kind() {}
+
 func (*Command_Leap) isCommand_Kind() {}
 
 func (*Command_LeapJobs) isCommand_Kind() {}
@@ -2630,6 +2664,70 @@ func (*Command_RequireVersion) isCommand_Kind() {}
 
 func (*Command_UseVersion) isCommand_Kind() {}
 
+// BeginLineage names the catalog's history. A repeat has no effect, and nor has an unforced one once there is a lineage.
+type BeginLineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not zero.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The catalog goes on from a copy that may lack changes on which nodes have acted.
+	Forced bool `protobuf:"varint,2,opt,name=forced,proto3" json:"forced,omitempty"`
+	// With `forced`: the revision that the copy had, before anything new was applied to it.
+	CopyRevision  uint64 `protobuf:"varint,3,opt,name=copy_revision,json=copyRevision,proto3" json:"copy_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginLineage) Reset() {
+	*x = BeginLineage{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginLineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginLineage) ProtoMessage() {}
+
+func (x *BeginLineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginLineage.ProtoReflect.Descriptor instead.
+func (*BeginLineage) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BeginLineage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BeginLineage) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
+func (x *BeginLineage) GetCopyRevision() uint64 {
+	if x != nil {
+		return x.CopyRevision
+	}
+	return 0
+}
+
 // ShardAt names a shard, and the gen that the command expects it to have.
 type ShardAt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2641,7 +2739,7 @@ type ShardAt struct {
 
 func (x *ShardAt) Reset() {
 	*x = ShardAt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2751,7 @@ func (x *ShardAt) String() string {
 func (*ShardAt) ProtoMessage() {}
 
 func (x *ShardAt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[12]
+	mi := &file_internal_pb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2764,7 @@ func (x *ShardAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAt.ProtoReflect.Descriptor instead.
 func (*ShardAt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardAt) GetShard() uint64 {
@@ -2696,7 +2794,7 @@ type BeginSurvey struct {
 
 func (x *BeginSurvey) Reset() {
 	*x = BeginSurvey{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2806,7 @@ func (x *BeginSurvey) String() string {
 func (*BeginSurvey) ProtoMessage() {}
 
 func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[13]
+	mi := &file_internal_pb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2819,7 @@ func (x *BeginSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSurvey.ProtoReflect.Descriptor instead.
 func (*BeginSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginSurvey) GetRebuild() uint64 {
@@ -2753,7 +2851,7 @@ type FitSurvivor struct {
 
 func (x *FitSurvivor) Reset() {
 	*x = FitSurvivor{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2863,7 @@ func (x *FitSurvivor) String() string {
 func (*FitSurvivor) ProtoMessage() {}
 
 func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[14]
+	mi := &file_internal_pb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2876,7 @@ func (x *FitSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FitSurvivor.ProtoReflect.Descriptor instead.
 func (*FitSurvivor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FitSurvivor) GetAt() *ShardAt {
@@ -2813,7 +2911,7 @@ type SetEnd struct {
 
 func (x *SetEnd) Reset() {
 	*x = SetEnd{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2923,7 @@ func (x *SetEnd) String() string {
 func (*SetEnd) ProtoMessage() {}
 
 func (x *SetEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[15]
+	mi := &file_internal_pb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2936,7 @@ func (x *SetEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEnd.ProtoReflect.Descriptor instead.
 func (*SetEnd) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetEnd) GetAt() *ShardAt {
@@ -2865,7 +2963,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2975,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[16]
+	mi := &file_internal_pb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2988,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetNodeState) GetName() string {
@@ -2917,7 +3015,7 @@ type Maintain struct {
 
 func (x *Maintain) Reset() {
 	*x = Maintain{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3027,7 @@ func (x *Maintain) String() string {
 func (*Maintain) ProtoMessage() {}
 
 func (x *Maintain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[17]
+	mi := &file_internal_pb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3040,7 @@ func (x *Maintain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintain.ProtoReflect.Descriptor instead.
 func (*Maintain) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Maintain) GetName() string {
@@ -2972,7 +3070,7 @@ type OpenJob struct {
 
 func (x *OpenJob) Reset() {
 	*x = OpenJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3082,7 @@ func (x *OpenJob) String() string {
 func (*OpenJob) ProtoMessage() {}
 
 func (x *OpenJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[18]
+	mi := &file_internal_pb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3095,7 @@ func (x *OpenJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenJob.ProtoReflect.Descriptor instead.
 func (*OpenJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenJob) GetJob() *JobRecord {
@@ -3032,7 +3130,7 @@ type StageClaims struct {
 
 func (x *StageClaims) Reset() {
 	*x = StageClaims{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3142,7 @@ func (x *StageClaims) String() string {
 func (*StageClaims) ProtoMessage() {}
 
 func (x *StageClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[19]
+	mi := &file_internal_pb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3155,7 @@ func (x *StageClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageClaims.ProtoReflect.Descriptor instead.
 func (*StageClaims) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StageClaims) GetPosition() int64 {
@@ -3086,7 +3184,7 @@ type AddTables struct {
 
 func (x *AddTables) Reset() {
 	*x = AddTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3196,7 @@ func (x *AddTables) String() string {
 func (*AddTables) ProtoMessage() {}
 
 func (x *AddTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[20]
+	mi := &file_internal_pb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3209,7 @@ func (x *AddTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTables.ProtoReflect.Descriptor instead.
 func (*AddTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddTables) GetJob() uint64 {
@@ -3146,7 +3244,7 @@ type AddShards struct {
 
 func (x *AddShards) Reset() {
 	*x = AddShards{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3256,7 @@ func (x *AddShards) String() string {
 func (*AddShards) ProtoMessage() {}
 
 func (x *AddShards) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[21]
+	mi := &file_internal_pb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3269,7 @@ func (x *AddShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddShards.ProtoReflect.Descriptor instead.
 func (*AddShards) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddShards) GetJob() uint64 {
@@ -3210,7 +3308,7 @@ type NewShard struct {
 
 func (x *NewShard) Reset() {
 	*x = NewShard{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3320,7 @@ func (x *NewShard) String() string {
 func (*NewShard) ProtoMessage() {}
 
 func (x *NewShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[22]
+	mi := &file_internal_pb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3333,7 @@ func (x *NewShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewShard.ProtoReflect.Descriptor instead.
 func (*NewShard) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NewShard) GetStart() []byte {
@@ -3295,7 +3393,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3405,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[23]
+	mi := &file_internal_pb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3418,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seal) GetShard() uint64 {
@@ -3371,7 +3469,7 @@ type Exclude struct {
 
 func (x *Exclude) Reset() {
 	*x = Exclude{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3481,7 @@ func (x *Exclude) String() string {
 func (*Exclude) ProtoMessage() {}
 
 func (x *Exclude) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[24]
+	mi := &file_internal_pb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3494,7 @@ func (x *Exclude) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclude.ProtoReflect.Descriptor instead.
 func (*Exclude) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Exclude) GetShard() uint64 {
@@ -3439,7 +3537,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3549,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[25]
+	mi := &file_internal_pb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3562,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Publish) GetShards() []*ShardAt {
@@ -3491,7 +3589,7 @@ type ReportTables struct {
 
 func (x *ReportTables) Reset() {
 	*x = ReportTables{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3601,7 @@ func (x *ReportTables) String() string {
 func (*ReportTables) ProtoMessage() {}
 
 func (x *ReportTables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[26]
+	mi := &file_internal_pb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3614,7 @@ func (x *ReportTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportTables.ProtoReflect.Descriptor instead.
 func (*ReportTables) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportTables) GetFirstTables() []uint64 {
@@ -3537,7 +3635,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3647,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[27]
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3660,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -3591,7 +3689,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3701,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3714,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -3652,7 +3750,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3762,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3775,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -3718,7 +3816,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3828,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3841,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -3770,7 +3868,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3880,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3893,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -3828,7 +3926,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3938,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3951,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -3903,7 +4001,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4013,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4026,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -3964,7 +4062,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4074,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4087,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -4019,7 +4117,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4031,7 +4129,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4044,7 +4142,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -4078,7 +4176,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4188,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4201,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -4132,7 +4230,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4242,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4255,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -4194,7 +4292,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4206,7 +4304,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4219,7 +4317,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -4262,7 +4360,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4372,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4385,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -4324,7 +4422,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4434,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4447,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -4390,9 +4488,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xaa\b\n" +
+	"\x04kind\"\xf6\b\n" +
 	"\x06Header\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
+	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
+	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"last_table\x18\x03 \x01(\x04R\tlastTable\x12\x1d\n" +
@@ -4572,11 +4672,12 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\x94\x15\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xde\x15\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
-	"\x0eset_node_state\x18\x03 \x01(\v2 .longshore.internal.SetNodeStateH\x00R\fsetNodeState\x12\x14\n" +
+	"\x0eset_node_state\x18\x03 \x01(\v2 .longshore.internal.SetNodeStateH\x00R\fsetNodeState\x12H\n" +
+	"\rbegin_lineage\x18\xb4\x01 \x01(\v2 .longshore.internal.BeginLineageH\x00R\fbeginLineage\x12\x14\n" +
 	"\x04leap\x18\x04 \x01(\x04H\x00R\x04leap\x12\x1d\n" +
 	"\tleap_jobs\x18\x05 \x01(\bH\x00R\bleapJobs\x12D\n" +
 	"\fbegin_survey\x18\x06 \x01(\v2\x1f.longshore.internal.BeginSurveyH\x00R\vbeginSurvey\x120\n" +
@@ -4636,7 +4737,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x0frequire_version\x18\x96\x01 \x01(\rH\x00R\x0erequireVersion\x12\"\n" +
 	"\vuse_version\x18\x97\x01 \x01(\rH\x00R\n" +
 	"useVersionB\x06\n" +
-	"\x04kind\"1\n" +
+	"\x04kind\"[\n" +
+	"\fBeginLineage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06forced\x18\x02 \x01(\bR\x06forced\x12#\n" +
+	"\rcopy_revision\x18\x03 \x01(\x04R\fcopyRevision\"1\n" +
 	"\aShardAt\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x10\n" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\"B\n" +
@@ -4778,7 +4883,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -4795,159 +4900,163 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Outcome)(nil),                   // 12: longshore.internal.Outcome
 	(*Batch)(nil),                     // 13: longshore.internal.Batch
 	(*Command)(nil),                   // 14: longshore.internal.Command
-	(*ShardAt)(nil),                   // 15: longshore.internal.ShardAt
-	(*BeginSurvey)(nil),               // 16: longshore.internal.BeginSurvey
-	(*FitSurvivor)(nil),               // 17: longshore.internal.FitSurvivor
-	(*SetEnd)(nil),                    // 18: longshore.internal.SetEnd
-	(*SetNodeState)(nil),              // 19: longshore.internal.SetNodeState
-	(*Maintain)(nil),                  // 20: longshore.internal.Maintain
-	(*OpenJob)(nil),                   // 21: longshore.internal.OpenJob
-	(*StageClaims)(nil),               // 22: longshore.internal.StageClaims
-	(*AddTables)(nil),                 // 23: longshore.internal.AddTables
-	(*AddShards)(nil),                 // 24: longshore.internal.AddShards
-	(*NewShard)(nil),                  // 25: longshore.internal.NewShard
-	(*Seal)(nil),                      // 26: longshore.internal.Seal
-	(*Exclude)(nil),                   // 27: longshore.internal.Exclude
-	(*Publish)(nil),                   // 28: longshore.internal.Publish
-	(*ReportTables)(nil),              // 29: longshore.internal.ReportTables
-	(*Rebuild)(nil),                   // 30: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 31: longshore.internal.Retry
-	(*ControlJob)(nil),                // 32: longshore.internal.ControlJob
-	(*FinishJob)(nil),                 // 33: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 34: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 35: longshore.internal.Prioritize
-	(*Move)(nil),                      // 36: longshore.internal.Move
-	(*Abandon)(nil),                   // 37: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 38: longshore.internal.Salvage
-	(*Lead)(nil),                      // 39: longshore.internal.Lead
-	(*Settle)(nil),                    // 40: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 41: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 42: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 43: longshore.internal.ChangeTable
-	nil,                               // 44: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 45: longshore.internal.Shard
-	(*KeySpan)(nil),                   // 46: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 47: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 48: longshore.internal.Totals
-	(api.Reason)(0),                   // 49: longshore.v1.Reason
-	(*api.Versions)(nil),              // 50: longshore.v1.Versions
-	(api.Preference)(0),               // 51: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 52: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 53: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 54: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 55: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 56: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 57: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 58: longshore.v1.Balance
-	(*Copy)(nil),                      // 59: longshore.internal.Copy
-	(*StepBackup)(nil),                // 60: longshore.internal.StepBackup
-	(*Content)(nil),                   // 61: longshore.internal.Content
-	(*Replica)(nil),                   // 62: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 63: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 64: longshore.v1.ChangeTableRequest
+	(*BeginLineage)(nil),              // 15: longshore.internal.BeginLineage
+	(*ShardAt)(nil),                   // 16: longshore.internal.ShardAt
+	(*BeginSurvey)(nil),               // 17: longshore.internal.BeginSurvey
+	(*FitSurvivor)(nil),               // 18: longshore.internal.FitSurvivor
+	(*SetEnd)(nil),                    // 19: longshore.internal.SetEnd
+	(*SetNodeState)(nil),              // 20: longshore.internal.SetNodeState
+	(*Maintain)(nil),                  // 21: longshore.internal.Maintain
+	(*OpenJob)(nil),                   // 22: longshore.internal.OpenJob
+	(*StageClaims)(nil),               // 23: longshore.internal.StageClaims
+	(*AddTables)(nil),                 // 24: longshore.internal.AddTables
+	(*AddShards)(nil),                 // 25: longshore.internal.AddShards
+	(*NewShard)(nil),                  // 26: longshore.internal.NewShard
+	(*Seal)(nil),                      // 27: longshore.internal.Seal
+	(*Exclude)(nil),                   // 28: longshore.internal.Exclude
+	(*Publish)(nil),                   // 29: longshore.internal.Publish
+	(*ReportTables)(nil),              // 30: longshore.internal.ReportTables
+	(*Rebuild)(nil),                   // 31: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 32: longshore.internal.Retry
+	(*ControlJob)(nil),                // 33: longshore.internal.ControlJob
+	(*FinishJob)(nil),                 // 34: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 35: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 36: longshore.internal.Prioritize
+	(*Move)(nil),                      // 37: longshore.internal.Move
+	(*Abandon)(nil),                   // 38: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 39: longshore.internal.Salvage
+	(*Lead)(nil),                      // 40: longshore.internal.Lead
+	(*Settle)(nil),                    // 41: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 42: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 43: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 44: longshore.internal.ChangeTable
+	nil,                               // 45: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 46: longshore.internal.Shard
+	(*Fork)(nil),                      // 47: longshore.internal.Fork
+	(*KeySpan)(nil),                   // 48: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 49: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 50: longshore.internal.Totals
+	(api.Reason)(0),                   // 51: longshore.v1.Reason
+	(*api.Versions)(nil),              // 52: longshore.v1.Versions
+	(api.Preference)(0),               // 53: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 54: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 55: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 56: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 57: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 58: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 59: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 60: longshore.v1.Balance
+	(*Copy)(nil),                      // 61: longshore.internal.Copy
+	(*StepBackup)(nil),                // 62: longshore.internal.StepBackup
+	(*Content)(nil),                   // 63: longshore.internal.Content
+	(*Replica)(nil),                   // 64: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 65: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 66: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	9,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	11, // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	10, // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	45, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	46, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	10, // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	5,  // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	7,  // 7: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	46, // 8: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	6,  // 9: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	46, // 10: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	46, // 11: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	47, // 12: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	48, // 13: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	8,  // 14: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	49, // 15: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,  // 16: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	50, // 17: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
-	1,  // 18: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 19: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	51, // 20: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	52, // 21: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	48, // 22: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	53, // 23: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12, // 24: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	54, // 25: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	55, // 26: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	56, // 27: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	57, // 28: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	53, // 29: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	58, // 30: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14, // 31: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,  // 32: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	19, // 33: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	16, // 34: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	59, // 35: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	41, // 36: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	22, // 37: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	21, // 38: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	23, // 39: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	24, // 40: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	26, // 41: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	27, // 42: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	28, // 43: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	30, // 44: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	31, // 45: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	32, // 46: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	33, // 47: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	34, // 48: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	35, // 49: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	20, // 50: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	15, // 51: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	36, // 52: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	39, // 53: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	40, // 54: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	41, // 55: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	42, // 56: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	15, // 57: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	15, // 58: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	15, // 59: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	15, // 60: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	37, // 61: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	18, // 62: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	38, // 63: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	17, // 64: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	43, // 65: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 66: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	29, // 67: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	11, // 68: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	60, // 69: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	15, // 70: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	15, // 71: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	15, // 72: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 73: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11, // 74: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10, // 75: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	25, // 76: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	61, // 77: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	62, // 78: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	48, // 79: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	53, // 80: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	44, // 81: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	15, // 82: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	15, // 83: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	63, // 84: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	51, // 85: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12, // 86: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	55, // 87: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	15, // 88: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	15, // 89: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	15, // 90: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	15, // 91: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	15, // 92: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	15, // 93: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	15, // 94: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	64, // 95: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	47, // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	7,  // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
+	48, // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	6,  // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	48, // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	48, // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	49, // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	50, // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	8,  // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	51, // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,  // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	52, // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	1,  // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,  // 20: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	53, // 21: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	54, // 22: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	50, // 23: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	55, // 24: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12, // 25: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	56, // 26: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	57, // 27: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	58, // 28: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	59, // 29: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	55, // 30: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	60, // 31: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14, // 32: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,  // 33: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	20, // 34: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15, // 35: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	17, // 36: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	61, // 37: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	42, // 38: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	23, // 39: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	22, // 40: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	24, // 41: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	25, // 42: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	27, // 43: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	28, // 44: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	29, // 45: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	31, // 46: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	32, // 47: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	33, // 48: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	34, // 49: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	35, // 50: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	36, // 51: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	21, // 52: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	16, // 53: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	37, // 54: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	40, // 55: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	41, // 56: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	42, // 57: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	43, // 58: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	16, // 59: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	16, // 60: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	16, // 61: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	16, // 62: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	38, // 63: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	19, // 64: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	39, // 65: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	18, // 66: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	44, // 67: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 68: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	30, // 69: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	11, // 70: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	62, // 71: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	16, // 72: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	16, // 73: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	16, // 74: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 75: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11, // 76: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10, // 77: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	26, // 78: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	63, // 79: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	64, // 80: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	50, // 81: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	55, // 82: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	45, // 83: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	16, // 84: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	16, // 85: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	65, // 86: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	53, // 87: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12, // 88: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	57, // 89: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	16, // 90: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	16, // 91: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	16, // 92: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	16, // 93: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	16, // 94: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	16, // 95: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	16, // 96: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	66, // 97: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -4971,6 +5080,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Found)(nil),
 		(*Command_Register)(nil),
 		(*Command_SetNodeState)(nil),
+		(*Command_BeginLineage)(nil),
 		(*Command_Leap)(nil),
 		(*Command_LeapJobs)(nil),
 		(*Command_BeginSurvey)(nil),
@@ -5023,7 +5133,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -213,6 +213,8 @@ type Hello struct {
 	// The catalog that this disk has followed; zero if none yet. Another catalog
 	// refuses the node, whose data it would otherwise delete.
 	Cluster uint64 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The lineage of that catalog which the disk has followed; zero if none yet.
+	Lineage uint64 `protobuf:"fixed64,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The run's place among those of its name, and the earlier runs that its disk accounts for: see replication.Lineage.
 	Epoch         uint64   `protobuf:"fixed64,70,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RepairedEpoch uint64   `protobuf:"fixed64,71,opt,name=repaired_epoch,json=repairedEpoch,proto3" json:"repaired_epoch,omitempty"`
@@ -295,6 +297,13 @@ func (x *Hello) GetIncarnation() uint64 {
 func (x *Hello) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Hello) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return 0
 }
@@ -1354,6 +1363,9 @@ type Orders struct {
 	// node's shards as of after its hello. A node acts on whole batches only.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Cluster  uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// As in the catalog's header.
+	Lineage uint64  `protobuf:"fixed64,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Forks   []*Fork `protobuf:"bytes,181,rep,name=forks,proto3" json:"forks,omitempty"`
 	// Records that name this node's disk in `replicas` or `leaving`.
 	Shards []*Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Shards that no longer do.
@@ -1426,6 +1438,20 @@ func (x *Orders) GetCluster() uint64 {
 		return x.Cluster
 	}
 	return 0
+}
+
+func (x *Orders) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Orders) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
 }
 
 func (x *Orders) GetShards() []*Shard {
@@ -2550,14 +2576,15 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xa8\x03\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xc3\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04disk\x18\x04 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x14\n" +
+	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x19\n" +
+	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12\x14\n" +
 	"\x05epoch\x18F \x01(\x06R\x05epoch\x12%\n" +
 	"\x0erepaired_epoch\x18G \x01(\x06R\rrepairedEpoch\x12%\n" +
 	"\x0eearlier_epochs\x18H \x03(\x06R\rearlierEpochs\x12\x19\n" +
@@ -2688,10 +2715,12 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\xc3\x05\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\x8f\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\x06R\acluster\x121\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
+	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
+	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x121\n" +
 	"\x06shards\x18\x03 \x03(\v2\x19.longshore.internal.ShardR\x06shards\x12\x18\n" +
 	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12.\n" +
 	"\x05peers\x18\x05 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x120\n" +
@@ -2845,10 +2874,11 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*Totals)(nil),               // 34: longshore.internal.Totals
 	(*KeySpan)(nil),              // 35: longshore.internal.KeySpan
 	(*api.Traffic)(nil),          // 36: longshore.v1.Traffic
-	(*Shard)(nil),                // 37: longshore.internal.Shard
-	(api.Source)(0),              // 38: longshore.v1.Source
-	(*api.Policy)(nil),           // 39: longshore.v1.Policy
-	(api.Preference)(0),          // 40: longshore.v1.Preference
+	(*Fork)(nil),                 // 37: longshore.internal.Fork
+	(*Shard)(nil),                // 38: longshore.internal.Shard
+	(api.Source)(0),              // 39: longshore.v1.Source
+	(*api.Policy)(nil),           // 40: longshore.v1.Policy
+	(api.Preference)(0),          // 41: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
@@ -2869,39 +2899,40 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	35, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
 	36, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 17: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	37, // 18: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	17, // 19: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	18, // 20: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	19, // 21: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	16, // 22: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	15, // 23: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	4,  // 24: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	17, // 25: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	38, // 26: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	39, // 27: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	40, // 28: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	20, // 29: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	26, // 30: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	34, // 31: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	27, // 32: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	30, // 33: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	32, // 34: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	34, // 35: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 36: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	24, // 37: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 38: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	22, // 39: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	28, // 40: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	14, // 41: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	25, // 42: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 43: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	23, // 44: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	29, // 45: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	41, // [41:46] is the sub-list for method output_type
-	36, // [36:41] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	37, // 18: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	38, // 19: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	17, // 20: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	18, // 21: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	19, // 22: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	16, // 23: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	15, // 24: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	4,  // 25: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	17, // 26: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	39, // 27: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	40, // 28: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	41, // 29: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	20, // 30: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	26, // 31: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	34, // 32: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	27, // 33: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	30, // 34: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	32, // 35: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	34, // 36: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 37: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	24, // 38: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 39: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	22, // 40: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	28, // 41: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	14, // 42: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	25, // 43: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 44: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	23, // 45: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	29, // 46: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	42, // [42:47] is the sub-list for method output_type
+	37, // [37:42] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }

@@ -605,6 +605,61 @@ func (x *ShardSet) GetEdges() []uint64 {
 	return nil
 }
 
+// Fork records a forced recovery of the catalog.
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lineage that was given up.
+	Parent uint64 `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The last of its revisions that the new lineage includes.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Fork) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Fork) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // KeySpan is a span of cluster keys.
 type KeySpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -616,7 +671,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +683,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +696,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeySpan) GetStart() []byte {
@@ -676,7 +731,7 @@ type Survivor struct {
 
 func (x *Survivor) Reset() {
 	*x = Survivor{}
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +743,7 @@ func (x *Survivor) String() string {
 func (*Survivor) ProtoMessage() {}
 
 func (x *Survivor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +756,7 @@ func (x *Survivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
 func (*Survivor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Survivor) GetReplica() uint64 {
@@ -755,7 +810,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +822,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +835,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -854,7 +909,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +921,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +934,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -963,7 +1018,7 @@ type GroupSpan struct {
 
 func (x *GroupSpan) Reset() {
 	*x = GroupSpan{}
-	mi := &file_internal_pb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1030,7 @@ func (x *GroupSpan) String() string {
 func (*GroupSpan) ProtoMessage() {}
 
 func (x *GroupSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1043,7 @@ func (x *GroupSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSpan.ProtoReflect.Descriptor instead.
 func (*GroupSpan) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupSpan) GetFirstTable() uint64 {
@@ -1016,7 +1071,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_pb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1083,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1096,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Totals) GetKeys() uint64 {
@@ -1083,7 +1138,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_pb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1150,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1163,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fence) GetTable() uint64 {
@@ -1150,7 +1205,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_pb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1217,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1230,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1202,7 +1257,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_pb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1269,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1282,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Freeze) GetLeft() uint64 {
@@ -1252,7 +1307,7 @@ type Absorb struct {
 
 func (x *Absorb) Reset() {
 	*x = Absorb{}
-	mi := &file_internal_pb_shard_proto_msgTypes[13]
+	mi := &file_internal_pb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1319,7 @@ func (x *Absorb) String() string {
 func (*Absorb) ProtoMessage() {}
 
 func (x *Absorb) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_shard_proto_msgTypes[13]
+	mi := &file_internal_pb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1332,7 @@ func (x *Absorb) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absorb.ProtoReflect.Descriptor instead.
 func (*Absorb) Descriptor() ([]byte, []int) {
-	return file_internal_pb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Absorb) GetRight() uint64 {
@@ -1364,7 +1419,10 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\fawaits_group\x18\x0e \x01(\bR\vawaitsGroup\x12C\n" +
 	"\x0epublished_with\x18\x0f \x01(\v2\x1c.longshore.internal.ShardSetR\rpublishedWith\" \n" +
 	"\bShardSet\x12\x14\n" +
-	"\x05edges\x18\x01 \x03(\x04R\x05edges\"1\n" +
+	"\x05edges\x18\x01 \x03(\x04R\x05edges\":\n" +
+	"\x04Fork\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"r\n" +
@@ -1430,43 +1488,44 @@ func file_internal_pb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_pb_shard_proto_goTypes = []any{
 	(Shard_State)(0),    // 0: longshore.internal.Shard.State
 	(*Shard)(nil),       // 1: longshore.internal.Shard
 	(*Unconfirmed)(nil), // 2: longshore.internal.Unconfirmed
 	(*Copy)(nil),        // 3: longshore.internal.Copy
 	(*ShardSet)(nil),    // 4: longshore.internal.ShardSet
-	(*KeySpan)(nil),     // 5: longshore.internal.KeySpan
-	(*Survivor)(nil),    // 6: longshore.internal.Survivor
-	(*Replica)(nil),     // 7: longshore.internal.Replica
-	(*Content)(nil),     // 8: longshore.internal.Content
-	(*GroupSpan)(nil),   // 9: longshore.internal.GroupSpan
-	(*Totals)(nil),      // 10: longshore.internal.Totals
-	(*Fence)(nil),       // 11: longshore.internal.Fence
-	(*Split)(nil),       // 12: longshore.internal.Split
-	(*Freeze)(nil),      // 13: longshore.internal.Freeze
-	(*Absorb)(nil),      // 14: longshore.internal.Absorb
+	(*Fork)(nil),        // 5: longshore.internal.Fork
+	(*KeySpan)(nil),     // 6: longshore.internal.KeySpan
+	(*Survivor)(nil),    // 7: longshore.internal.Survivor
+	(*Replica)(nil),     // 8: longshore.internal.Replica
+	(*Content)(nil),     // 9: longshore.internal.Content
+	(*GroupSpan)(nil),   // 10: longshore.internal.GroupSpan
+	(*Totals)(nil),      // 11: longshore.internal.Totals
+	(*Fence)(nil),       // 12: longshore.internal.Fence
+	(*Split)(nil),       // 13: longshore.internal.Split
+	(*Freeze)(nil),      // 14: longshore.internal.Freeze
+	(*Absorb)(nil),      // 15: longshore.internal.Absorb
 }
 var file_internal_pb_shard_proto_depIdxs = []int32{
 	0,  // 0: longshore.internal.Shard.state:type_name -> longshore.internal.Shard.State
-	7,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
-	7,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
-	8,  // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
-	11, // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
-	12, // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
-	13, // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
-	14, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
-	6,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
+	8,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
+	8,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
+	9,  // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
+	12, // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
+	13, // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
+	14, // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
+	15, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
+	7,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
 	2,  // 9: longshore.internal.Shard.unconfirmed:type_name -> longshore.internal.Unconfirmed
-	12, // 10: longshore.internal.Unconfirmed.split:type_name -> longshore.internal.Split
-	7,  // 11: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
-	11, // 12: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
-	5,  // 13: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
+	13, // 10: longshore.internal.Unconfirmed.split:type_name -> longshore.internal.Split
+	8,  // 11: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
+	12, // 12: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
+	6,  // 13: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
 	4,  // 14: longshore.internal.Copy.published_with:type_name -> longshore.internal.ShardSet
-	10, // 15: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
-	9,  // 16: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
-	11, // 17: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
+	11, // 15: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
+	10, // 16: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
+	12, // 17: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
 	4,  // 18: longshore.internal.Content.published_with:type_name -> longshore.internal.ShardSet
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
@@ -1486,7 +1545,7 @@ func file_internal_pb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_shard_proto_rawDesc), len(file_internal_pb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

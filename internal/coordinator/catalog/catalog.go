@@ -144,6 +144,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 			c.header.Cluster = k.Found
 		}
 		return nil
+	case *pb.Command_BeginLineage:
+		return c.beginLineage(k.BeginLineage)
 	case *pb.Command_Leap:
 		c.replayLeap(k.Leap)
 		return nil
