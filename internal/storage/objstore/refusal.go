@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"regexp"
 
+	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
@@ -55,6 +56,9 @@ func refusal(resp *http.Response, code string) error {
 	if !codePattern.MatchString(code) {
 		code = http.StatusText(status)
 	}
+	if _, known := awsretry.DefaultThrottleErrorCodes[code]; known {
+		return throttled(status, code)
+	}
 	switch code {
 	case "NoSuchKey":
 		return errNoObject
@@ -93,7 +97,7 @@ func refusal(resp *http.Response, code string) error {
 	case http.StatusRequestedRangeNotSatisfiable:
 		return ErrOutOfRange
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return ErrThrottled
+		return throttled(status, code)
 	}
 	if status/100 == 3 { // a gateway may redirect to its own page for a while, so this is no lasting refusal
 		return fmt.Errorf("the store redirects the request (%d %s): check the URL's endpoint and region", status, code)
@@ -104,6 +108,17 @@ func refusal(resp *http.Response, code string) error {
 	}
 	return err
 }
+
+// throttled returns an error that matches ErrThrottled. Its text only quotes the answer, because some stores
+// give the same one for an object that they cannot read.
+func throttled(status int, code string) error {
+	return throttledError(fmt.Sprintf("the store answered %d %s", status, code))
+}
+
+type throttledError string
+
+func (e throttledError) Error() string      { return string(e) }
+func (throttledError) Is(target error) bool { return target == ErrThrottled }
 
 // badRequestError marks an answer that finds fault with what was asked, and not with the caller, the path or the store.
 type badRequestError struct{ error }

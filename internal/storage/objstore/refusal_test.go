@@ -1,6 +1,7 @@
 package objstore_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -73,5 +74,21 @@ func TestARedirectIsExplained(t *testing.T) {
 			w.WriteHeader(c.status)
 			_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", c.code)
 		}), c.code != "", c.words)
+	}
+}
+
+func TestThrottlingIsKnownByItsStatusOrItsCode(t *testing.T) {
+	objstoretest.SetEnv(t)
+	for code, status := range map[string]int{"SlowDownRead": 503, "Busy": 429, "ThrottlingException": 400, "RequestLimitExceeded": 403, "BandwidthLimitExceeded": 509} {
+		s := open(t, "s3://b?endpoint="+serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+		}))
+		_, readErr := s.Read(t.Context(), "x", 0, -1)
+		for _, err := range []error{readErr, s.Put(t.Context(), "x", strings.NewReader("x"))} {
+			if !errors.Is(err, objstore.ErrThrottled) || !strings.Contains(err.Error(), code) {
+				t.Errorf("%d %s gives %v", status, code, err)
+			}
+		}
 	}
 }
