@@ -292,7 +292,9 @@ func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An s3:// URL or an absolute file:// URL.
-	Url     string   `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// Other URLs of the same backup. Each file comes from the first that serves it.
+	Mirrors []string `protobuf:"bytes,140,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	Id      string   `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Tables  []string `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	Exclude []string `protobuf:"bytes,4,rep,name=exclude,proto3" json:"exclude,omitempty"`
@@ -354,6 +356,13 @@ func (x *RestoreRequest) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *RestoreRequest) GetMirrors() []string {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
 }
 
 func (x *RestoreRequest) GetId() string {
@@ -576,7 +585,9 @@ type RestoreResponse struct {
 	// Set for a dry run.
 	Plan *Plan `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The job existed before this command.
-	Attached      bool `protobuf:"varint,3,opt,name=attached,proto3" json:"attached,omitempty"`
+	Attached bool `protobuf:"varint,3,opt,name=attached,proto3" json:"attached,omitempty"`
+	// For a new job: why each of the request's URLs that could not be read was passed over for now.
+	Unreadable    []string `protobuf:"bytes,140,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +641,13 @@ func (x *RestoreResponse) GetAttached() bool {
 		return x.Attached
 	}
 	return false
+}
+
+func (x *RestoreResponse) GetUnreadable() []string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 type Plan struct {
@@ -1012,6 +1030,8 @@ type Job struct {
 	// Why the job is paused or has failed.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Url    string `protobuf:"bytes,5,opt,name=url,proto3" json:"url,omitempty"`
+	// For a restore whose backup is at several URLs: all of them, in the order in which they are tried.
+	Locations []string `protobuf:"bytes,140,rep,name=locations,proto3" json:"locations,omitempty"`
 	// For a restore: split, load, settle or done. For a backup: cut, copy, commit or done.
 	Phase        string `protobuf:"bytes,6,opt,name=phase,proto3" json:"phase,omitempty"`
 	Tables       int64  `protobuf:"varint,7,opt,name=tables,proto3" json:"tables,omitempty"`
@@ -1142,6 +1162,13 @@ func (x *Job) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *Job) GetLocations() []string {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
 }
 
 func (x *Job) GetPhase() string {
@@ -2077,8 +2104,10 @@ type ControlJobRequest struct {
 	Action    ControlJobRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=longshore.v1.ControlJobRequest_Action" json:"action,omitempty"`
 	RateLimit int64                    `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	First     []string                 `protobuf:"bytes,4,rep,name=first,proto3" json:"first,omitempty"`
-	Prefer    Preference               `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
-	Token     uint64                   `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
+	// With ACTION_RESUME of a restore: another URL of the same backup, to read before the job's others.
+	From   string     `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
+	Prefer Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
+	Token  uint64     `protobuf:"fixed64,10,opt,name=token,proto3" json:"token,omitempty"`
 	// As in ChangeTableRequest.
 	Since         uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2141,6 +2170,13 @@ func (x *ControlJobRequest) GetFirst() []string {
 		return x.First
 	}
 	return nil
+}
+
+func (x *ControlJobRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
 }
 
 func (x *ControlJobRequest) GetPrefer() Preference {
@@ -3791,9 +3827,10 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xdc\x03\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf7\x03\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
+	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tables\x18\x03 \x03(\tR\x06tables\x12\x18\n" +
 	"\aexclude\x18\x04 \x03(\tR\aexclude\x12\x14\n" +
@@ -3820,11 +3857,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x14verify_every_replica\x18\x05 \x01(\bR\x12verifyEveryReplica\x12.\n" +
 	"\x13rewrite_small_files\x18\x06 \x01(\bR\x11rewriteSmallFiles\x12,\n" +
 	"\x12allow_small_shards\x18\a \x01(\bR\x10allowSmallShards\x12*\n" +
-	"\x11attach_tiny_files\x18\b \x01(\bR\x0fattachTinyFiles\"z\n" +
+	"\x11attach_tiny_files\x18\b \x01(\bR\x0fattachTinyFiles\"\x9b\x01\n" +
 	"\x0fRestoreResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.longshore.v1.JobR\x03job\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.longshore.v1.PlanR\x04plan\x12\x1a\n" +
-	"\battached\x18\x03 \x01(\bR\battached\"\xcc\x03\n" +
+	"\battached\x18\x03 \x01(\bR\battached\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\x8c\x01 \x03(\tR\n" +
+	"unreadable\"\xcc\x03\n" +
 	"\x04Plan\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -3861,13 +3901,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x91\v\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xb0\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
-	"\x03url\x18\x05 \x01(\tR\x03url\x12\x14\n" +
+	"\x03url\x18\x05 \x01(\tR\x03url\x12\x1d\n" +
+	"\tlocations\x18\x8c\x01 \x03(\tR\tlocations\x12\x14\n" +
 	"\x05phase\x18\x06 \x01(\tR\x05phase\x12\x16\n" +
 	"\x06tables\x18\a \x01(\x03R\x06tables\x12\x1f\n" +
 	"\vtables_done\x18\b \x01(\x03R\n" +
@@ -3964,13 +4005,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.longshore.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"\x9f\x03\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"\xb4\x03\n" +
 	"\x11ControlJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12>\n" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12\x14\n" +
-	"\x05first\x18\x04 \x03(\tR\x05first\x120\n" +
+	"\x05first\x18\x04 \x03(\tR\x05first\x12\x13\n" +
+	"\x04from\x18\x8c\x01 \x01(\tR\x04from\x120\n" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +

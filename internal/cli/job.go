@@ -8,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 func newJobCommand(env *environment) *cobra.Command {
@@ -26,12 +27,7 @@ func newJobCommand(env *environment) *cobra.Command {
 			Example: "  longshore job pause monday",
 			Args:    cobra.ExactArgs(1),
 		}),
-		env.controlsJob(&api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_RESUME}, &cobra.Command{
-			Use:     "resume ID",
-			Short:   "Go on with a paused job, or a failed one whose backup is repaired",
-			Example: "  longshore job resume monday && longshore job wait monday",
-			Args:    cobra.ExactArgs(1),
-		}),
+		newJobResumeCommand(env),
 		env.controlsJob(&api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_CANCEL}, &cobra.Command{
 			Use:     "cancel ID",
 			Short:   "End a job: restored tables stay, and the rest are removed",
@@ -78,6 +74,28 @@ func newJobWaitCommand(env *environment) *cobra.Command {
 		}),
 	}
 	follow.addReport(command)
+	return command
+}
+
+func newJobResumeCommand(env *environment) *cobra.Command {
+	request := &api.ControlJobRequest{Action: api.ControlJobRequest_ACTION_RESUME}
+	command := env.controlsJob(request, &cobra.Command{
+		Use:   "resume ID",
+		Short: "Go on with a paused job, or a failed one whose backup is repaired",
+		Long: `Go on with a paused job, or a failed one whose backup is repaired.
+
+With --from, a restore goes on from another copy of the same backup. It keeps its progress and its
+waiting clients, and uses its earlier URLs for the files that the new one does not serve.`,
+		Example: "  longshore job resume monday && longshore job wait monday\n  longshore job resume monday --from s3://replica/monday",
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(command *cobra.Command, _ []string) (err error) {
+			if command.Flags().Changed("from") {
+				request.From, err = objstore.NormalizeTyped(request.From)
+			}
+			return err
+		},
+	})
+	command.Flags().StringVar(&request.From, "from", "", "`URL` of another copy of a restore's backup, to read first from now on")
 	return command
 }
 

@@ -25,6 +25,9 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if job.Digest != "" {
 		f.add("Digest", "%s", job.Digest)
 	}
+	for i, url := range job.Locations {
+		f.add(fmt.Sprint("Location ", i+1), "%s", url)
+	}
 	f.add("Started", "%s", date(job.StartedUnixMs))
 	if job.EndedUnixMs != 0 {
 		f.add("Ended", "%s", date(job.EndedUnixMs))

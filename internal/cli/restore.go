@@ -28,17 +28,19 @@ func newRestoreCommand(env *environment) *cobra.Command {
 
 URL is s3://bucket/prefix (with ?endpoint=URL&region=R if needed), file:///path or a plain path.
 Coordinators and nodes read it themselves. Each table becomes readable, whole, as soon as
-it is loaded and verified.
+it is loaded and verified. With --mirror, each file comes from the first URL that serves it whole.
 
 The job runs in the cluster and outlives this command. Ctrl-C only detaches; repeating the command
-attaches to its unfinished job.`,
+attaches to its unfinished job, also with the URL of another copy of the backup.`,
 		Example: `  longshore restore s3://backups/monday --dry-run
   longshore restore s3://backups/monday --id monday --first 'orders*' --report monday.txt
   longshore restore s3://backups/monday --group-by / --first 'acme/*'
+  longshore restore s3://backups/monday --mirror s3://replica/monday
   longshore restore ./backup --tables 'users/*' --prefix check/ --detach`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
+	flags.StringArrayVar(&request.Mirrors, "mirror", nil, "`URL` of another copy of the backup, for the files that the first does not serve (repeatable)")
 	flags.StringArrayVar(&request.Tables, "tables", nil, "restore only tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.First, "first", nil, "load tables that match this `glob` before the others (repeatable; the most urgent first)")
@@ -65,6 +67,11 @@ attaches to its unfinished job.`,
 		}
 		if request.Url, err = objstore.NormalizeTyped(args[0]); err != nil {
 			return err
+		}
+		for i, mirror := range request.Mirrors {
+			if request.Mirrors[i], err = objstore.NormalizeTyped(mirror); err != nil {
+				return usagef("--mirror: %w", err)
+			}
 		}
 		return follow.check()
 	}
@@ -94,6 +101,9 @@ func (env *environment) restore(ctx context.Context, a *admin, request *api.Rest
 		env.logf("Attached to job %s: %s, %s. It keeps its own limit and order.", id, tables, size)
 	default:
 		env.logf("Started job %s: %s, %s.", id, tables, size)
+	}
+	for _, why := range reply.Unreadable {
+		env.logf("Warning: %s. The job uses the other copies meanwhile.", printable(why))
 	}
 	return env.follow(ctx, a, job, flags)
 }

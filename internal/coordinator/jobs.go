@@ -65,7 +65,7 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 		notes = run.notes
 	}
 	status := restore.Progress(l.view, job, notes)
-	status.Ranks = restore.Ranks(job)
+	status.Ranks, status.Locations = restore.Ranks(job), describeLocations(job)
 	if job.State == pb.JobRecord_FAILED && job.GroupsFailed > 0 {
 		status.Reason = fmt.Sprintf("%d of %d groups stay hidden, so %s", job.GroupsFailed, job.Groups, status.Reason)
 	}
@@ -151,6 +151,9 @@ func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) 
 	r.Token = tokenOrNew(r.Token)
 	return once(ctx, l, r, func() (*api.Job, error) {
 		job, err := l.jobNamed(r.Id)
+		if err == nil {
+			err = l.checkResumeFrom(ctx, job, r)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -207,7 +210,7 @@ func (l *leader) control(job *pb.JobRecord, r *api.ControlJobRequest) ([]*pb.Com
 	defer l.rlock()()
 	switch r.Action {
 	case api.ControlJobRequest_ACTION_RESUME:
-		return restore.Resume(l.view, job)
+		return l.resume(job, r.From)
 	case api.ControlJobRequest_ACTION_FIRST:
 		command, err := restore.First(l.view, job, r.First)
 		return []*pb.Command{command}, err

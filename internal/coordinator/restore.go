@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,8 +42,8 @@ func (c *coordinator) Restore(ctx context.Context, r *api.RestoreRequest) (*api.
 	return once(ctx, l, r, func() (*api.RestoreResponse, error) { return l.submit(ctx, r, submitted) })
 }
 
-func checkRestore(r *api.RestoreRequest) (err error) {
-	if r.Url, err = normalizeURL(r.Url); err != nil {
+func checkRestore(r *api.RestoreRequest) error {
+	if err := normalizeLocations(r); err != nil {
 		return err
 	}
 	if r.ShardSize < 0 || r.RateLimit < 0 {
@@ -53,10 +54,15 @@ func checkRestore(r *api.RestoreRequest) (err error) {
 }
 
 func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted time.Time) (*api.RestoreResponse, error) {
-	if response, err := l.attach(r, func() ([]byte, error) { return l.rootDigest(ctx, r.Url) }); response != nil || err != nil {
+	locate := sync.OnceValues(func() (located, error) { return l.locateBackup(ctx, r) })
+	if response, err := l.attach(r, locate); response != nil || err != nil {
 		return response, err
 	}
-	m, nodes, err := l.inspect(ctx, r)
+	found, err := locate()
+	if err != nil {
+		return nil, err
+	}
+	m, nodes, err := l.inspect(ctx, r, found)
 	if err != nil {
 		return nil, err
 	}
@@ -66,12 +72,12 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 		}
 	}()
 	if r.DryRun {
-		return l.dryRun(ctx, r, m)
+		return l.dryRun(ctx, r, m, found)
 	}
 
 	l.planning.Lock()
 	defer l.planning.Unlock()
-	if response, err := l.attach(r, func() ([]byte, error) { return m.Digest[:], nil }); response != nil || err != nil {
+	if response, err := l.attach(r, locate); response != nil || err != nil {
 		return response, err
 	}
 	if err := ctx.Err(); err != nil {
@@ -88,7 +94,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 		return nil, err
 	}
 	unlock := l.lock()
-	job, _ = l.findJob(r)
+	job, _ = l.findJob(r, nil)
 	l.Log.Info("a restore has begun", "job", job.Id, "tables", job.Tables, "shards", job.Shards, "bytes", job.Bytes)
 	l.startRun(job.Number, m)
 	unlock()
@@ -99,7 +105,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 		l.Log.Warn("a plan was interrupted", "job", job.Id, "error", err)
 	}
 	defer l.rlock()()
-	return &api.RestoreResponse{Job: l.describe(job)}, nil
+	return &api.RestoreResponse{Job: l.describe(job), Unreadable: found.unreadable}, nil
 }
 
 // describeSelection records for the job's report which of the backup's tables it leaves out.
@@ -137,7 +143,7 @@ func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.M
 
 // inspect reads and splits the manifest while every node tries the backup. It
 // also returns the number of nodes that the split is for.
-func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifest.Manifest, nodes int, err error) {
+func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest, found located) (m *manifest.Manifest, nodes int, err error) {
 	if err := l.informed(ctx); err != nil {
 		return nil, 0, err
 	}
@@ -149,11 +155,9 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest) (m *manifes
 			nodes, catalog.Copies, units.Some(absent))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	probe := func(digest []byte) {
-		group.Go(func() error { return l.checkAccess(ctx, r, digest) })
-	}
+	group.Go(func() error { return l.checkAccess(ctx, r, found.urls, found.digest) })
 	group.Go(func() (err error) {
-		m, err = l.loadManifest(ctx, r, nil, nodes, probe)
+		m, err = l.loadManifest(ctx, r, found, nodes)
 		return err
 	})
 	if err = group.Wait(); err != nil && m != nil {

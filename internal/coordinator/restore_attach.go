@@ -13,11 +13,18 @@ import (
 
 // attach returns the job that the request repeats, or nil if it is a new one. Another command's job
 // stands for this request only if its success would mean what this request asks for: it restores the
-// backup that is now at the URL, whose digest rootDigest gives, and its tables are still there.
-func (l *leader) attach(r *api.RestoreRequest, rootDigest func() ([]byte, error)) (*api.RestoreResponse, error) {
+// backup that is now at the request's URLs, which locate finds, and its tables are still there. That job then
+// reads those URLs first.
+func (l *leader) attach(r *api.RestoreRequest, locate func() (located, error)) (*api.RestoreResponse, error) {
 	unlock := l.rlock()
-	job, err := l.findJob(r)
+	job, err := l.findJob(r, nil)
 	unlock()
+	if job == nil && err == nil {
+		found, _ := locate() // the caller reports a failure
+		unlock := l.rlock()
+		job, err = l.findJob(r, found.digest)
+		unlock()
+	}
 	if job == nil || err != nil {
 		return nil, err
 	}
@@ -28,19 +35,29 @@ func (l *leader) attach(r *api.RestoreRequest, rootDigest func() ([]byte, error)
 		defer l.rlock()()
 		return &api.RestoreResponse{Job: l.describe(job)}, nil
 	}
-	switch digest, err := rootDigest(); {
-	case errors.Is(err, fs.ErrNotExist): // the store says that no other backup has taken its place
+	found, err := locate()
+	unlock = l.rlock()
+	known := slices.Contains(job.URLs(), r.Url)
+	commands, tooMany := readFirst(job, found.urls...)
+	unlock()
+	switch {
+	case known && errors.Is(err, fs.ErrNotExist): // the store says that no other backup has taken its place
 	case err != nil:
 		return nil, fmt.Errorf("cannot tell whether job %s restores the backup that is now at this URL; "+
 			"`longshore job show %[1]s` describes it, and `longshore job wait %[1]s` follows it: %w", job.Id, err)
-	case !bytes.Equal(digest, job.Digest):
-		return nil, fmt.Errorf("job %s restores another backup that was at this URL; choose another --id", job.Id)
+	case !bytes.Equal(found.digest, job.Digest):
+		return nil, fmt.Errorf("job %s restores another backup than is now at this URL; choose another --id", job.Id)
+	case tooMany != nil:
+		return nil, tooMany
 	}
 	if err := l.checkStillRestored(job); err != nil {
 		return nil, err
 	}
 	if r.Emergency {
-		if err := l.proposeOnce(r, &pb.Command{Kind: &pb.Command_AllowEmergency{AllowEmergency: job.Number}}); err != nil {
+		commands = append(commands, &pb.Command{Kind: &pb.Command_AllowEmergency{AllowEmergency: job.Number}})
+	}
+	if len(commands) > 0 {
+		if err := l.proposeOnce(r, commands...); err != nil {
 			return nil, err
 		}
 	}
@@ -64,11 +81,11 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 }
 
 // findJob returns the job with the request's token or id or, if it has no id,
-// an unfinished job for the same tables.
-func (l *leader) findJob(r *api.RestoreRequest) (*pb.JobRecord, error) {
+// an unfinished job for the same tables that reads the request's URL, or a backup with the given digest.
+func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, error) {
 	if job := l.view.JobNamed(r.Id); job != nil {
-		if !sameRestore(job.Request, r) {
-			return nil, fmt.Errorf("job %s exists with another backup, selection or grouping; choose another --id", r.Id)
+		if !sameSelection(job.Request, r) {
+			return nil, fmt.Errorf("job %s exists with another selection or grouping, or is no restore; choose another --id", r.Id)
 		}
 		return job, nil
 	}
@@ -78,16 +95,16 @@ func (l *leader) findJob(r *api.RestoreRequest) (*pb.JobRecord, error) {
 			return job, nil
 		}
 		unfinished := job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED
-		if r.Id == "" && unfinished && sameRestore(job.Request, r) {
+		if r.Id == "" && unfinished && sameSelection(job.Request, r) && (slices.Contains(job.URLs(), r.Url) || digest != nil && bytes.Equal(job.Digest, digest)) {
 			same = job
 		}
 	}
 	return same, nil
 }
 
-func sameRestore(a, b *api.RestoreRequest) bool {
+func sameSelection(a, b *api.RestoreRequest) bool {
 	same := func(a, b []string) bool {
 		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
 	}
-	return a != nil && a.Url == b.Url && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
+	return a != nil && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
 }

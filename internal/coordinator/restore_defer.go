@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,145 +21,195 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
-// A file that is archived or denied would hold up every table of its shard, and enough of them every later shard.
-// So when nodes report such refusals, the leader finds the tables that they concern and defers them. It keeps
-// asking the store, and has each loaded again once all its files are served.
+// A file that the store will not serve would hold up every table of its shard, and enough of them every later shard.
+// So when nodes report such files, the leader checks that the store fails them while it serves others, and defers
+// their tables. It keeps asking the store, and has each table loaded again once all its files are served.
 
-// maxShardsAsked bounds a batch of shards whose files are asked for ahead of the nodes.
-const maxShardsAsked = 256
+const (
+	// maxShardsAsked bounds a batch of shards whose files are asked for ahead of the nodes.
+	maxShardsAsked = 256
+	// After a turn, the leader rests for restPerRequest for each of its requests, but no longer than
+	// restRatio times the turn, or maxRest.
+	restPerRequest = 2 * time.Millisecond
+	restRatio      = 4
+	maxRest        = time.Minute
+)
 
-// refusalWatch is one leader's watch over a job's refused files. One goroutine uses it.
-type refusalWatch struct {
+// unservedWatch is one leader's watch over the files of a job that the store does not serve.
+type unservedWatch struct {
 	*leader
 	run *restoreRun
+
+	served map[uint64]int64 // for readmitTurn: by deferred table, how many of its first files have been served
+	asked  map[uint64]bool  // for deferTurn: the shards whose files have been asked for
+
+	probing sync.Mutex // guards the fields below
 	// prober is of manifest, which the run may replace by reading it again.
 	prober   *manifest.Prober
 	manifest *manifest.Manifest
-	served   map[uint64]int64 // by deferred table, how many of its first files have been served
-	asked    map[uint64]bool  // the shards whose files have been asked for
 }
 
-// watchRefusals defers and readmits a job's tables until ctx ends. Each of the two rests longer after a long turn of its own.
-func (l *leader) watchRefusals(ctx context.Context, run *restoreRun) {
-	w := &refusalWatch{leader: l, run: run, asked: map[uint64]bool{}}
-	turns := []func(context.Context) error{w.deferTurn, w.readmitTurn}
-	due := make([]time.Time, len(turns))
-	for parallel.Sleep(ctx, time.Second) {
-		for i, turn := range turns {
-			began := time.Now()
-			if began.Before(due[i]) || !w.ready() {
-				continue
-			}
-			if err := turn(ctx); err != nil && ctx.Err() == nil {
-				l.Log.Info("cannot defer or readmit tables; will try again", "error", err)
-				w.noteTrouble(err)
-			}
-			due[i] = time.Now().Add(min(4*time.Since(began), time.Minute))
+// watchUnserved starts to defer and readmit a job's tables, until ctx ends.
+func (l *leader) watchUnserved(ctx context.Context, run *restoreRun) {
+	w := &unservedWatch{leader: l, run: run, asked: map[uint64]bool{}}
+	l.tasks.Go(func() { w.repeat(ctx, w.reportedLooks, w.deferTurn, func(uint) int { return 1 }) })
+	// A deferred file may only be slow. So every second turn waits twice as long for it, every fourth four times, and so on.
+	l.tasks.Go(func() {
+		w.repeat(ctx, w.deferredLooks, w.readmitTurn, func(stalled uint) int { return 1 << bits.TrailingZeros(stalled+1) })
+	})
+}
+
+// repeat runs a turn whenever there are looks for it and the store serves some file. If it serves none, no table gains by
+// the others' leaving, and the plan is better kept. stretch scales the timeouts, given how many turns in a row have met one.
+func (w *unservedWatch) repeat(ctx context.Context, find func() []*look, turn func(context.Context, *manifest.Round, []*look) error, stretch func(stalled uint) int) {
+	var stalled uint
+	for rest := time.Duration(0); parallel.Sleep(ctx, max(rest, time.Second)); {
+		rest = 0
+		prober := w.ready()
+		if prober == nil {
+			continue
 		}
+		unlock := w.rlock()
+		urls, urgent, looks := w.run.job.URLs(), restore.Urgent(w.run.job), find()
+		unlock()
+		if len(looks) == 0 {
+			continue
+		}
+		began := time.Now()
+		stores, closeAll := manifest.OpenAll(ctx, urls, objstore.Options{Dial: w.Dial})
+		round := prober.Round(ctx, stores, stretch(stalled))
+		err := round.FindServed(ctx, urgent)
+		if err == nil {
+			err = turn(ctx, round, looks)
+		}
+		if closeAll(); err != nil && ctx.Err() == nil {
+			w.Log.Debug("cannot defer or readmit tables; will try again", "error", err)
+			w.noteTrouble(err)
+		}
+		if stalled++; round.Stalls.Load() == 0 {
+			stalled = 0
+		}
+		rest = min(time.Duration(round.Requests.Load())*restPerRequest, restRatio*time.Since(began), maxRest)
 	}
 }
 
-// ready reports whether the job is running and its manifest is at hand.
-func (w *refusalWatch) ready() bool {
+// ready returns the job's prober, or nil unless the job is running and its manifest is at hand.
+func (w *unservedWatch) ready() *manifest.Prober {
 	defer w.rlock()()
 	job, m := w.run.job, w.run.manifest
 	if m == nil || job.Held || job.State != pb.JobRecord_RUNNING {
-		return false
+		return nil
 	}
+	w.probing.Lock()
+	defer w.probing.Unlock()
 	if w.manifest != m {
 		w.manifest, w.prober = m, m.NewProber()
 	}
-	return true
+	return w.prober
 }
 
 // look is a question about some of one table's files, and its answer.
 type look struct {
 	table       *pb.TableRecord
-	first, left int64 // the files that have yet to be served
+	shard       *pb.Shard        // that is loading the files, if any
+	first, left int64            // the files that have yet to be served
+	reported    *pb.UnservedFile // if set, the question is only about this request
 	refusal     error
 }
 
-// deferTurn defers the refused tables of the shards that nodes report. Nodes find only a few shards a second, so it goes on
-// through the shards that they would try next, in batches that double for as long as at least half of each is refused.
-func (w *refusalWatch) deferTurn(ctx context.Context) error {
-	unlock := w.rlock()
-	job := w.run.job
-	url, urgent, shards := job.Request.Url, restore.Urgent(job), restore.RefusedShards(w.view, job)
-	unlock()
-	if len(shards) == 0 {
-		return nil
-	}
-	return w.withStore(ctx, url, func(store objstore.PatientStore) error {
-		// If the store refuses everything, no table gains by the others' leaving, and the plan is better kept.
-		if !w.prober.ServesSome(ctx, store, urgent) {
-			return nil
-		}
-		refused, err := w.deferIn(ctx, store, shards)
-		if refused == 0 {
-			return err
-		}
-		unlock := w.rlock()
-		ahead := slices.DeleteFunc(restore.LoadingShards(w.view, job), func(s *pb.Shard) bool { return w.asked[s.Id] })
-		unlock()
-		for size := refused; len(ahead) > 0 && w.ready(); size = min(2*size, maxShardsAsked) {
-			batch := ahead[:min(size, len(ahead))]
-			refused, batchErr := w.deferIn(ctx, store, batch)
-			if ahead, err = ahead[len(batch):], cmp.Or(err, batchErr); 2*refused < len(batch) {
-				break
-			}
-		}
+// deferTurn defers the tables of the files that nodes report. Nodes that get only failures find few files a second, so it
+// goes on through the rest of those shards. Then it takes the shards that nodes would try next, in batches that
+// double for as long as at least half of each has an unserved file.
+func (w *unservedWatch) deferTurn(ctx context.Context, round *manifest.Round, reported []*look) error {
+	hit, err := w.deferUnserved(ctx, round, reported)
+	if len(hit) == 0 {
 		return err
-	})
+	}
+	_, restErr := w.deferUnserved(ctx, round, w.looksIn(hit))
+	err = cmp.Or(err, restErr)
+	var ahead []uint64
+	unlock := w.rlock()
+	for _, s := range restore.LoadingShards(w.view, w.run.job) {
+		if !w.asked[s.Id] {
+			ahead = append(ahead, s.Id)
+		}
+	}
+	unlock()
+	for size := len(hit); len(ahead) > 0 && w.ready() != nil; size *= 2 {
+		size = min(size, len(ahead), maxShardsAsked)
+		hit, batchErr := w.deferUnserved(ctx, round, w.looksIn(ahead[:size]))
+		if ahead, err = ahead[size:], cmp.Or(err, batchErr); 2*len(hit) < size {
+			break
+		}
+	}
+	return err
 }
 
-// deferIn asks the store for some shards' files, defers the tables that it refuses, and returns how many shards had one.
-func (w *refusalWatch) deferIn(ctx context.Context, store objstore.PatientStore, shards []*pb.Shard) (refused int, _ error) {
-	var suspects [][]*look
-	unlock := w.rlock()
-	for _, s := range shards {
-		suspects, w.asked[s.Id] = append(suspects, w.shardLooks(s)), true
+// deferUnserved answers the looks, defers the tables that have an unserved file, and returns the shards that had one.
+func (w *unservedWatch) deferUnserved(ctx context.Context, round *manifest.Round, looks []*look) (shards []uint64, _ error) {
+	askErr := w.ask(ctx, round, looks)
+	exclusions := w.exclusions(looks)
+	shards = slices.Sorted(maps.Keys(exclusions))
+	var commands []*pb.Command
+	for _, id := range shards {
+		commands = append(commands, &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclusions[id]}})
 	}
-	unlock()
-	askErr := w.ask(ctx, store, slices.Concat(suspects...))
-	commands := w.exclusions(shards, suspects)
 	for _, entry := range entries(commands) {
 		refusals, err := w.commit(entry)
 		// A stale command is no trouble: its shard has changed since, and nodes will report it again if need be.
 		refusals = slices.DeleteFunc(refusals, func(err error) bool { return errors.Is(err, catalog.ErrStale) })
 		if err := cmp.Or(err, errors.Join(refusals...)); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	return len(commands), askErr
+	return shards, askErr
 }
 
 // readmitTurn has each deferred table loaded again if the store now serves all its files.
-func (w *refusalWatch) readmitTurn(ctx context.Context) error {
-	unlock := w.rlock()
-	url, deferred := w.run.job.Request.Url, w.deferredLooks()
-	unlock()
-	if len(deferred) == 0 {
-		return nil
+func (w *unservedWatch) readmitTurn(ctx context.Context, round *manifest.Round, deferred []*look) error {
+	err := w.ask(ctx, round, deferred)
+	return errors.Join(err, w.readmit(deferred))
+}
+
+// reportedLooks returns the questions about the files that nodes report. The caller holds the lock.
+func (w *unservedWatch) reportedLooks() (looks []*look) {
+	pending := map[uint64][]*look{} // by shard
+	for _, f := range restore.UnservedFiles(w.view, w.run.job) {
+		if pending[f.Shard] == nil {
+			pending[f.Shard] = w.shardLooks(w.view.Shard(f.Shard))
+		}
+		if i, found := slices.BinarySearchFunc(pending[f.Shard], f.Table, func(k *look, id uint64) int { return cmp.Compare(k.table.Id, id) }); found {
+			k := pending[f.Shard][i]
+			k.reported, looks = f, append(looks, k)
+		}
 	}
-	return w.withStore(ctx, url, func(store objstore.PatientStore) error {
-		err := w.ask(ctx, store, deferred)
-		return errors.Join(err, w.readmit(deferred))
-	})
+	return looks
+}
+
+// looksIn returns the questions about all the files of those of the shards that are still loading.
+func (w *unservedWatch) looksIn(shards []uint64) (looks []*look) {
+	defer w.rlock()()
+	for _, id := range shards {
+		if s := w.view.Shard(id); s != nil && s.State == pb.Shard_LOADING {
+			looks, w.asked[id] = append(looks, w.shardLooks(s)...), true
+		}
+	}
+	return looks
 }
 
 // shardLooks returns the questions about a loading shard's files. The caller holds the lock.
-func (w *refusalWatch) shardLooks(s *pb.Shard) (looks []*look) {
+func (w *unservedWatch) shardLooks(s *pb.Shard) (looks []*look) {
 	for _, t := range w.view.Pending(s) {
 		if s.Content.Piece {
-			return []*look{{table: t, first: s.Content.FirstFile, left: s.Content.Files}}
+			return []*look{{table: t, shard: s, first: s.Content.FirstFile, left: s.Content.Files}}
 		}
-		looks = append(looks, &look{table: t, first: t.FirstFile, left: t.Files})
+		looks = append(looks, &look{table: t, shard: s, first: t.FirstFile, left: t.Files})
 	}
 	return looks
 }
 
 // deferredLooks returns the questions about the deferred tables. The caller holds the lock.
-func (w *refusalWatch) deferredLooks() (looks []*look) {
+func (w *unservedWatch) deferredLooks() (looks []*look) {
 	if w.run.job.TablesDeferred == 0 {
 		w.served = nil
 		return nil
@@ -169,15 +222,15 @@ func (w *refusalWatch) deferredLooks() (looks []*look) {
 	return looks
 }
 
-// ask answers the looks as far as it can, and returns the first error that is no refusal.
-func (w *refusalWatch) ask(ctx context.Context, store objstore.PatientStore, looks []*look) error {
+// ask answers the looks as far as it can, and returns the first error that left one open.
+func (w *unservedWatch) ask(ctx context.Context, round *manifest.Round, looks []*look) error {
 	var failures manifest.Failures
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(manifest.ParallelProbes)
 	for _, k := range looks {
 		asking.Go(func() error {
-			served, err := w.prober.Served(ctx, store, k.first, k.left)
-			if k.first, k.left = k.first+served, k.left-served; objstore.Refused(err) {
+			err := k.ask(ctx, round)
+			if manifest.Unserved(err) {
 				k.refusal, err = err, nil
 			}
 			return failures.Add(err)
@@ -187,24 +240,32 @@ func (w *refusalWatch) ask(ctx context.Context, store objstore.PatientStore, loo
 	return failures.First()
 }
 
-// exclusions returns the commands that defer the refused tables, one for each shard that has any.
-func (w *refusalWatch) exclusions(shards []*pb.Shard, suspects [][]*look) (commands []*pb.Command) {
-	for i, s := range shards {
-		exclude := &pb.Exclude{Shard: s.Id, Epoch: s.Content.Epoch, Defer: true, Reasons: map[uint64]string{}}
-		for _, k := range suspects[i] {
-			if k.refusal != nil {
-				exclude.Reasons[k.table.Id] = sendable(k.refusal.Error())
-				w.noteRefusal(k.table, k.refusal)
-			}
-		}
-		if len(exclude.Reasons) > 0 {
-			commands = append(commands, &pb.Command{Kind: &pb.Command_Exclude{Exclude: exclude}})
-		}
+func (k *look) ask(ctx context.Context, round *manifest.Round) error {
+	if k.reported != nil {
+		return round.Repeat(ctx, k.first+k.reported.Index, k.reported)
 	}
-	return commands
+	served, err := round.Served(ctx, k.first, k.left)
+	k.first, k.left = k.first+served, k.left-served
+	return err
 }
 
-func (w *refusalWatch) readmit(looks []*look) error {
+// exclusions returns, by shard, what defers the tables that have an unserved file.
+func (w *unservedWatch) exclusions(looks []*look) map[uint64]*pb.Exclude {
+	exclusions := map[uint64]*pb.Exclude{}
+	for _, k := range looks {
+		if k.refusal == nil {
+			continue
+		}
+		if exclusions[k.shard.Id] == nil {
+			exclusions[k.shard.Id] = &pb.Exclude{Shard: k.shard.Id, Epoch: k.shard.Content.Epoch, Defer: true, Reasons: map[uint64]string{}}
+		}
+		exclusions[k.shard.Id].Reasons[k.table.Id] = sendable(k.refusal.Error())
+		w.noteRefusal(k.table, k.refusal)
+	}
+	return exclusions
+}
+
+func (w *unservedWatch) readmit(looks []*look) error {
 	readable := map[uint64]bool{}
 	w.served = map[uint64]int64{}
 	for _, k := range looks {
@@ -233,13 +294,13 @@ func (w *refusalWatch) readmit(looks []*look) error {
 	return w.propose(commands...)
 }
 
-func (w *refusalWatch) noteRefusal(t *pb.TableRecord, why error) {
+func (w *unservedWatch) noteRefusal(t *pb.TableRecord, why error) {
 	defer w.lock()()
 	w.run.notes.Refused = fmt.Sprintf("table %q: %v", t.Name, why)
 }
 
 // noteTrouble replaces the last refusal, which may have ended. No node reports on a store from which none is loading.
-func (w *refusalWatch) noteTrouble(err error) {
+func (w *unservedWatch) noteTrouble(err error) {
 	defer w.lock()()
 	w.run.notes.Refused = sendable(err.Error())
 }

@@ -14,21 +14,28 @@ import (
 )
 
 // dryRun returns the plan with everything that would refuse or stop the restore, and its expected time.
-func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.Manifest) (*api.RestoreResponse, error) {
+func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.Manifest, found located) (*api.RestoreResponse, error) {
 	p, noRoom := l.scatterAll(r, m.Split.Shards)
 	if noRoom != nil && !errors.Is(noRoom, plan.ErrNoRoom) {
 		return nil, noRoom
 	}
 	summary := manifest.Summary(m, p.nodes, p.placement)
 	_, taken := l.checkNames(r.Prefix, m.Tables)
-	unreadable := m.CheckStore(ctx, r.Url, objstore.Options{Dial: l.Dial})
+	unreadable := m.CheckStore(ctx, found.urls[0], objstore.Options{Dial: l.Dial}, found.urls[1:]...)
 	if unreadable == nil && len(m.Sample.Pieces) > 0 {
-		var rates probe.Rates
-		order := &pb.Probe{Url: r.Url, Sample: m.Sample.Pieces, MostBytes: probe.Share(summary)}
-		if rates, unreadable = l.timeStore(ctx, order, p.nodes); unreadable == nil {
-			probe.Expect(summary, rates, r)
+		for _, url := range found.urls {
+			var rates probe.Rates
+			order := &pb.Probe{Url: url, Sample: m.Sample.Pieces, MostBytes: probe.Share(summary)}
+			if rates, unreadable = l.timeStore(ctx, order, p.nodes); unreadable == nil {
+				probe.Expect(summary, rates, r)
+				break
+			}
+		}
+		if unreadable != nil && len(found.urls) > 1 { // each may lack some of the sample
+			summary.Notes, unreadable = append(summary.Notes, sendable("no location could be timed: "+unreadable.Error())), nil
 		}
 	}
+	summary.Notes = append(summary.Notes, found.unreadable...)
 	unlock := l.rlock()
 	summary.Notes = append(summary.Notes, l.networkWarnings()...)
 	unlock()

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,18 +76,22 @@ func (p *survey) passed() bool {
 	return p.majority && 2*(len(p.answered)-len(p.errors)) > len(p.answered)+len(p.waiting)
 }
 
-// checkAccess fails unless enough nodes can read a backup. Nodes that cannot will copy from their peers,
+// checkAccess fails unless enough nodes can read a backup at one of its URLs. Nodes that cannot will copy from their peers,
 // so a majority is enough, unless the request forbids that. A dry run reports every such node, while there is time to mend it.
-func (l *leader) checkAccess(ctx context.Context, r *api.RestoreRequest, digest []byte) error {
-	p := newSurvey(&pb.Probe{Url: r.Url, Digest: digest}, func(string) bool { return true })
-	p.majority = r.Source != api.Source_SOURCE_STORE && !r.DryRun
-	end := l.beginSurvey(p)
-	if _, err := l.awaitSurvey(ctx, p); err != nil {
+func (l *leader) checkAccess(ctx context.Context, r *api.RestoreRequest, urls []string, digest []byte) (firstErr error) {
+	for _, url := range urls {
+		p := newSurvey(&pb.Probe{Url: url, Digest: digest}, func(string) bool { return true })
+		p.majority = r.Source != api.Source_SOURCE_STORE && !r.DryRun
+		end := l.beginSurvey(p)
+		_, err := l.awaitSurvey(ctx, p)
+		if err == nil {
+			l.suspectLaggards(p, end)
+			return nil
+		}
 		end()
-		return err
+		firstErr = cmp.Or(firstErr, err)
 	}
-	l.suspectLaggards(p, end)
-	return nil
+	return firstErr
 }
 
 // suspectLaggards ends a survey in a moment. A node that has then failed, or not answered, may be cut off from the store.

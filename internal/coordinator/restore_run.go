@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,7 +38,7 @@ func (l *leader) startRun(number uint64, m *manifest.Manifest) {
 	r := &restoreRun{job: l.view.Job(number), manifest: m}
 	l.runs[number] = r
 	ctx, stop := context.WithCancel(l.ctx)
-	l.tasks.Go(func() { l.watchRefusals(ctx, r) })
+	l.watchUnserved(ctx, r)
 	l.tasks.Go(func() {
 		defer stop()
 		for l.keepRun(number, r) {
@@ -75,12 +76,12 @@ func (l *leader) keepRun(number uint64, r *restoreRun) bool {
 // prepare makes sure that the manifest is at hand and the plan is complete.
 func (l *leader) prepare(number uint64, r *restoreRun) (err error) {
 	unlock := l.rlock()
-	job, m := r.job, r.manifest
+	job, m, urls := r.job, r.manifest, r.job.URLs()
 	planned := catalog.Planned(job)
 	idle := restore.Settling(l.view, job)
 	unlock()
 	if m == nil && !idle {
-		if m, err = l.loadManifest(l.ctx, job.Request, job.Digest, int(job.PlannedNodes), nil); err != nil {
+		if m, err = l.reloadManifest(job, urls); err != nil {
 			return fmt.Errorf("reading the backup's manifest: %w", err)
 		}
 		unlock := l.lock()
@@ -96,6 +97,17 @@ func (l *leader) prepare(number uint64, r *restoreRun) (err error) {
 	l.planning.Lock()
 	defer l.planning.Unlock()
 	return l.writePlan(number, m, nil)
+}
+
+// reloadManifest reads a job's manifest from urls. It gives up as soon as the job has other locations, which may answer sooner.
+func (l *leader) reloadManifest(job *pb.JobRecord, urls []string) (*manifest.Manifest, error) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	l.tasks.Go(func() {
+		_ = l.await(ctx, func() bool { return !slices.Equal(job.URLs(), urls) }) // it fails once the reading has ended
+		cancel()
+	})
+	return l.loadManifest(ctx, job.Request, located{urls: urls, digest: job.Digest}, int(job.PlannedNodes))
 }
 
 // writePlan writes what is missing of a job's fine plan, placing the shards
@@ -138,14 +150,15 @@ func (l *leader) clearSpools() {
 	}
 }
 
-func (l *leader) loadManifest(ctx context.Context, r *api.RestoreRequest, digest []byte, nodes int, opened func(digest []byte)) (*manifest.Manifest, error) {
+func (l *leader) loadManifest(ctx context.Context, r *api.RestoreRequest, at located, nodes int) (*manifest.Manifest, error) {
 	if err := l.FS.MkdirAll(l.spools(), 0o700); err != nil {
 		return nil, err
 	}
 	began := time.Now()
 	m, err := manifest.Load(ctx, manifest.Request{
-		URL: r.Url, Selection: backup.Selection{Include: r.Tables, Exclude: r.Exclude}, First: r.First, GroupBy: r.GroupBy,
-		Digest: digest, Opened: opened, Split: restore.SplitOptions(r, nodes), Dial: l.Dial,
+		URL: at.urls[0], Mirrors: at.urls[1:], Digest: at.digest,
+		Selection: backup.Selection{Include: r.Tables, Exclude: r.Exclude}, First: r.First, GroupBy: r.GroupBy,
+		Split: restore.SplitOptions(r, nodes), Dial: l.Dial,
 		SpoolFS: l.FS, SpoolPath: l.FS.PathJoin(l.spools(), fmt.Sprintf("%016x", rand.Uint64())),
 	})
 	if err == nil {

@@ -171,7 +171,7 @@ func (l *leader) suspectReportedPaths() {
 	for _, job := range l.view.Running() {
 		for node := range l.sessions {
 			if l.view.Status(node).Jobs[job.Number].GetStoreError() != "" {
-				l.storePaths.suspect(node, job.Request.GetUrl(), job.Digest)
+				l.storePaths.suspect(node, job.URLs()[0], job.Digest)
 			}
 		}
 	}

@@ -2,7 +2,7 @@
 // link, its disk or the store is, so each controller works from what it measures:
 //
 //   - [Window]: how much may be in flight, how large a request should be, and when one has stalled
-//   - [Throttle]: how many requests a second a store that answers 503 will bear
+//   - [Throttle]: how many requests a second a store will bear
 //   - [Governor]: the rate at which a disk or a link makes no client wait
 //   - [Chooser]: whether replicas should share one download
 //   - [Lists]: how many shards' file entries to ask the coordinator for at once

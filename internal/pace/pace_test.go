@@ -38,6 +38,20 @@ func TestMeterCarriesItsDebtToANewRate(t *testing.T) {
 // throttled simulates nodes that would each send demand requests a second to a store that accepts
 // limit in all, and refuses a share of those at random.
 func throttled(nodes []Throttle, demand, limit, noise float64, length time.Duration) (accepted []float64, refused float64) {
+	return store{limit: limit, noise: noise}.run(nodes, demand, length)
+}
+
+// store is a model of an object store.
+type store struct {
+	limit, noise float64
+	unservable   float64 // the share of requests that are for files which it never serves
+	unlabelled   bool    // its errors do not ask for fewer requests
+}
+
+// run returns the requests a second that each node gets accepted, and that are refused in all. A node repeats a
+// request that has failed before it sends a new one.
+func (s store) run(nodes []Throttle, demand float64, length time.Duration) (accepted []float64, refused float64) {
+	limit, failures := s.limit, make([]int, len(nodes))
 	random := rand.New(rand.NewPCG(3, 4))
 	accepted = make([]float64, len(nodes))
 	credit, tokens := make([]float64, len(nodes)), 0.0
@@ -57,10 +71,16 @@ func throttled(nodes []Throttle, demand, limit, noise float64, length time.Durat
 		}
 		random.Shuffle(len(senders), func(i, j int) { senders[i], senders[j] = senders[j], senders[i] })
 		for _, i := range senders {
-			refuse := tokens < 1 || random.Float64() < noise
-			if nodes[i].Answered(refuse); refuse {
+			switch {
+			case s.unservable > 0 && random.Float64() < s.unservable:
+				nodes[i].Failed(!s.unlabelled)
+			case tokens < 1 || random.Float64() < s.noise:
+				nodes[i].Failed(!s.unlabelled)
+				failures[i]++
 				refused += 1 / length.Seconds()
-			} else {
+			default:
+				nodes[i].Served(failures[i])
+				failures[i] = 0
 				tokens--
 				accepted[i] += 1 / length.Seconds()
 			}
@@ -113,6 +133,41 @@ func TestThrottleForgetsABurstOfRefusalsAtOnce(t *testing.T) {
 	throttled(nodes, 100, 1e6, 0, time.Second)
 	if accepted, _ := throttled(nodes, 100, 1e6, 0, time.Second); slices.Min(accepted) < 95 {
 		t.Errorf("a second after the burst, a node sends %.0f requests a second of 100", slices.Min(accepted))
+	}
+}
+
+func TestThrottleIgnoresFilesThatAreNeverServed(t *testing.T) {
+	for _, s := range []store{{limit: 1e6, unservable: 0.5}, {limit: 1e6, unservable: 0.5, noise: 0.01}, {limit: 1e6, unservable: 0.5, unlabelled: true}} {
+		nodes := make([]Throttle, 30)
+		for range 20 {
+			if s.run(nodes, 500, time.Second); slices.ContainsFunc(nodes, func(n Throttle) bool { return n.Rate() > 0 }) {
+				t.Fatalf("%+v started a limit", s)
+			}
+		}
+	}
+}
+
+func TestThrottleFillsAStoreWhateverItsErrorsSay(t *testing.T) {
+	for _, s := range []store{{limit: 5500, unlabelled: true}, {limit: 5500, unservable: 0.3}} {
+		for _, count := range []int{3, 30, 150} {
+			nodes := make([]Throttle, count)
+			s.run(nodes, 4000, 10*time.Second)
+			accepted, refused := s.run(nodes, 4000, 15*time.Second)
+			t.Logf("%+v, %d nodes: %.0f accepted, %.0f refused", s, count, sum(accepted), refused)
+			if sum(accepted) < 0.95*s.limit || refused > 0.25*s.limit {
+				t.Error("want the store full, and few refusals")
+			}
+		}
+	}
+}
+
+func TestThrottleGivesUpALimitThatDoesNotHelp(t *testing.T) {
+	for _, noise := range []float64{0.15, 0.3, 0.7} {
+		accepted, _ := store{limit: 1e6, noise: noise, unlabelled: true}.run(make([]Throttle, 10), 500, time.Minute)
+		share := sum(accepted) / (10 * 500 * (1 - noise))
+		if t.Logf("with %.0f%% of random errors, nodes get %.1f%% of what they could", 100*noise, 100*share); share < 0.95 {
+			t.Error("want nearly all")
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ const (
 	stepAnswers    = 6 // fewer say too little, so a step waits for them
 	throttleMemory = time.Second
 
-	// Limiting begins when this many of the recent answers, and this share, were 503s.
+	// Limiting begins when this many of the recent answers, and this share, were refusals.
 	engageCount = 6
 	engageShare = 0.12
 	// The rate settles where a share of requests is refused. Some must be, or the store would have
@@ -22,13 +22,18 @@ const (
 	// Each step, the rate moves by throttleGain times the distance from that share.
 	throttleGain = 0.4
 	maxGrowth    = 0.3
-	// Once cleanRun expected 503s have not come, the store has room and growth speeds up.
+	// Once cleanRun expected refusals have not come, the store has room and growth speeds up.
 	cleanRun = 4
 
-	// A run of burstRefusals that then lasts for throttleMemory is an outage, which says nothing about the rate that the store
-	// bears. It is over once burstAccepted answers in a row are accepted, and the rate is then what it was before.
-	burstRefusals = 16
-	burstAccepted = 3
+	// Failures count as they happen while the store goes on to serve curedShare of the requests that it fails.
+	// Otherwise only those count that it has served.
+	curedShare = 0.5
+
+	// Errors that do not ask for fewer requests start a limit on trial, at trialShare of the answers. From trialTime
+	// on, the limit ends if the rate has halved and their share has not. The next trial then waits for trialGap.
+	trialShare = 0.25
+	trialTime  = 2 * time.Second
+	trialGap   = time.Minute
 
 	minRequestRate = 2
 	// Limiting ends when it has held nothing back for this long.
@@ -36,43 +41,64 @@ const (
 )
 
 // Throttle limits a node's requests to one store to a little more than that store accepts.
+//
+// An error's code does not prove that the rate caused it: a store may answer 503 for an object that it cannot
+// read, or for everything while it is down. So failures count only as far as the store goes on to serve the
+// requests that it has failed. Nor does a code rule it out, so other errors are paced too, for as long as that helps.
 type Throttle struct {
 	rate float64 // requests a second; zero while there is no limit
 
-	elapsed           time.Duration // in this step
-	accepted, refused int
-	held              bool
+	elapsed time.Duration // in this step
+	step    answers       // counts
+	held    bool
 
-	recentAccepted, recentRefused float64 // a second
-	lastAccepted                  float64
-	clean                         int
-	unneeded                      time.Duration
+	last, recent answers // a second: in the last step, and smoothed
+	counted      answers // as recent, but only with the failures that count
+	failedShare  float64 // of the recent answers
+	clean        float64 // requests served since the last step with a failure that counted
+	unneeded     time.Duration
 
-	run    int           // refusals in a row
-	before float64       // the rate when they began
-	outage time.Duration // since they reached burstRefusals; zero if they have not
+	trial     *trial // nil if there is no limit, or the store asked for it
+	trialWait time.Duration
+}
+
+// trial describes how a limit on trial began.
+type trial struct {
+	rate, failedShare float64
+	age               time.Duration
+}
+
+// answers sorts how a store met requests.
+type answers struct {
+	accepted float64
+	refused  float64 // the store asked for fewer requests
+	failed   float64 // any other error
+	cured    float64 // earlier refusals and failures of the accepted requests
+}
+
+func (a answers) failures() float64 { return a.refused + a.failed }
+
+// smoothed moves a towards a sample that covers dt.
+func (a answers) smoothed(sample answers, dt time.Duration) answers {
+	smooth := func(mean, sample float64) float64 { return Smooth(mean, sample, dt, throttleMemory) }
+	return answers{smooth(a.accepted, sample.accepted), smooth(a.refused, sample.refused), smooth(a.failed, sample.failed), smooth(a.cured, sample.cured)}
 }
 
 // Rate returns the requests a second to send, or zero for no limit.
 func (t *Throttle) Rate() float64 { return t.rate }
 
-// Answered notes whether the store refused a request for its rate.
-func (t *Throttle) Answered(refused bool) {
-	if refused {
-		if t.run == 0 { // an acceptance among refusals is a limit, not the end of an outage
-			t.before, t.outage = t.rate, 0
-		}
-		t.refused++
-		t.run++
-		t.clean = 0
-		return
-	}
-	t.accepted++
-	t.clean++
-	if t.run = 0; t.outage >= throttleMemory && t.clean == burstAccepted {
-		*t = Throttle{rate: t.before}
-	} else if t.outage < throttleMemory {
-		t.outage = 0
+// Served notes that the store accepted a request, which had failed so many times before.
+func (t *Throttle) Served(failures int) {
+	t.step.accepted++
+	t.step.cured += float64(failures)
+}
+
+// Failed notes that the store did not accept a request, and whether it asked for fewer.
+func (t *Throttle) Failed(slowDown bool) {
+	if slowDown {
+		t.step.refused++
+	} else {
+		t.step.failed++
 	}
 }
 
@@ -81,30 +107,63 @@ func (t *Throttle) Held() { t.held = true }
 
 // Tick lets dt pass.
 func (t *Throttle) Tick(dt time.Duration) {
-	if t.run >= burstRefusals {
-		t.outage += dt
-	}
-	if t.elapsed += dt; t.elapsed < throttleStep || t.accepted+t.refused < stepAnswers && t.elapsed < throttleMemory {
+	t.trialWait = max(t.trialWait-dt, 0)
+	if t.elapsed += dt; t.elapsed < throttleStep || t.step.accepted+t.step.failures() < stepAnswers && t.elapsed < throttleMemory {
 		return
 	}
-	accepted, refused := float64(t.accepted)/t.elapsed.Seconds(), float64(t.refused)/t.elapsed.Seconds()
-	t.recentAccepted = Smooth(t.recentAccepted, accepted, t.elapsed, throttleMemory)
-	t.recentRefused = Smooth(t.recentRefused, refused, t.elapsed, throttleMemory)
-	switch {
-	case t.rate > 0 && t.outage > 0: // slower requests would only notice its end later
-	case t.rate > 0 && t.accepted+t.refused > 0:
-		t.adjust(accepted+refused, refused/(accepted+refused))
-	case t.rate == 0 && t.recentRefused >= engageCount && t.recentRefused >= engageShare*(t.recentAccepted+t.recentRefused):
-		t.rate, t.unneeded = max((accepted+t.lastAccepted)/2, 4*minRequestRate), 0
+	seconds := t.elapsed.Seconds()
+	now := answers{t.step.accepted / seconds, t.step.refused / seconds, t.step.failed / seconds, t.step.cured / seconds}
+	// This step's cures count only from the next, so that the end of an outage does not look like a limit.
+	counted, recent := now, t.recent.smoothed(now, t.elapsed)
+	if t.recent.cured <= curedShare*recent.failures() {
+		counted.refused, counted.failed = min(now.refused, t.last.cured), min(now.failed, t.last.cured)
 	}
-	t.lastAccepted = accepted
-	t.elapsed, t.accepted, t.refused, t.held = 0, 0, 0, false
+	t.recent, t.counted = recent, t.counted.smoothed(counted, t.elapsed)
+	if now.accepted > 0 { // in an outage, slower requests would only notice its end later
+		t.failedShare = Smooth(t.failedShare, counted.failures()/(counted.accepted+counted.failures()), t.elapsed, throttleMemory)
+		t.steer(counted)
+	}
+	t.last, t.elapsed, t.step, t.held = now, 0, answers{}, false
 }
 
-func (t *Throttle) adjust(sent, refusedShare float64) {
+// steer starts, moves or ends the limit after a step.
+func (t *Throttle) steer(now answers) {
+	switch {
+	case t.rate == 0:
+		t.engage(max((now.accepted+t.last.accepted)/2, 4*minRequestRate))
+	case t.trial == nil:
+		t.adjust(now.accepted, now.refused)
+	default:
+		t.adjust(now.accepted, now.failures())
+		if t.trial.age += t.elapsed; t.trial.age >= trialTime && t.rate < t.trial.rate/2 && t.failedShare > t.trial.failedShare/2 {
+			t.rate, t.trialWait = 0, trialGap
+		}
+	}
+	if t.rate == 0 {
+		t.trial, t.unneeded, t.clean = nil, 0, 0
+	}
+}
+
+// engage starts a limit at the given rate, if enough requests have failed lately.
+func (t *Throttle) engage(rate float64) {
+	c := t.counted
+	switch share := c.failures() / (c.accepted + c.failures()); {
+	case c.refused >= engageCount && c.refused >= engageShare*(c.accepted+c.refused):
+		t.rate = rate
+	case c.failures() >= engageCount && share >= trialShare && t.trialWait == 0:
+		t.rate, t.trial = rate, &trial{rate: rate, failedShare: t.recent.failures() / (t.recent.accepted + t.recent.failures())}
+	}
+}
+
+// adjust moves the rate after a step with so many acceptances and refusals a second.
+func (t *Throttle) adjust(accepted, refused float64) {
+	if t.clean += t.step.accepted; refused > 0 {
+		t.clean = 0
+	}
+	sent := accepted + refused
 	target := clamp(tolerance/math.Sqrt(t.rate), minTarget, maxTarget)
-	growth := throttleGain * (target - refusedShare)
-	if missing := float64(t.clean) * target; missing > cleanRun && growth > 0 {
+	growth := throttleGain * (target - refused/sent)
+	if missing := t.clean * target; missing > cleanRun && growth > 0 {
 		growth = min(growth*missing/2, maxGrowth)
 	}
 	if t.held || growth < 0 || t.rate < 2*sent {

@@ -1266,6 +1266,8 @@ type JobRecord struct {
 	Held      bool           `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	RateLimit int64          `protobuf:"varint,5,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	Prefer    api.Preference `protobuf:"varint,55,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
+	// The URLs of the backup, in the order in which they are tried. Until an operator adds one, they are the request's.
+	Locations []string `protobuf:"bytes,140,rep,name=locations,proto3" json:"locations,omitempty"`
 	// The coarse plan. With the manifest, it determines every split key.
 	Request      *api.RestoreRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	Digest       []byte              `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -1393,6 +1395,13 @@ func (x *JobRecord) GetPrefer() api.Preference {
 		return x.Prefer
 	}
 	return api.Preference(0)
+}
+
+func (x *JobRecord) GetLocations() []string {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
 }
 
 func (x *JobRecord) GetRequest() *api.RestoreRequest {
@@ -1844,6 +1853,7 @@ type Command struct {
 	//	*Command_Exempt
 	//	*Command_Prioritize
 	//	*Command_AllowEmergency
+	//	*Command_AddLocations
 	//	*Command_Maintain
 	//	*Command_LimitRepair
 	//	*Command_SettleFences
@@ -2117,6 +2127,15 @@ func (x *Command) GetAllowEmergency() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetAddLocations() *AddLocations {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddLocations); ok {
+			return x.AddLocations
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetMaintain() *Maintain {
@@ -2455,6 +2474,10 @@ type Command_AllowEmergency struct {
 	AllowEmergency uint64 `protobuf:"varint,80,opt,name=allow_emergency,json=allowEmergency,proto3,oneof"`
 }
 
+type Command_AddLocations struct {
+	AddLocations *AddLocations `protobuf:"bytes,140,opt,name=add_locations,json=addLocations,proto3,oneof"`
+}
+
 type Command_Maintain struct {
 	Maintain *Maintain `protobuf:"bytes,81,opt,name=maintain,proto3,oneof"`
 }
@@ -2611,6 +2634,8 @@ func (*Command_Exempt) isCommand_Kind() {}
 func (*Command_Prioritize) isCommand_Kind() {}
 
 func (*Command_AllowEmergency) isCommand_Kind() {}
+
+func (*Command_AddLocations) isCommand_Kind() {}
 
 func (*Command_Maintain) isCommand_Kind() {}
 
@@ -3806,6 +3831,59 @@ func (x *ControlJob) GetPrefer() api.Preference {
 	return api.Preference(0)
 }
 
+// AddLocations has a restore try these URLs of its backup before its others.
+type AddLocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Urls          []string               `protobuf:"bytes,2,rep,name=urls,proto3" json:"urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddLocations) Reset() {
+	*x = AddLocations{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddLocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddLocations) ProtoMessage() {}
+
+func (x *AddLocations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
+func (*AddLocations) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *AddLocations) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *AddLocations) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
 type FinishJob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -3816,7 +3894,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3906,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3919,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -3868,7 +3946,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3958,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3971,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -3926,7 +4004,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4016,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4029,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -4001,7 +4079,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4091,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4104,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -4062,7 +4140,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4152,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4165,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -4117,7 +4195,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4207,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4220,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -4176,7 +4254,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4266,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4279,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -4230,7 +4308,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4320,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4333,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -4292,7 +4370,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4382,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4395,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -4360,7 +4438,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4450,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4463,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -4422,7 +4500,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4512,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4525,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -4596,7 +4674,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xff\f\n" +
+	"\bRENAMING\x10\x05\"\x9e\r\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -4604,7 +4682,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x05 \x01(\x03R\trateLimit\x120\n" +
-	"\x06prefer\x187 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x126\n" +
+	"\x06prefer\x187 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1d\n" +
+	"\tlocations\x18\x8c\x01 \x03(\tR\tlocations\x126\n" +
 	"\arequest\x18\x06 \x01(\v2\x1c.longshore.v1.RestoreRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12\x18\n" +
 	"\aplanner\x18\b \x01(\rR\aplanner\x12\x1d\n" +
@@ -4672,7 +4751,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xde\x15\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xa8\x16\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -4703,7 +4782,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"prioritize\x18\x15 \x01(\v2\x1e.longshore.internal.PrioritizeH\x00R\n" +
 	"prioritize\x12)\n" +
-	"\x0fallow_emergency\x18P \x01(\x04H\x00R\x0eallowEmergency\x12:\n" +
+	"\x0fallow_emergency\x18P \x01(\x04H\x00R\x0eallowEmergency\x12H\n" +
+	"\radd_locations\x18\x8c\x01 \x01(\v2 .longshore.internal.AddLocationsH\x00R\faddLocations\x12:\n" +
 	"\bmaintain\x18Q \x01(\v2\x1c.longshore.internal.MaintainH\x00R\bmaintain\x12#\n" +
 	"\flimit_repair\x18R \x01(\x03H\x00R\vlimitRepair\x12B\n" +
 	"\rsettle_fences\x18S \x01(\v2\x1b.longshore.internal.ShardAtH\x00R\fsettleFences\x12.\n" +
@@ -4818,7 +4898,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06action\x18\x02 \x01(\x0e2&.longshore.v1.ControlJobRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x120\n" +
-	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\"T\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\"4\n" +
+	"\fAddLocations\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04urls\x18\x02 \x03(\tR\x04urls\"T\n" +
 	"\tFinishJob\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x125\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\".\n" +
@@ -4883,7 +4966,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -4919,80 +5002,81 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Rebuild)(nil),                   // 31: longshore.internal.Rebuild
 	(*Retry)(nil),                     // 32: longshore.internal.Retry
 	(*ControlJob)(nil),                // 33: longshore.internal.ControlJob
-	(*FinishJob)(nil),                 // 34: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 35: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 36: longshore.internal.Prioritize
-	(*Move)(nil),                      // 37: longshore.internal.Move
-	(*Abandon)(nil),                   // 38: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 39: longshore.internal.Salvage
-	(*Lead)(nil),                      // 40: longshore.internal.Lead
-	(*Settle)(nil),                    // 41: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 42: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 43: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 44: longshore.internal.ChangeTable
-	nil,                               // 45: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 46: longshore.internal.Shard
-	(*Fork)(nil),                      // 47: longshore.internal.Fork
-	(*KeySpan)(nil),                   // 48: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 49: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 50: longshore.internal.Totals
-	(api.Reason)(0),                   // 51: longshore.v1.Reason
-	(*api.Versions)(nil),              // 52: longshore.v1.Versions
-	(api.Preference)(0),               // 53: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 54: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 55: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 56: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 57: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 58: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 59: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 60: longshore.v1.Balance
-	(*Copy)(nil),                      // 61: longshore.internal.Copy
-	(*StepBackup)(nil),                // 62: longshore.internal.StepBackup
-	(*Content)(nil),                   // 63: longshore.internal.Content
-	(*Replica)(nil),                   // 64: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 65: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 66: longshore.v1.ChangeTableRequest
+	(*AddLocations)(nil),              // 34: longshore.internal.AddLocations
+	(*FinishJob)(nil),                 // 35: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 36: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 37: longshore.internal.Prioritize
+	(*Move)(nil),                      // 38: longshore.internal.Move
+	(*Abandon)(nil),                   // 39: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 40: longshore.internal.Salvage
+	(*Lead)(nil),                      // 41: longshore.internal.Lead
+	(*Settle)(nil),                    // 42: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 43: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 44: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 45: longshore.internal.ChangeTable
+	nil,                               // 46: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 47: longshore.internal.Shard
+	(*Fork)(nil),                      // 48: longshore.internal.Fork
+	(*KeySpan)(nil),                   // 49: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 50: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 51: longshore.internal.Totals
+	(api.Reason)(0),                   // 52: longshore.v1.Reason
+	(*api.Versions)(nil),              // 53: longshore.v1.Versions
+	(api.Preference)(0),               // 54: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 55: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 56: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 57: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 58: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 59: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 60: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 61: longshore.v1.Balance
+	(*Copy)(nil),                      // 62: longshore.internal.Copy
+	(*StepBackup)(nil),                // 63: longshore.internal.StepBackup
+	(*Content)(nil),                   // 64: longshore.internal.Content
+	(*Replica)(nil),                   // 65: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 66: longshore.v1.ControlJobRequest.Action
+	(*api.ChangeTableRequest)(nil),    // 67: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	9,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	11, // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	10, // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	46, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	47, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	10, // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	5,  // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	47, // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	48, // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
 	7,  // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	48, // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	49, // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
 	6,  // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	48, // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	48, // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	49, // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	50, // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	49, // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	49, // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	50, // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	51, // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
 	8,  // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	51, // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	52, // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,  // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	52, // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	53, // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
 	1,  // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
 	2,  // 20: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	53, // 21: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	54, // 22: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	50, // 23: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	55, // 24: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	54, // 21: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	55, // 22: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	51, // 23: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	56, // 24: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
 	12, // 25: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	56, // 26: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	57, // 27: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	58, // 28: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	59, // 29: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	55, // 30: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	60, // 31: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	57, // 26: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	58, // 27: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	59, // 28: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	60, // 29: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	56, // 30: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	61, // 31: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
 	14, // 32: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
 	9,  // 33: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
 	20, // 34: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
 	15, // 35: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
 	17, // 36: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	61, // 37: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	42, // 38: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	62, // 37: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	43, // 38: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
 	23, // 39: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
 	22, // 40: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
 	24, // 41: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
@@ -5003,60 +5087,61 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	31, // 46: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
 	32, // 47: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
 	33, // 48: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	34, // 49: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	35, // 50: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	36, // 51: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	21, // 52: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	16, // 53: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	37, // 54: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	40, // 55: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	41, // 56: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	42, // 57: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	43, // 58: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	16, // 59: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	16, // 60: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	16, // 61: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	16, // 62: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	38, // 63: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	19, // 64: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	39, // 65: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	18, // 66: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	44, // 67: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 68: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	30, // 69: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	11, // 70: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	62, // 71: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	16, // 72: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	16, // 73: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	16, // 74: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 75: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11, // 76: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10, // 77: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	26, // 78: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	63, // 79: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	64, // 80: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	50, // 81: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	55, // 82: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	45, // 83: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	16, // 84: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	16, // 85: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	65, // 86: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	53, // 87: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12, // 88: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	57, // 89: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	16, // 90: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	16, // 91: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	16, // 92: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	16, // 93: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	16, // 94: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	16, // 95: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	16, // 96: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	66, // 97: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	35, // 49: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	36, // 50: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	37, // 51: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	34, // 52: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	21, // 53: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	16, // 54: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	38, // 55: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	41, // 56: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	42, // 57: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	43, // 58: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	44, // 59: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	16, // 60: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	16, // 61: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	16, // 62: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	16, // 63: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	39, // 64: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	19, // 65: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	40, // 66: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	18, // 67: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	45, // 68: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,  // 69: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	30, // 70: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	11, // 71: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	63, // 72: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	16, // 73: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	16, // 74: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	16, // 75: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,  // 76: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11, // 77: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10, // 78: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	26, // 79: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	64, // 80: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	65, // 81: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	51, // 82: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	56, // 83: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	46, // 84: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	16, // 85: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	16, // 86: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	66, // 87: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	54, // 88: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12, // 89: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	58, // 90: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	16, // 91: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	16, // 92: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	16, // 93: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	16, // 94: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	16, // 95: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	16, // 96: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	16, // 97: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	67, // 98: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5100,6 +5185,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_Exempt)(nil),
 		(*Command_Prioritize)(nil),
 		(*Command_AllowEmergency)(nil),
+		(*Command_AddLocations)(nil),
 		(*Command_Maintain)(nil),
 		(*Command_LimitRepair)(nil),
 		(*Command_SettleFences)(nil),
@@ -5133,7 +5219,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

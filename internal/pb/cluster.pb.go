@@ -1264,8 +1264,8 @@ type JobReport struct {
 	Limit   JobReport_Limit `protobuf:"varint,51,opt,name=limit,proto3,enum=longshore.internal.JobReport_Limit" json:"limit,omitempty"`
 	// Why the node cannot read the store, while it copies from its peers instead.
 	StoreError string `protobuf:"bytes,52,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
-	// Those that it is downloading, and of which the store has called a file archived or denied.
-	RefusedShards []uint64 `protobuf:"varint,53,rep,packed,name=refused_shards,json=refusedShards,proto3" json:"refused_shards,omitempty"`
+	// Some of the files that the node keeps failing to get from the store.
+	Unserved      []*UnservedFile `protobuf:"bytes,140,rep,name=unserved,proto3" json:"unserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,11 +1349,99 @@ func (x *JobReport) GetStoreError() string {
 	return ""
 }
 
-func (x *JobReport) GetRefusedShards() []uint64 {
+func (x *JobReport) GetUnserved() []*UnservedFile {
 	if x != nil {
-		return x.RefusedShards
+		return x.Unserved
 	}
 	return nil
+}
+
+// UnservedFile describes a request that keeps failing, so that the coordinator can repeat it.
+type UnservedFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Table uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	// Among the table's files in the shard.
+	Index int64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The range of bytes.
+	From int64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	To   int64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
+	// The file arrives, but with the wrong hash.
+	WrongHash     bool `protobuf:"varint,6,opt,name=wrong_hash,json=wrongHash,proto3" json:"wrong_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnservedFile) Reset() {
+	*x = UnservedFile{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnservedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnservedFile) ProtoMessage() {}
+
+func (x *UnservedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnservedFile.ProtoReflect.Descriptor instead.
+func (*UnservedFile) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UnservedFile) GetShard() uint64 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *UnservedFile) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *UnservedFile) GetIndex() int64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *UnservedFile) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *UnservedFile) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *UnservedFile) GetWrongHash() bool {
+	if x != nil {
+		return x.WrongHash
+	}
+	return false
 }
 
 type Orders struct {
@@ -1398,7 +1486,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1498,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1511,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Orders) GetRevision() uint64 {
@@ -1572,7 +1660,7 @@ type Dismissal struct {
 
 func (x *Dismissal) Reset() {
 	*x = Dismissal{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1672,7 @@ func (x *Dismissal) String() string {
 func (*Dismissal) ProtoMessage() {}
 
 func (x *Dismissal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1685,7 @@ func (x *Dismissal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dismissal.ProtoReflect.Descriptor instead.
 func (*Dismissal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dismissal) GetSupersededBy() uint64 {
@@ -1627,7 +1715,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1727,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1740,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Witnesses) GetCandidates() []*Peer {
@@ -1682,7 +1770,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1782,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1795,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Peer) GetName() string {
@@ -1742,6 +1830,8 @@ type JobOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Url   string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Other URLs of the same backup, in the order in which they are tried.
+	Mirrors []string `protobuf:"bytes,140,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// Load nothing for now.
 	Paused bool `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	// This node's share of the job's limit, in store bytes a second. Zero is no limit.
@@ -1764,7 +1854,7 @@ type JobOrder struct {
 
 func (x *JobOrder) Reset() {
 	*x = JobOrder{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1866,7 @@ func (x *JobOrder) String() string {
 func (*JobOrder) ProtoMessage() {}
 
 func (x *JobOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1879,7 @@ func (x *JobOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobOrder.ProtoReflect.Descriptor instead.
 func (*JobOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobOrder) GetJob() uint64 {
@@ -1804,6 +1894,13 @@ func (x *JobOrder) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *JobOrder) GetMirrors() []string {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
 }
 
 func (x *JobOrder) GetPaused() bool {
@@ -1886,7 +1983,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1995,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2008,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1967,7 +2064,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2076,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2089,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FileRange) GetFile() string {
@@ -2028,7 +2125,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2137,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[18]
+	mi := &file_internal_pb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2150,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeResult) GetId() uint64 {
@@ -2085,7 +2182,7 @@ type AvailabilityRequest struct {
 
 func (x *AvailabilityRequest) Reset() {
 	*x = AvailabilityRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2194,7 @@ func (x *AvailabilityRequest) String() string {
 func (*AvailabilityRequest) ProtoMessage() {}
 
 func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[19]
+	mi := &file_internal_pb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2207,7 @@ func (x *AvailabilityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityRequest.ProtoReflect.Descriptor instead.
 func (*AvailabilityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type AvailabilityResponse struct {
@@ -2123,7 +2220,7 @@ type AvailabilityResponse struct {
 
 func (x *AvailabilityResponse) Reset() {
 	*x = AvailabilityResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2232,7 @@ func (x *AvailabilityResponse) String() string {
 func (*AvailabilityResponse) ProtoMessage() {}
 
 func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[20]
+	mi := &file_internal_pb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2245,7 @@ func (x *AvailabilityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityResponse.ProtoReflect.Descriptor instead.
 func (*AvailabilityResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AvailabilityResponse) GetAllServing() bool {
@@ -2168,7 +2265,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2277,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[21]
+	mi := &file_internal_pb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2290,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ManifestRequest) GetShard() uint64 {
@@ -2221,7 +2318,7 @@ type ManifestPart struct {
 
 func (x *ManifestPart) Reset() {
 	*x = ManifestPart{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2330,7 @@ func (x *ManifestPart) String() string {
 func (*ManifestPart) ProtoMessage() {}
 
 func (x *ManifestPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[22]
+	mi := &file_internal_pb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2343,7 @@ func (x *ManifestPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPart.ProtoReflect.Descriptor instead.
 func (*ManifestPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ManifestPart) GetTables() []*TableFiles {
@@ -2270,7 +2367,7 @@ type TableFiles struct {
 
 func (x *TableFiles) Reset() {
 	*x = TableFiles{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2379,7 @@ func (x *TableFiles) String() string {
 func (*TableFiles) ProtoMessage() {}
 
 func (x *TableFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[23]
+	mi := &file_internal_pb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2392,7 @@ func (x *TableFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableFiles.ProtoReflect.Descriptor instead.
 func (*TableFiles) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableFiles) GetId() uint64 {
@@ -2332,7 +2429,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2441,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[24]
+	mi := &file_internal_pb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2454,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *File) GetName() string {
@@ -2408,7 +2505,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2517,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[25]
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2530,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -2466,7 +2563,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2575,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2588,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -2516,7 +2613,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2625,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2638,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -2697,7 +2794,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vindivisible\x18\x04 \x01(\bR\vindivisible\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x81\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9f\x03\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
@@ -2706,8 +2803,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\ayielded\x182 \x01(\x01R\ayielded\x129\n" +
 	"\x05limit\x183 \x01(\x0e2#.longshore.internal.JobReport.LimitR\x05limit\x12\x1f\n" +
 	"\vstore_error\x184 \x01(\tR\n" +
-	"storeError\x12%\n" +
-	"\x0erefused_shards\x185 \x03(\x04R\rrefusedShards\"W\n" +
+	"storeError\x12=\n" +
+	"\bunserved\x18\x8c\x01 \x03(\v2 .longshore.internal.UnservedFileR\bunserved\"W\n" +
 	"\x05Limit\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -2715,7 +2812,15 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15\"\x8f\x06\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15J\x04\b5\x106\"\x93\x01\n" +
+	"\fUnservedFile\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x03R\x05index\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
+	"\n" +
+	"wrong_hash\x18\x06 \x01(\bR\twrongHash\"\x8f\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
@@ -2749,10 +2854,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"\xeb\x02\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\"\x86\x03\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x19\n" +
+	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x04 \x01(\x03R\trateLimit\x12,\n" +
@@ -2835,7 +2941,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
@@ -2851,88 +2957,90 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*Sizes)(nil),                // 11: longshore.internal.Sizes
 	(*Damage)(nil),               // 12: longshore.internal.Damage
 	(*JobReport)(nil),            // 13: longshore.internal.JobReport
-	(*Orders)(nil),               // 14: longshore.internal.Orders
-	(*Dismissal)(nil),            // 15: longshore.internal.Dismissal
-	(*Witnesses)(nil),            // 16: longshore.internal.Witnesses
-	(*Peer)(nil),                 // 17: longshore.internal.Peer
-	(*JobOrder)(nil),             // 18: longshore.internal.JobOrder
-	(*Probe)(nil),                // 19: longshore.internal.Probe
-	(*FileRange)(nil),            // 20: longshore.internal.FileRange
-	(*ProbeResult)(nil),          // 21: longshore.internal.ProbeResult
-	(*AvailabilityRequest)(nil),  // 22: longshore.internal.AvailabilityRequest
-	(*AvailabilityResponse)(nil), // 23: longshore.internal.AvailabilityResponse
-	(*ManifestRequest)(nil),      // 24: longshore.internal.ManifestRequest
-	(*ManifestPart)(nil),         // 25: longshore.internal.ManifestPart
-	(*TableFiles)(nil),           // 26: longshore.internal.TableFiles
-	(*File)(nil),                 // 27: longshore.internal.File
-	(*ChecksumRequest)(nil),      // 28: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 29: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 30: longshore.internal.ReplicaSums
-	nil,                          // 31: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                          // 32: longshore.internal.ReplicaSums.TablesEntry
-	(*api.Versions)(nil),         // 33: longshore.v1.Versions
-	(*Totals)(nil),               // 34: longshore.internal.Totals
-	(*KeySpan)(nil),              // 35: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 36: longshore.v1.Traffic
-	(*Fork)(nil),                 // 37: longshore.internal.Fork
-	(*Shard)(nil),                // 38: longshore.internal.Shard
-	(api.Source)(0),              // 39: longshore.v1.Source
-	(*api.Policy)(nil),           // 40: longshore.v1.Policy
-	(api.Preference)(0),          // 41: longshore.v1.Preference
+	(*UnservedFile)(nil),         // 14: longshore.internal.UnservedFile
+	(*Orders)(nil),               // 15: longshore.internal.Orders
+	(*Dismissal)(nil),            // 16: longshore.internal.Dismissal
+	(*Witnesses)(nil),            // 17: longshore.internal.Witnesses
+	(*Peer)(nil),                 // 18: longshore.internal.Peer
+	(*JobOrder)(nil),             // 19: longshore.internal.JobOrder
+	(*Probe)(nil),                // 20: longshore.internal.Probe
+	(*FileRange)(nil),            // 21: longshore.internal.FileRange
+	(*ProbeResult)(nil),          // 22: longshore.internal.ProbeResult
+	(*AvailabilityRequest)(nil),  // 23: longshore.internal.AvailabilityRequest
+	(*AvailabilityResponse)(nil), // 24: longshore.internal.AvailabilityResponse
+	(*ManifestRequest)(nil),      // 25: longshore.internal.ManifestRequest
+	(*ManifestPart)(nil),         // 26: longshore.internal.ManifestPart
+	(*TableFiles)(nil),           // 27: longshore.internal.TableFiles
+	(*File)(nil),                 // 28: longshore.internal.File
+	(*ChecksumRequest)(nil),      // 29: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 30: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 31: longshore.internal.ReplicaSums
+	nil,                          // 32: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                          // 33: longshore.internal.ReplicaSums.TablesEntry
+	(*api.Versions)(nil),         // 34: longshore.v1.Versions
+	(*Totals)(nil),               // 35: longshore.internal.Totals
+	(*KeySpan)(nil),              // 36: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 37: longshore.v1.Traffic
+	(*Fork)(nil),                 // 38: longshore.internal.Fork
+	(*Shard)(nil),                // 39: longshore.internal.Shard
+	(api.Source)(0),              // 40: longshore.v1.Source
+	(*api.Policy)(nil),           // 41: longshore.v1.Policy
+	(api.Preference)(0),          // 42: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	33, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	34, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
 	3,  // 2: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	10, // 3: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	6,  // 4: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
 	13, // 5: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	21, // 6: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	22, // 6: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
 	8,  // 7: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
 	0,  // 8: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	9,  // 9: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 10: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	34, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	35, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	12, // 12: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	11, // 13: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	31, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	35, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	36, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	32, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	36, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	37, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 17: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	37, // 18: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	38, // 19: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	17, // 20: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	18, // 21: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	19, // 22: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	16, // 23: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	15, // 24: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	4,  // 25: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	17, // 26: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	39, // 27: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	40, // 28: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	41, // 29: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	20, // 30: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	26, // 31: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	34, // 32: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	27, // 33: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	30, // 34: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	32, // 35: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	34, // 36: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 37: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	24, // 38: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 39: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	22, // 40: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	28, // 41: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	14, // 42: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	25, // 43: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 44: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	23, // 45: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	29, // 46: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	42, // [42:47] is the sub-list for method output_type
-	37, // [37:42] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	14, // 18: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
+	38, // 19: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	39, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	18, // 21: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	19, // 22: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	20, // 23: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	17, // 24: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	16, // 25: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	4,  // 26: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	18, // 27: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	40, // 28: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	41, // 29: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	42, // 30: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	21, // 31: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	27, // 32: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	35, // 33: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	28, // 34: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	31, // 35: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	33, // 36: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	35, // 37: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 38: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 39: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 40: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 41: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	29, // 42: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	15, // 43: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 44: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 45: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 46: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	30, // 47: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	43, // [43:48] is the sub-list for method output_type
+	38, // [38:43] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -2947,7 +3055,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -198,6 +198,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.exempt(k.Exempt)
 	case *pb.Command_AllowEmergency:
 		return c.allowEmergency(k.AllowEmergency)
+	case *pb.Command_AddLocations:
+		return c.addLocations(k.AddLocations)
 	case *pb.Command_Prioritize:
 		return c.prioritize(k.Prioritize)
 

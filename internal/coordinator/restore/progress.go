@@ -81,7 +81,8 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 }
 
 func deferralReason(job *pb.JobRecord, notes Notes) string {
-	return strings.TrimSuffix(fmt.Sprintf("%d of %d tables wait until the store serves their files: %s", job.TablesDeferred, job.Tables, notes.Refused), ": ")
+	return strings.TrimSuffix(fmt.Sprintf("%d of %d tables wait until the store serves their files, which `longshore tables` names: %s",
+		job.TablesDeferred, job.Tables, notes.Refused), ": ")
 }
 
 // pauseReason says why a running job makes no headway, or is empty.

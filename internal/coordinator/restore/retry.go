@@ -2,7 +2,6 @@ package restore
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
@@ -13,20 +12,18 @@ import (
 	"github.com/longshore-db/longshore/internal/plan"
 )
 
-// RefusedShards returns a job's loading shards of which a node says that the store refuses it a file.
-func RefusedShards(v *health.View, job *pb.JobRecord) (shards []*pb.Shard) {
-	ids := map[uint64]bool{}
+// UnservedFiles returns the files of a job's loading shards that nodes keep failing to get: one for each table of a shard.
+func UnservedFiles(v *health.View, job *pb.JobRecord) (files []*pb.UnservedFile) {
+	seen := map[[2]uint64]bool{}
 	for _, n := range v.Usable() {
-		for _, id := range v.Status(n.Name).Jobs[job.Number].GetRefusedShards() {
-			ids[id] = true
+		for _, f := range v.Status(n.Name).Jobs[job.Number].GetUnserved() {
+			key := [2]uint64{f.Shard, f.Table}
+			if s := v.Shard(f.Shard); s != nil && s.State == pb.Shard_LOADING && s.Job == job.Number && !seen[key] {
+				files, seen[key] = append(files, f), true
+			}
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(ids)) {
-		if s := v.Shard(id); s != nil && s.State == pb.Shard_LOADING && s.Job == job.Number {
-			shards = append(shards, s)
-		}
-	}
-	return shards
+	return files
 }
 
 // LoadingShards returns a job's loading shards, in the order in which nodes load them.

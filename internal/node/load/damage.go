@@ -20,6 +20,7 @@ const (
 	// A file is damaged once the store has given the same wrong answer damageConfirmations times in a
 	// row, over at least damageTime, and has served the job's backup after each of them. Bits flipped on
 	// the way do not repeat themselves, and a gateway's error page replaces the backup's root too.
+	// If the backup has several locations, that must hold for each.
 	damageConfirmations = 6
 	damageTime          = time.Second
 
@@ -32,6 +33,11 @@ const (
 type flaw string
 
 func (f flaw) Error() string { return string(f) }
+
+func isFlaw(err error) bool {
+	_, is := errors.AsType[flaw](err)
+	return is
+}
 
 func wrongSize(f *file, size int64) flaw {
 	if size == objstore.UnknownSize {
@@ -58,7 +64,7 @@ func (e *evidence) add(f flaw, now, unreachable time.Time) bool {
 	return e.count >= damageConfirmations && now.Sub(e.since) >= damageTime
 }
 
-// rootCheck is the latest reading of a job's root object. Flaws that are found while one reading
+// rootCheck is the latest reading of the root object at a location. Flaws that are found while one reading
 // runs share the next.
 type rootCheck struct {
 	running slots // of one; guards began and err
@@ -72,15 +78,15 @@ type rootCheck struct {
 // all just after it. Then the answer says nothing about the file, and the error is ordinary trouble.
 // So it is unless a peer agrees (recheck.go).
 func (l *Loader) confirm(q *request, err error) error {
-	if _, isFlaw := errors.AsType[flaw](err); !isFlaw {
+	if !isFlaw(err) {
 		return err
 	}
 	q.since.Store(0) // the request itself has been answered, so it cannot stall
 	d, seen := q.download, time.Now()
-	root := &d.job.root
+	root := &q.at.root
 	unreachable := root.running.do(d.ctx, func() error {
 		if root.began.Before(seen) {
-			began, err := time.Now(), l.checkRoot(d.ctx, d.job, q.order)
+			began, err := time.Now(), l.checkRoot(d.ctx, q.at, q.order)
 			if d.ctx.Err() != nil {
 				return d.ctx.Err()
 			}
@@ -97,8 +103,8 @@ func (l *Loader) confirm(q *request, err error) error {
 }
 
 // checkRoot fails unless the store serves the root that the job began with.
-func (l *Loader) checkRoot(ctx context.Context, j *job, order *pb.JobOrder) error {
-	store, err := l.openStore(j, order.Url)
+func (l *Loader) checkRoot(ctx context.Context, at *location, order *pb.JobOrder) error {
+	store, err := l.openStore(at)
 	if err != nil {
 		return err
 	}
@@ -151,6 +157,40 @@ func unsizedBody(body io.Reader, f *file) io.Reader {
 		}
 		return n, err
 	})
+}
+
+// blame records a failure against its location, and condemns the file once it is proven damaged at all of them.
+func (d *download) blame(failed failure, now time.Time) {
+	f, j := failed.file, d.job
+	wrong, isFlaw := errors.AsType[flaw](failed.err)
+	h := f.failedAt(failed.at)
+	e := &h.refusals
+	switch {
+	case failed.hashed:
+		h.badCopies++
+		e = &h.hashes
+	case isFlaw:
+		h.failures += flawPenalty
+	default:
+		h.failures++
+	}
+	if failed.at.failures++; !errors.Is(failed.err, objstore.ErrThrottled) {
+		h.retries++
+	}
+	d.noteStuck(failed.piece, now)
+	if h.damage, h.unexplained = "", true; !isFlaw {
+		return
+	}
+	if e.add(wrong, now, failed.at.root.failed) && h.rechecked {
+		h.damage = wrong
+	}
+	if h.unexplained = e.varies; e.varies {
+		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", failed.err))
+	}
+	if len(f.histories) == len(j.locations) && !slices.ContainsFunc(f.histories, func(h *history) bool { return h.damage == "" }) {
+		j.failures = storeFailures{}
+		d.condemn(f, wrong)
+	}
 }
 
 // condemn records that f is damaged. The download then ends within reportDelay, however many files it

@@ -13,12 +13,14 @@
 // One scheduler (schedule.go, tick.go) sends every job's requests within one budget, which the
 // controllers of package pace set, and within the node's budgets for its disk and link (yield.go).
 // When the store is the limit, a shard's replicas divide its files among them (peers.go) and copy
-// them from each other (copy.go, serve.go).
+// them from each other (copy.go, serve.go). If the backup has mirrors, each request goes to the
+// location that has failed its file least (location.go).
 //
 // At the seal the node takes the replica's lease ([Loader.Take]) and starts its group.
 //
 // A load ends in one of two ways: loaded, or with damage, which blames the backup (damage.go). Anything else
-// is retried for ever, and shown as the job's trouble while it lasts.
+// is retried for ever, and shown as the job's trouble while it lasts. Files that keep failing are
+// reported, so that the coordinator can take their tables out of the way (unserved.go).
 //
 // One mutex guards all bookkeeping. No I/O happens under it.
 package load

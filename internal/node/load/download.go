@@ -35,7 +35,7 @@ type download struct {
 	left     int     // files that are neither checked nor damaged
 	requests int     // in flight
 	started  bool
-	refused  bool           // the store has called one of its files archived or denied, more than once
+	stuck    map[*file]stuckFile
 	over     bool           // it has left its job's list, and its peers' events no longer matter
 	ended    chan struct{}  // closed when left reaches zero
 	writers  sync.WaitGroup // goroutines that may write to the pack
@@ -77,9 +77,10 @@ type file struct {
 	hashTries int // complete copies with the wrong hash
 	tries     int // sets the backoff: failures since bytes last arrived, and hashTries
 	stalls    int // requests in a row that stalled without a byte
-	// The store's wrong answers: to single requests, and for the whole file's hash.
-	refusals, hashes evidence
-	rechecked        bool // a peer has confirmed the damage, or none has to
+
+	histories []*history // of the locations that have failed it
+	source    *location  // of the first bytes that it has from a store
+	mixed     bool       // it has bytes from another location too
 }
 
 // piece is a range of a file.
@@ -171,7 +172,7 @@ func (d *download) inherit(old *download) bool {
 			d.announce(eventChecked, f)
 			d.left--
 		} else if was.damage == "" {
-			f.refusals, f.hashes = was.refusals, was.hashes
+			f.histories = was.histories
 		}
 	}
 	return true
@@ -275,6 +276,7 @@ func (p piece) head(size int64) piece {
 // settle notes that f has become checked or damaged.
 func (d *download) settle(f *file) {
 	f.hash = nil
+	delete(d.stuck, f)
 	if f.checked {
 		d.announce(eventChecked, f)
 	}

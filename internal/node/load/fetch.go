@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,8 +61,10 @@ type request struct {
 	watch
 	download *download
 	order    *pb.JobOrder
+	at       *location
 	hash     hash.Hash // nil unless the piece continues its file's hash
 	cost     pace.Cost
+	released bool // it has given its cost back to the window
 	sent     time.Time
 	others   int // requests in flight when it was sent
 }
@@ -71,13 +74,16 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	j, f, size := d.job, p.file, p.to-p.from
 	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, order: j.order, sent: now, others: l.window.InFlight()}
-	q.hash = p.continueHash()
+	q.at, q.hash = j.locate(f, now), p.continueHash()
+	if h := f.historyAt(q.at); h != nil {
+		ctx = objstore.Retry(ctx, h.retries)
+	}
 	q.cost = l.window.Take(size)
 	l.charge(j, size, now)
 	j.requestMeter.Spend(now, 1, j.throttle.Rate())
 	l.requests[q] = struct{}{}
 	j.served += size + requestWeight
-	j.lastSent = now
+	j.lastSent, q.at.lastSent = now, now
 	d.requests++
 	d.writers.Go(func() {
 		defer cancel(nil)
@@ -89,6 +95,14 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 			_ = l.check(d, f, q) // it has the file fetched again
 		}
 	})
+}
+
+// release gives a request's part of the window back, unless it has been.
+func (l *Loader) release(q *request) {
+	if !q.released {
+		q.released = true
+		l.window.Give(q.cost)
+	}
 }
 
 // charge counts bytes from the store against the limits, or refunds them if negative.
@@ -103,7 +117,7 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	if err := l.prepare(d, q.piece); err != nil {
 		return 0, err
 	}
-	store, err := l.openStore(d.job, q.order.Url)
+	store, err := l.openStore(q.at)
 	if err != nil {
 		return 0, err
 	}
@@ -115,7 +129,9 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	q.touch()
 	sent := time.Now()
 	object, err := store.Read(ctx, f.Name, q.from, length)
-	l.answered(q, time.Since(sent), err)
+	if err == nil || ctx.Err() == nil && !missing(err) {
+		l.answered(q, time.Since(sent), err)
+	}
 	if err != nil {
 		return 0, explain(ctx, store, f, err)
 	}
@@ -129,19 +145,30 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	return l.write(d, q.piece, q.hash, body)
 }
 
-// answered tells the controllers how the store met a request.
+// answered tells the controllers how the store met a request. A refusal counts as throttling only once the
+// store has accepted a request for the same file, which shows that the file was not the cause.
 func (l *Loader) answered(q *request, latency time.Duration, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	j, throttled := q.download.job, errors.Is(err, objstore.ErrThrottled)
-	if throttled {
-		j.throttled++
+	j := q.download.job
+	if err != nil {
+		h, throttled := q.file.failedAt(q.at), errors.Is(err, objstore.ErrThrottled)
+		if h.unaccepted++; throttled {
+			h.throttled++
+		}
+		if j.tokens() == 0 {
+			j.throttle.Failed(throttled)
+		}
+		return
 	}
-	if err == nil {
-		l.window.Answered(latency, q.others)
+	l.window.Answered(latency, q.others)
+	var failures int
+	if h := q.file.historyAt(q.at); h != nil {
+		j.throttled += int64(h.throttled)
+		failures, h.unaccepted, h.throttled = h.unaccepted, 0, 0
 	}
-	if (err == nil || throttled) && j.tokens() == 0 {
-		j.throttle.Answered(throttled)
+	if j.tokens() == 0 {
+		j.throttle.Served(failures)
 	}
 }
 
@@ -195,32 +222,48 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 	d, f, j, now := q.download, q.file, q.download.job, time.Now()
 	delete(l.requests, q)
 	d.requests--
-	l.window.Give(q.cost)
+	l.release(q)
 	complete := f.wrote(n, q.hash != nil)
 	j.failures.received(n, err)
 	if n > 0 {
-		f.stalls, f.refusals = 0, evidence{}
-		f.tries = f.hashTries
+		f.receivedFrom(q.at)
 	}
-	if rest := (piece{f, q.from + n, q.to}); rest.from < rest.to {
+	rest := piece{f, q.from + n, q.to}
+	if n >= pb.MinProgress || rest.from == rest.to {
+		d.noteProgress(f)
+	}
+	if rest.from < rest.to {
 		l.charge(j, rest.from-rest.to, now)
-		l.fail(d, rest, err, &f.refusals, now)
+		l.fail(d, failure{piece: rest, err: err, at: q.at}, now)
 	} else if f.written < f.Size {
-		j.failures = storeFailures{}
+		j.failures, q.at.failures = storeFailures{}, 0
 	}
 	l.dispatch(now)
 	return complete
+}
+
+// receivedFrom notes that bytes of f have come from a location.
+func (f *file) receivedFrom(at *location) {
+	f.stalls, f.tries, f.source = 0, f.hashTries, cmp.Or(f.source, at)
+	f.mixed = f.mixed || f.source != at
+	if h := f.historyAt(at); h != nil {
+		h.failures, h.retries, h.refusals = 0, h.badCopies, evidence{}
+	}
 }
 
 // check compares a complete file with its entry's hash, and has it fetched again if they differ. Its last
 // piece came from q, or from a peer if that is nil.
 func (l *Loader) check(d *download, f *file, q *request) error {
 	sum, err := d.sum(f, f.hash, f.hashed)
+	var at *location // that is to blame
 	switch {
 	case err != nil || bytes.Equal(sum, f.Sha256):
 	case f.copied:
 		err = fmt.Errorf("%s has the wrong hash, with bytes from a peer", f.Name)
+	case f.mixed:
+		err = fmt.Errorf("%s has the wrong hash, with bytes from several locations", f.Name)
 	default:
+		at = q.at
 		err = l.confirm(q, flaw(fmt.Sprintf("%s has the SHA-256 %x, and the manifest says %x", f.Name, sum, f.Sha256)))
 	}
 	l.mu.Lock()
@@ -231,12 +274,13 @@ func (l *Loader) check(d *download, f *file, q *request) error {
 			f.heldBy = 0
 		}
 		f.hashTries++
+		f.source, f.mixed = nil, false
 		d.fetched.Add(-f.Size)
-		l.fail(d, piece{f, 0, f.Size}, err, &f.hashes, time.Now())
+		l.fail(d, failure{piece: piece{f, 0, f.Size}, err: err, at: at, hashed: true}, time.Now())
 		return err
 	}
 	if q != nil {
-		d.job.failures = storeFailures{}
+		d.job.failures, q.at.failures = storeFailures{}, 0
 	}
 	f.checked = true
 	if d.settle(f); q != nil && d.requests == 0 && !d.wants() {
@@ -245,9 +289,17 @@ func (l *Loader) check(d *download, f *file, q *request) error {
 	return nil
 }
 
+// failure is a piece that did not arrive intact.
+type failure struct {
+	piece
+	err    error
+	at     *location // that it was asked of, or nil if no single one was
+	hashed bool      // it is a whole file that arrived with the wrong hash
+}
+
 // fail has a piece requested again after a while, unless err proves its file damaged.
-func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Time) {
-	f, j := p.file, d.job
+func (l *Loader) fail(d *download, failed failure, now time.Time) {
+	p, f, err, j := failed.piece, failed.file, failed.err, d.job
 	if d.ctx.Err() != nil || f.damage != "" {
 		return
 	}
@@ -256,14 +308,13 @@ func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Tim
 		l.poke()
 		return
 	}
-	if wrong, isFlaw := errors.AsType[flaw](err); !isFlaw {
+	if !isFlaw(err) {
 		j.failures.add(now, err)
-	} else if e.add(wrong, now, j.root.failed) && f.rechecked {
-		j.failures = storeFailures{}
-		d.condemn(f, wrong)
-		return
-	} else if e.varies {
-		j.failures.add(now, fmt.Errorf("the store gives different wrong answers; check it and the network: %w", err))
+	}
+	if failed.at != nil && !d.pack.troubled.Load() {
+		if d.blame(failed, now); f.damage != "" {
+			return
+		}
 	}
 	if errors.Is(err, errStalled) {
 		j.hedged++
@@ -272,9 +323,8 @@ func (l *Loader) fail(d *download, p piece, err error, e *evidence, now time.Tim
 		return
 	}
 	j.silence = 0
-	d.refused = d.refused || f.tries > 0 && objstore.Refused(err)
 	j.retries++
-	wait := backoff(f.tries)
+	wait := backoff(f.tries / len(j.locations))
 	f.tries++
 	time.AfterFunc(wait, func() {
 		l.locked(func() {

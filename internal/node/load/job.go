@@ -1,7 +1,6 @@
 package load
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 // noJob has the shards of created tables, which are empty.
@@ -23,8 +21,7 @@ type job struct {
 	order     *pb.JobOrder // nil before SetJob
 	began     time.Time    // when it first had a download
 	urgent    atomic.Bool  // it does not yield to clients
-	store     lazyStore
-	root      rootCheck
+	locations []*location
 	witnesses sync.Map // of *witness by witnessKey, for the files that peers were asked about
 
 	// queue has the replicas with work left. Unless unsorted, it is in loading order.
@@ -66,6 +63,7 @@ func (l *Loader) SetJob(order *pb.JobOrder) {
 	j := l.job(order.Job)
 	old := j.order
 	j.order = order
+	j.setLocations(order.URLs())
 	j.urgent.Store(order.Prefer == api.Preference_PREFERENCE_RESTORE || j.tokens() > 0)
 	j.limitMeter.Rescale(time.Now(), float64(old.GetRateLimit()), float64(order.RateLimit))
 	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
@@ -85,7 +83,7 @@ func (l *Loader) EndJob(id uint64) {
 	delete(l.jobs, id)
 	j.order = nil
 	l.reconcileJob(j)
-	l.spawn(j.store.close)
+	l.spawn(j.closeStores)
 }
 
 // JobReports describes each job that has been set and has not ended.
@@ -98,7 +96,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 			now := time.Now()
 			reports = append(reports, &pb.JobReport{
 				Job: id, Trouble: j.trouble(now), StoreError: j.storeError(now), Limit: j.limit(), Yielded: l.yielded(j), CopyLeft: l.copyLeft(j),
-				RefusedShards: j.refusedShards(),
+				Unserved: j.unserved(now),
 				Traffic: &api.Traffic{
 					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
 					Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,
@@ -112,7 +110,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 func (l *Loader) job(id uint64) *job {
 	j := l.jobs[id]
 	if j == nil {
-		j = &job{id: id, root: rootCheck{running: make(slots, 1)}, shunned: map[string]shun{}}
+		j = &job{id: id, shunned: map[string]shun{}}
 		l.jobs[id] = j
 	}
 	return j
@@ -157,32 +155,4 @@ func compareDownloads(a, b *download) int { return compareReplicas(a.replica, b.
 func insert[T any](list []T, item T, compare func(a, b T) int) []T {
 	i, _ := slices.BinarySearchFunc(list, item, compare)
 	return slices.Insert(list, i, item)
-}
-
-// lazyStore opens a job's store on first use, and again if that failed.
-type lazyStore struct {
-	mu    sync.Mutex
-	store objstore.Store
-}
-
-func (l *Loader) openStore(j *job, url string) (objstore.Store, error) {
-	s := &j.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.store == nil {
-		store, err := l.open(context.WithoutCancel(l.ctx), url, objstore.Options{Dial: l.Dial})
-		if err != nil {
-			return nil, err
-		}
-		s.store = store
-	}
-	return s.store, nil
-}
-
-func (s *lazyStore) close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.store != nil {
-		_ = s.store.Close() // only idle connections
-	}
 }

@@ -125,7 +125,7 @@ func (l *Loader) Close() {
 		l.discard(r)
 	}
 	for _, j := range jobs {
-		j.store.close()
+		j.closeStores()
 	}
 }
 

@@ -53,8 +53,8 @@ type witness struct {
 }
 
 type witnessKey struct {
-	shard uint64
-	file  string
+	shard     uint64
+	file, url string
 }
 
 // find returns the result of ask, or a recent one.
@@ -79,7 +79,8 @@ func (l *Loader) recheck(q *request, wrong error) error {
 	var due bool
 	addresses := map[string]string{}
 	l.locked(func() {
-		due = !f.rechecked && max(f.refusals.count, f.hashes.count) >= damageConfirmations-1
+		h := f.failedAt(q.at)
+		due = !h.rechecked && max(h.refusals.count, h.hashes.count) >= damageConfirmations-1
 		// Damage fails no table of a sealed shard: the replica is filled from a peer instead.
 		if due && d.replica.shard.GetState() == pb.Shard_LOADING {
 			for _, r := range d.replica.shard.Replicas {
@@ -92,27 +93,28 @@ func (l *Loader) recheck(q *request, wrong error) error {
 	if !due {
 		return wrong
 	}
-	w, _ := d.job.witnesses.LoadOrStore(witnessKey{d.replica.shardID, f.Name}, &witness{})
-	switch found := w.(*witness).find(func() finding { return l.askPeers(d, f, addresses) }); {
+	w, _ := d.job.witnesses.LoadOrStore(witnessKey{d.replica.shardID, f.Name, q.at.url}, &witness{})
+	switch found := w.(*witness).find(func() finding { return l.askPeers(q, addresses) }); {
 	case found.intactOn != "":
 		return fmt.Errorf("node %s reads this file intact, so check the mount, cache or access of node %s, for which %s", found.intactOn, l.Node, wrong.Error())
 	case !found.damaged && len(addresses) > 0:
 		return fmt.Errorf("for node %s, %s, and none of %s can read the store to confirm that",
 			l.Node, wrong.Error(), strings.Join(slices.Sorted(maps.Keys(addresses)), ", "))
 	}
-	l.locked(func() { f.rechecked = true })
+	l.locked(func() { f.failedAt(q.at).rechecked = true })
 	return wrong
 }
 
-// askPeers has the nodes read f from the store.
-func (l *Loader) askPeers(d *download, f *file, addresses map[string]string) (found finding) {
+// askPeers has the nodes read a request's file from its location.
+func (l *Loader) askPeers(q *request, addresses map[string]string) (found finding) {
+	d, f := q.download, q.file
 	ctx, cancel := context.WithCancel(d.ctx)
 	defer cancel()
 	type answer struct{ node, text string }
 	answers := make(chan answer)
 	for node, address := range addresses {
 		go func() {
-			query := fmt.Sprintf("&name=%s&size=%d&sha256=%x", url.QueryEscape(f.Name), f.Size, f.Sha256)
+			query := fmt.Sprintf("&location=%s&name=%s&size=%d&sha256=%x", url.QueryEscape(q.at.url), url.QueryEscape(f.Name), f.Size, f.Sha256)
 			answers <- answer{node, l.askRecheck(ctx, d.peerURL(address, recheckPath)+query)}
 		}()
 	}
@@ -174,17 +176,17 @@ func (l *Loader) serveRecheck(ctx context.Context, w http.ResponseWriter, shard 
 
 // storedIntact fails if this node cannot tell, which includes any wrong answer from a store that does not serve the backup's root.
 func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Values) (bool, error) {
-	var j *job
+	var at *location
 	var order *pb.JobOrder
 	l.locked(func() {
 		if r := l.replicas[shard]; r != nil && r.job != nil {
-			j, order = r.job, r.job.order
+			at, order = r.job.location(query.Get("location")), r.job.order
 		}
 	})
-	if order == nil {
-		return false, errors.New("this node has no order for the shard")
+	if order == nil || at == nil {
+		return false, errors.New("this node has no order for the shard and location")
 	}
-	store, err := l.openStore(j, order.Url)
+	store, err := l.openStore(at)
 	if err != nil {
 		return false, err
 	}
@@ -192,7 +194,7 @@ func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Value
 	case err == nil && strconv.FormatInt(size, 10) == query.Get("size") && sum == query.Get("sha256"):
 		return true, nil
 	case err == nil || missing(err):
-		return false, l.checkRoot(ctx, j, order)
+		return false, l.checkRoot(ctx, at, order)
 	default:
 		return false, err
 	}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
@@ -138,7 +139,7 @@ func (j *job) mode() pace.Mode {
 
 // mayRequest reports whether every limit lets a job send a request now.
 func (l *Loader) mayRequest(j *job, now time.Time) bool {
-	if l.window.InFlight() >= l.maxConnections {
+	if len(l.requests) >= l.maxConnections {
 		return false
 	}
 	if tokens := j.tokens(); tokens > 0 && l.window.InFlight() >= tokens || tokens == 0 && (!l.window.Open() || l.readingBack()) {
@@ -178,6 +179,18 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 		return nil
 	}
 	j.sort()
+	next := l.nextInOrder(j, now)
+	// Requests are scarce in an outage. They are spread over the shards, so that the store's failing of a few cannot keep it going.
+	if next != nil && j.inOutage() {
+		if d := j.fetching[rand.N(len(j.fetching))]; d.wants() && l.mayStart(d) {
+			return d
+		}
+	}
+	return next
+}
+
+// nextInOrder is nextDownload by the job's loading order.
+func (l *Loader) nextInOrder(j *job, now time.Time) *download {
 	if j.shares() {
 		return l.nextShared(j, now)
 	}

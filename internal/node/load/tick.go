@@ -119,13 +119,16 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 }
 
 // hedge gives up on requests that have stopped moving. Their rest is asked for at once on another
-// connection, with twice the patience in case the store is just slow.
+// connection, with twice the timeout in case the store is just slow. For that extra time a request holds
+// no part of the window, so that files which hang do not keep others waiting.
 func (l *Loader) hedge(now time.Time) {
 	patience := l.window.Patience()
 	for q := range l.requests {
 		limit := parallel.Backoff{First: patience, Most: longestStall}.After(q.file.stalls)
 		if q.download.job.tokens() > 0 {
 			limit = longestStall
+		} else if limit > patience && q.silence(now) > patience {
+			l.release(q)
 		}
 		if q.silence(now) > limit {
 			q.cancel(errStalled)

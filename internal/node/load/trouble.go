@@ -17,9 +17,12 @@ const (
 	outageGap      = 200 * time.Millisecond
 )
 
+// inOutage reports whether the job's requests all fail.
+func (j *job) inOutage() bool { return j.failures.all.count >= outageFailures }
+
 // outageUntil returns when a job whose requests all fail may try the next.
 func (j *job) outageUntil() time.Time {
-	if j.failures.all.count < outageFailures {
+	if !j.inOutage() {
 		return time.Time{}
 	}
 	return j.lastSent.Add(outageGap)
@@ -44,19 +47,9 @@ func (j *job) storeError(now time.Time) string {
 	return ""
 }
 
-// refusedShards returns the shards that may wait for a file that the store refuses.
-func (j *job) refusedShards() (shards []uint64) {
-	for _, d := range j.fetching {
-		if d.refused {
-			shards = append(shards, d.replica.shardID)
-		}
-	}
-	return shards
-}
-
 // failing reports whether the store has stopped serving this node, or seems about to.
 func (j *job) failing(now time.Time) bool {
-	return j.failures.all.count >= outageFailures || j.cutOff(now) != nil
+	return j.inOutage() || j.cutOff(now) != nil
 }
 
 // trouble says what has been stopping the job's work, if anything has.

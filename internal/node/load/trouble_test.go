@@ -14,7 +14,7 @@ func TestAStallDoesNotHideTheStoresError(t *testing.T) {
 	const long = int(2 * troubleAfter / tickEvery)
 	for _, cause := range []error{objstore.ErrDenied, objstore.ErrArchived, objstore.ErrExpired, objstore.ErrThrottled, objstore.ErrNoBucket} {
 		t.Run(cause.Error(), func(t *testing.T) {
-			j := &job{order: &pb.JobOrder{}}
+			j := &job{order: &pb.JobOrder{}, locations: []*location{{}}}
 			d := &download{job: j, ctx: t.Context()}
 			q := &request{download: d}
 			q.touch()
@@ -28,7 +28,7 @@ func TestAStallDoesNotHideTheStoresError(t *testing.T) {
 				for range ticks {
 					l.tickJob(j, tickEvery)
 					if now = now.Add(tickEvery); err != nil {
-						l.fail(d, piece{file: &file{}}, err, &evidence{}, now)
+						l.fail(d, failure{piece: piece{file: &file{}}, err: err}, now)
 					}
 				}
 				j.fetching = []*download{d}

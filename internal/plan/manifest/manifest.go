@@ -3,7 +3,6 @@
 package manifest
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +23,9 @@ var ErrChanged = errors.New("the backup's manifest has changed since the job beg
 
 // Request says what to load and how to split it.
 type Request struct {
-	URL       string
+	URL string
+	// Mirrors are other locations of the same backup. They need Digest.
+	Mirrors   []string
 	Selection backup.Selection
 	// First holds the globs of the tables to restore before the others, the most urgent first.
 	First []string
@@ -32,8 +33,6 @@ type Request struct {
 	GroupBy string
 	// Digest, if set, is what the root's digest must be.
 	Digest []byte
-	// Opened, if set, hears the root's digest before the rest is read.
-	Opened func(digest []byte)
 	Split  plan.Options
 	Dial   func(ctx context.Context, network, addr string) (net.Conn, error)
 
@@ -69,24 +68,22 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--first: %w", err)
 	}
-	store, err := objstore.Open(ctx, r.URL, objstore.Options{Dial: r.Dial})
-	if err != nil {
-		return nil, err
-	}
-	defer store.Close()
-	b, err := backup.Open(ctx, objstore.Patient(store))
-	if err != nil {
-		return nil, err
-	}
-	if len(r.Digest) > 0 && !bytes.Equal(r.Digest, b.Digest[:]) {
-		return nil, fmt.Errorf("%w; put the original %s back, or cancel the job and restore again", ErrChanged, backup.RootName)
-	}
-	if r.Opened != nil {
-		r.Opened(b.Digest[:])
-	}
+	stores, closeAll := OpenAll(ctx, slices.Concat([]string{r.URL}, r.Mirrors), objstore.Options{Dial: r.Dial})
+	defer closeAll()
+	var m *Manifest
+	err = readAny(ctx, stores, r.Digest, func(b *backup.Backup) (err error) {
+		m, err = load(ctx, b, r, first)
+		return err
+	})
+	return m, err
+}
+
+func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) (*Manifest, error) {
 	tables, excluded, err := b.Select(ctx, r.Selection)
-	if err != nil {
+	if errors.Is(err, backup.ErrNoMatch) || errors.Is(err, backup.ErrAmbiguous) {
 		return nil, err
+	} else if err != nil {
+		return nil, pageError{err}
 	}
 	sizes, err := describe(tables, first, r.GroupBy)
 	if err != nil {
@@ -100,7 +97,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 		}
 	}
 	if m.Split, err = m.split(ctx, b, tables, plan.NewSplitter(sizes, r.Split)); err != nil {
-		return nil, errors.Join(err, m.Close())
+		return nil, errors.Join(pageError{err}, m.Close())
 	}
 	m.Tables = make([]backup.Table, len(tables))
 	for position, table := range m.Split.Order {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
@@ -20,12 +21,14 @@ type answeringStore struct {
 }
 
 func (s answeringStore) Read(ctx context.Context, name string, _, _ int64) (objstore.Object, error) {
-	return objstore.Object{ReadCloser: io.NopCloser(strings.NewReader("x")), Size: 1}, s.answer(ctx, name)
+	return objstore.Object{ReadCloser: io.NopCloser(strings.NewReader("x")), Size: objstore.UnknownSize}, s.answer(ctx, name)
 }
 
-func storeThat(answer func(ctx context.Context, name string) error) objstore.PatientStore {
-	return objstore.Patient(answeringStore{answer: answer})
+func storeThat(answer func(ctx context.Context, name string) error) []objstore.Store {
+	return []objstore.Store{answeringStore{answer: answer}}
 }
+
+func noneUrgent(string) bool { return false }
 
 func loaded(t *testing.T) (*Manifest, func(file int) string) {
 	request, all := write(t)
@@ -53,7 +56,7 @@ func TestOneTablesFilesAreProbedTogether(t *testing.T) {
 		}
 		return nil
 	})
-	if served, err := m.NewProber().Served(t.Context(), store, 0, 300); served != 200 || !objstore.Refused(err) {
+	if served, err := m.NewProber().Round(t.Context(), store, 1).Served(t.Context(), 0, 300); served != 200 || !Unserved(err) {
 		t.Errorf("%d files are served before %v", served, err)
 	}
 }
@@ -72,16 +75,16 @@ func TestTheOnlyTableThatIsServedIsFound(t *testing.T) {
 		}
 		return nil
 	})
-	if !m.NewProber().ServesSome(t.Context(), store, func(table string) bool { return table == "t777" }) {
+	if m.NewProber().Round(t.Context(), store, 1).FindServed(t.Context(), func(table string) bool { return table == "t777" }) != nil {
 		t.Error("the first call does not find an urgent table")
 	}
-	p, none := m.NewProber(), func(string) bool { return false }
-	for calls := 1; !p.ServesSome(t.Context(), store, none); calls++ {
+	round := m.NewProber().Round(t.Context(), store, 1)
+	for calls := 1; round.FindServed(t.Context(), noneUrgent) != nil; calls++ {
 		if calls == 20 {
 			t.Fatal("a whole sweep does not find the table")
 		}
 	}
-	if requests.Store(0); !p.ServesSome(t.Context(), store, none) || requests.Load() != 1 {
+	if requests.Store(0); round.FindServed(t.Context(), noneUrgent) != nil || requests.Load() != 1 {
 		t.Errorf("the table is not remembered: %d requests", requests.Load())
 	}
 }
@@ -90,14 +93,14 @@ func TestAFileThatAlwaysFailsHidesNoServedTable(t *testing.T) {
 	m, name := loaded(t)
 	m.Tables = []backup.Table{{Name: "failing", Files: 1}, {Name: "served", FirstFile: 1, Files: 1}}
 	p := m.NewProber()
-	p.lastServed, p.next = []int64{0}, 0
+	p.control, p.next = &pb.File{Name: name(0)}, 0
 	store := storeThat(func(_ context.Context, asked string) error {
 		if asked == name(0) {
 			return fs.ErrInvalid
 		}
 		return nil
 	})
-	if !p.ServesSome(t.Context(), store, func(string) bool { return false }) {
+	if p.Round(t.Context(), store, 1).FindServed(t.Context(), noneUrgent) != nil {
 		t.Error("the served table is not found")
 	}
 }

@@ -37,18 +37,14 @@ const (
 var errEnough = errors.New("enough bad files have been found")
 
 // CheckStore fails, naming files, unless the store holds every selected data file at its size and
-// serves it. It does not check the files' contents. The manifest needs a spool.
+// serves it, or a mirror does. It does not check the files' contents. The manifest needs a spool.
 //
 // One listing clears a thousand files, but cannot condemn any: it may be denied, or show an archived
 // object that has been thawed. So each file that it does not clear is read, as a restore would read it.
-func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.Options) error {
-	opened, err := objstore.Open(ctx, url, options)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	store := objstore.Patient(opened)
-	listed, err := m.list(ctx, store)
+func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.Options, mirrors ...string) error {
+	stores, closeAll := OpenAll(ctx, slices.Concat([]string{url}, mirrors), options)
+	defer closeAll()
+	listed, err := m.list(ctx, objstore.Patient(stores[0]))
 	if err != nil {
 		return err
 	}
@@ -70,7 +66,7 @@ func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.
 			continue
 		}
 		reads.Go(func() error {
-			problem, err := readFile(live, store, f)
+			problem, err := readFileAnywhere(live, stores, f)
 			mu.Lock()
 			defer mu.Unlock()
 			if problem != "" {
@@ -91,6 +87,18 @@ func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.
 	}
 	slices.Sort(problems)
 	return fmt.Errorf("%s of the backup's data files cannot be restored: %s", count, strings.Join(problems[:min(len(problems), namedProblems)], "; "))
+}
+
+// readFileAnywhere is readFile for the first store, unless another has nothing wrong with the file.
+func readFileAnywhere(ctx context.Context, stores []objstore.Store, f *pb.File) (problem string, err error) {
+	for i, store := range stores {
+		if found, failed := readFile(ctx, objstore.Patient(store), f); found == "" && failed == nil {
+			return "", nil
+		} else if i == 0 {
+			problem, err = found, failed
+		}
+	}
+	return problem, err
 }
 
 // readFile reads a file's last byte, and says what is wrong with the file. An error means that the store did not tell.

@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan/manifest"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// A backup is identified by its root's digest, so a restore may read it from several locations. Whatever is read
+// from any of them is checked against that digest. The checks here only catch an operator's mistake early.
+
+// requestURLs returns the locations that a request names.
+func requestURLs(r *api.RestoreRequest) []string { return slices.Concat([]string{r.Url}, r.Mirrors) }
+
+// normalizeLocations checks a request's URLs, and leaves each once, in its canonical spelling.
+func normalizeLocations(r *api.RestoreRequest) (err error) {
+	urls := requestURLs(r)
+	for i, url := range urls {
+		if urls[i], err = normalizeURL(url); err != nil {
+			return err
+		}
+	}
+	if urls, err = catalog.MergeLocations(urls); err == nil {
+		r.Url, r.Mirrors = urls[0], urls[1:]
+	}
+	return err
+}
+
+// located says where a backup can be read.
+type located struct {
+	urls       []string
+	digest     []byte
+	unreadable []string // a sentence for each location that is left out of urls
+}
+
+// locateBackup finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
+func (l *leader) locateBackup(ctx context.Context, r *api.RestoreRequest) (found located, _ error) {
+	var firstErr error
+	for _, at := range manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: l.Dial}) {
+		switch {
+		case at.Err != nil:
+			firstErr = cmp.Or(firstErr, at.Err)
+			found.unreadable = append(found.unreadable, sendable(fmt.Sprintf("cannot read the backup at %s: %v", objstore.Typed(at.URL), at.Err)))
+		case found.digest != nil && !bytes.Equal(at.Digest, found.digest):
+			return located{}, fmt.Errorf("%s holds a different backup than %s: its digest is %x, not %x; a mirror must be an exact copy",
+				objstore.Typed(at.URL), objstore.Typed(found.urls[0]), at.Digest, found.digest)
+		default:
+			found.urls, found.digest = append(found.urls, at.URL), at.Digest
+		}
+	}
+	if found.digest == nil {
+		return located{}, firstErr
+	}
+	return found, nil
+}
+
+// checkResumeFrom normalizes the URL that a request to resume names, if any, and fails unless the nodes can read the job's backup there.
+func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) (err error) {
+	switch {
+	case r.From == "" || l.answer(r.Token) != nil:
+		return nil
+	case r.Action != api.ControlJobRequest_ACTION_RESUME || job.Backup != nil:
+		return invalid(fmt.Errorf("--from is only for resuming a restore; job %s is unchanged", job.Id))
+	}
+	if r.From, err = normalizeURL(r.From); err != nil {
+		return invalid(err)
+	}
+	switch digest, err := l.rootDigest(ctx, r.From); {
+	case err != nil:
+		return fmt.Errorf("cannot read the backup at %s, so job %s is unchanged: %w", objstore.Typed(r.From), job.Id, err)
+	case !bytes.Equal(digest, job.Digest):
+		return fmt.Errorf("%s holds a different backup than job %s restores: its digest is %x, not %x; the job is unchanged",
+			objstore.Typed(r.From), job.Id, digest, job.Digest)
+	}
+	if err := l.informed(ctx); err != nil {
+		return err
+	}
+	unlock := l.rlock()
+	request := job.Request
+	unlock()
+	return l.checkAccess(ctx, request, []string{r.From}, job.Digest)
+}
+
+// resume returns the commands that let a restore go on, from another location unless that is empty. The caller holds the lock.
+func (l *leader) resume(job *pb.JobRecord, from string) ([]*pb.Command, error) {
+	commands, err := restore.Resume(l.view, job)
+	if err != nil || from == "" {
+		return commands, err
+	}
+	move, err := readFirst(job, from)
+	return append(move, commands...), err
+}
+
+// readFirst returns the command that has a job try urls before its other locations, or none if it does. The caller holds the lock.
+func readFirst(job *pb.JobRecord, urls ...string) ([]*pb.Command, error) {
+	if merged, err := catalog.MergeLocations(urls, job.URLs()); err != nil || slices.Equal(merged, job.URLs()) {
+		return nil, err
+	}
+	return []*pb.Command{{Kind: &pb.Command_AddLocations{AddLocations: &pb.AddLocations{Job: job.Number, Urls: urls}}}}, nil
+}
+
+// describeLocations returns a restore's locations as users type them, if it has several.
+func describeLocations(job *pb.JobRecord) (typed []string) {
+	if urls := job.URLs(); len(urls) > 1 {
+		for _, url := range urls {
+			typed = append(typed, objstore.Typed(url))
+		}
+	}
+	return typed
+}
