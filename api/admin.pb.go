@@ -3415,7 +3415,8 @@ func (x *Versions) GetRelease() string {
 
 type UpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Raise the cluster's version to the newest that all processes support. It needs no token, as a repeat changes nothing.
+	// Raise the cluster's version to the newest that all processes support. Repeat the call until
+	// `cluster_version` equals `required_version`. It is refused while a process is down or runs an older release.
 	Finish        bool `protobuf:"varint,1,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -36,7 +36,7 @@ func newNodesCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		list := env.list("NAME", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "STORED", "FREE", "NOTE")
+		list := env.list("NAME", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "STORED", "FREE", "VERSION", "NOTE")
 		for _, node := range nodes {
 			cells := []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, describeNode(node)}
 			if node.Role == api.RoleNode {
@@ -44,7 +44,7 @@ func newNodesCommand(env *environment) *cobra.Command {
 			} else {
 				cells = append(cells, "-", "-", "-", "-")
 			}
-			if err := list.row(objectOf(node), append(cells, node.Note)...); err != nil {
+			if err := list.row(objectOf(node), append(cells, newestVersion(node.Versions), node.Note)...); err != nil {
 				return err
 			}
 		}

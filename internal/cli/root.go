@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 func newRootCommand(env *environment) *cobra.Command {
@@ -13,7 +15,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		Example: `  longshore demo
   longshore up --dir cluster --nodes 6
   longshore restore s3://backups/monday --cluster cluster`,
-		Version:           buildVersion(),
+		Version:           version.Release(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: resolveFolders,
@@ -63,6 +65,7 @@ func newRootCommand(env *environment) *cobra.Command {
 		newNodeCommand(env),
 		newRepairCommand(env),
 		newRecoverCommand(env),
+		newUpgradeCommand(env),
 		newInitCommand(env),
 		newCertCommand(env),
 		newServeCommand(env),

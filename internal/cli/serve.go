@@ -20,6 +20,7 @@ import (
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/process/local"
 	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // runner runs a node or a coordinator until its context ends.
@@ -122,7 +123,7 @@ func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (er
 	config.Log = slog.New(slog.NewJSONHandler(env.stderr, &slog.HandlerOptions{Level: f.logLevel})).With("process", config.Name)
 	slog.SetDefault(config.Log)
 
-	config.Log.Info("starting", "version", buildVersion(), "pid", os.Getpid(), "listen", f.listen,
+	config.Log.Info("starting", "version", version.Release(), "pid", os.Getpid(), "listen", f.listen,
 		"advertise", config.Advertise, "zone", config.Zone, "data", config.Data, "memory_limit", limits.Memory(), "certificate_expires", config.Folder.Expires)
 	err = process.RunUntilStopped(ctx, process.StopLimit, func() error { return run(ctx, config) })
 	if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {

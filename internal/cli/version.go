@@ -2,9 +2,10 @@ package cli
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 func newVersionCommand(env *environment) *cobra.Command {
@@ -14,20 +15,9 @@ func newVersionCommand(env *environment) *cobra.Command {
 		Example: "  longshore version --json",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			version, platform := buildVersion(), runtime.GOOS+"/"+runtime.GOARCH
-			return env.result(map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
-				"longshore %s (%s, %s)", version, runtime.Version(), platform)
+			release, platform, supported := version.Release(), runtime.GOOS+"/"+runtime.GOARCH, version.Format(version.Supported())
+			return env.result(map[string]string{"version": release, "go": runtime.Version(), "platform": platform, "cluster_versions": supported},
+				"longshore %s (%s, %s), for cluster version %s", release, runtime.Version(), platform, supported)
 		},
 	}
-}
-
-// release is set by the linker in release archives.
-var release string
-
-// buildVersion returns the release, or what the Go toolchain took from the tag or commit.
-func buildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
-		return info.Main.Version
-	}
-	return release
 }

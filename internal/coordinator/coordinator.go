@@ -33,6 +33,8 @@ type coordinator struct {
 	leader  atomic.Pointer[leader] // nil unless this process leads
 	stalled atomic.Pointer[string] // why none does, if that is known
 
+	versions *version.Gate
+
 	tables  *directory.Server
 	lister  lister
 	readers chan struct{} // holds a token for each client's call that has or awaits the lock
@@ -104,11 +106,11 @@ func (c *coordinator) Apply(index uint64, command []byte) (any, error) {
 		return nil, fmt.Errorf("read an entry of the catalog's log: %w", err)
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	errs := c.catalog.Apply(index, &batch)
 	close(c.applied)
 	c.applied = make(chan struct{})
-	return errs, nil
+	c.mu.Unlock()
+	return errs, c.followVersion()
 }
 
 // Capture implements raftgroup.State.
@@ -132,9 +134,9 @@ func (c *coordinator) Load(r io.Reader) error {
 		return err
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.catalog = loaded
-	return nil
+	c.mu.Unlock()
+	return c.followVersion()
 }
 
 // stallCheck is how often a coordinator looks for a reason why the catalog does not serve.

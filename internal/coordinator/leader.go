@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
@@ -81,7 +79,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l.ctx, l.resign = context.WithCancel(ctx)
 	defer l.resign()
 	// This entry also settles the fate of every proposal from an earlier spell.
-	if l.propose(openingCommands()...) != nil {
+	if l.setFirstVersion() != nil || l.propose(openingCommands()...) != nil {
 		return
 	}
 	l.clearSpools()
@@ -169,7 +167,7 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 
 func (l *leader) commitBatch(batch *pb.Batch) ([]error, error) {
 	batch.UnixMs = time.Now().UnixMilli()
-	entry, err := proto.Marshal(batch)
+	entry, err := l.versions.Encode(batch)
 	if err != nil {
 		return nil, err
 	}

@@ -25,17 +25,17 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 	for _, m := range c.quorum.Members(ctx) {
 		response.Nodes = append(response.Nodes, &api.Node{
 			Name: m.Name, Role: api.RoleCoordinator, Zone: m.Zone, Address: m.Address, State: api.NodeActive,
-			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(waitNote(m), diskNote(m)),
+			Live: m.Live && m.Running, Leader: m.Leader, Note: cmp.Or(waitNote(m), diskNote(m)), Versions: c.pool.Versions(m.Address),
 		})
 	}
 	defer l.rlock()()
-	response.Revision = l.view.Revision()
+	response.Revision, response.ClusterVersion = l.view.Revision(), l.view.Version()
 	for _, n := range l.view.Nodes() {
 		h, status := l.view.Holding(n.Name), l.view.Status(n.Name)
 		node := &api.Node{
 			Name: n.Name, Role: api.RoleNode, Zone: n.Zone, Address: n.Address, State: strings.ToLower(n.State.String()),
 			Live: status.Live, Replicas: int64(h.Replicas), Leaders: int64(h.Leaders), FreeBytes: status.Free,
-			StoredBytes: l.view.StoredBytes(n.Name), PlannedBytes: h.Bytes,
+			StoredBytes: l.view.StoredBytes(n.Name), PlannedBytes: h.Bytes, Versions: n.Versions,
 		}
 		node.Rate = status.Rate()
 		if left := l.view.Maintenance(n.Name); left > 0 {

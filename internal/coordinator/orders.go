@@ -65,6 +65,7 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
 	orders.Leap = v.Leap()
 	orders.DiskDoubted = len(v.Node(s.node).GetEpochs()) > 1
+	orders.Version, orders.RequiredVersion = v.Version(), v.RequiredVersion()
 	tell := func(name string) {
 		if !s.peers[name] {
 			s.peers[name] = true

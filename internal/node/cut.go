@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/node/upload"
@@ -50,7 +48,7 @@ func (r cutReplica) Hold(ctx context.Context, span keys.Span) (changes uint64, e
 }
 
 func (r cutReplica) Mark(ctx context.Context, mark uint64) (changes uint64, err error) {
-	data, err := proto.Marshal(&pb.ShardCommand{Command: &pb.ShardCommand_Mark{Mark: mark}})
+	data, err := r.n.versions.Encode(&pb.ShardCommand{Command: &pb.ShardCommand_Mark{Mark: mark}})
 	if err != nil {
 		return 0, err
 	}

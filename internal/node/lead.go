@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 )
@@ -85,7 +83,7 @@ func (n *node) commitCommand(r *replica, command *pb.ShardCommand) (retry time.D
 
 // propose commits a command. The error is the group's, or the machine's refusal.
 func (r *replica) propose(ctx context.Context, command *pb.ShardCommand) error {
-	data, err := proto.Marshal(command)
+	data, err := r.n.versions.Encode(command)
 	if err != nil {
 		return err
 	}

@@ -98,6 +98,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		return nil, err
 	}
 	n.versions = version.NewGate(n.engine)
+	n.server.CheckVersions(n.versions, n.pool)
 	n.deletes = newDeletePace(n.engine.SmallestVolume())
 	if err := n.readBinding(); err != nil {
 		return nil, err

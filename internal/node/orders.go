@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/plan/probe"
 	"github.com/longshore-db/longshore/internal/storage/space"
 	"github.com/longshore-db/longshore/internal/transport/names"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // orders is the node's part of the catalog at one revision. Records are never
@@ -72,7 +73,7 @@ func (n *node) Hello() *pb.Hello {
 	defer n.mu.RUnlock()
 	run := n.host.Lineage()
 	return &pb.Hello{
-		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone,
+		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(),
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
 		SeenGen: seen,
 		Epoch:   run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
@@ -118,6 +119,9 @@ func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
 
 // Follow implements session.Node.
 func (n *node) Follow(batch *pb.Orders, first bool) error {
+	if err := n.versions.Follow(batch.RequiredVersion, batch.Version); err != nil {
+		return err
+	}
 	if err := n.bind(batch); err != nil {
 		return err
 	}

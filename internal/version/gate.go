@@ -2,6 +2,7 @@ package version
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -63,9 +64,10 @@ func (g *Gate) Require(version uint32) error {
 	return nil
 }
 
-// Follow takes on the two versions in the catalog's header. Neither ever falls.
+// Follow takes on the two versions in the catalog's header. Neither ever falls. If the folder cannot be marked
+// with a version that is not in use yet, the process goes on, and the upgrade waits for a later call to succeed.
 func (g *Gate) Follow(required, inUse uint32) error {
-	if err := g.Require(required); err != nil {
+	if err := g.Require(required); errors.Is(err, ErrTooOld) || g.folder.Format() < max(inUse, Oldest) {
 		return err
 	}
 	g.mu.Lock()

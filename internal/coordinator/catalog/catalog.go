@@ -161,6 +161,11 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.splitUnconfirmed(k.SplitUnconfirmed)
 	case *pb.Command_Register:
 		return c.register(k.Register)
+	case *pb.Command_RequireVersion:
+		return c.requireVersion(k.RequireVersion)
+	case *pb.Command_UseVersion:
+		c.useVersion(k.UseVersion)
+		return nil
 	case *pb.Command_Maintain:
 		return c.maintain(k.Maintain)
 	case *pb.Command_LimitRepair:

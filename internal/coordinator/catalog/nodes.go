@@ -72,6 +72,9 @@ func (c *Catalog) register(n *pb.NodeRecord) error {
 	if len(n.Epochs) > 0 && n.Follows != old.GetIncarnation() {
 		return ErrStale
 	}
+	if err := c.CheckVersions(n.Name, n.Versions); err != nil {
+		return err
+	}
 	n.State, n.MaintenanceUntilMs = old.GetState(), old.GetMaintenanceUntilMs()
 	if n.State == pb.NodeRecord_GONE {
 		if old.Disk == n.Disk {

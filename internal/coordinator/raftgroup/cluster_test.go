@@ -35,6 +35,8 @@ type history struct {
 	tooOld   atomic.Bool  // it knows no further command
 }
 
+func (*history) UseGate(*version.Gate) {}
+
 func (h *history) Size() int64 { return h.size.Load() }
 
 func (h *history) Apply(_ uint64, command []byte) (any, error) {

@@ -161,7 +161,7 @@ func (q *Quorum) admit(ctx context.Context, request *quorumpb.AdmitRequest) (*qu
 
 // replaceRoster commits next, unless something else has followed old.
 func (q *Quorum) replaceRoster(ctx context.Context, old, next *quorumpb.Roster) error {
-	command, err := proto.Marshal(next)
+	command, err := q.Versions.Encode(next)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,8 @@ const beat = 300 * time.Millisecond
 
 // State is what the group replicates. Its methods are called one at a time.
 type State interface {
+	// UseGate is called first, with the process's gate. The state keeps that informed of the cluster's version.
+	UseGate(*version.Gate)
 	// Apply carries out a command, deterministically. The result goes to the proposer.
 	// An error has the effect that it has in replication.Machine.
 	Apply(index uint64, command []byte) (any, error)
@@ -112,6 +114,8 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	q := &Quorum{log: cfg.Log, listed: cfg.Folder.Coordinators, state: state, pool: pool, disk: disk, peers: newPeers()}
 	q.ctx, q.cancel = context.WithCancel(context.Background())
 	q.Versions = version.NewGate(disk)
+	server.CheckVersions(q.Versions, pool)
+	state.UseGate(q.Versions)
 	q.close = sync.OnceValue(q.shutDown)
 	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone, Disk: disk.DiskID()}
 	if err := q.start(cfg, server); err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -44,8 +45,9 @@ type accepted struct {
 	slots    *slots
 	open     context.Context
 	end      context.CancelFunc
-	received atomic.Int64 // bytes
-	share    share        // of the budget for requests
+	received atomic.Int64  // bytes
+	share    share         // of the budget for requests
+	versions *api.Versions // as stated in the Opening
 
 	// Guarded by the slots' lock. At most one is set.
 	stranger *list.Element
@@ -159,6 +161,7 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 	if err := readMessage(conn, opening); err != nil {
 		return 0, nil, err
 	}
+	conn.NetConn().(*accepted).versions = opening.Versions
 	if refusal == nil && opening.Use == rpcpb.Opening_RELAY {
 		if refusal = errors.ErrUnsupported; s.pool != nil {
 			target, refusal = s.pool.dialForRelay(ctx, opening.RelayTo)
@@ -166,6 +169,7 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 	}
 	welcome := &rpcpb.Welcome{
 		Name: s.self.Name, Address: s.self.Address, Coordinator: s.self.Coordinator, Incarnation: s.self.Incarnation, Padding: opening.Padding,
+		Versions: statedBy(s.gate),
 	}
 	if refusal != nil {
 		welcome.Refusal = refusal.Error()

@@ -26,11 +26,12 @@ func roleFor(method string) trust.Role {
 	return trust.Node
 }
 
-func authorize(ctx context.Context, method string) error {
-	if have, need := callerOf(ctx).role, roleFor(method); !have.May(need) {
+func (s *Server) authorize(ctx context.Context, method string) error {
+	have, need := callerOf(ctx).role, roleFor(method)
+	if !have.May(need) {
 		return status.Error(codes.PermissionDenied, refusal(method, have, need))
 	}
-	return nil
+	return s.checkCaller(ctx, need)
 }
 
 func refusal(what string, have, need trust.Role) string {
@@ -38,7 +39,7 @@ func refusal(what string, have, need trust.Role) string {
 }
 
 func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
-	if err = authorize(ctx, info.FullMethod); err == nil {
+	if err = s.authorize(ctx, info.FullMethod); err == nil {
 		reply, err = handler(ctx, request)
 	}
 	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()
@@ -46,7 +47,7 @@ func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnarySer
 }
 
 func (s *Server) guardStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
-	if err = authorize(stream.Context(), info.FullMethod); err == nil {
+	if err = s.authorize(stream.Context(), info.FullMethod); err == nil {
 		err = handler(service, stream)
 	}
 	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
@@ -60,17 +61,18 @@ type caller struct {
 	open     context.Context // ends when the connection closes
 	received *atomic.Int64   // bytes, on the connection
 	share    share           // the connection's, of the budget for requests
+	versions *api.Versions   // nil if it stated none
 }
 
 func (c handedOver) caller() caller {
 	info := tlsInfo(c.Conn)
 	raw := c.NetConn().(*accepted)
-	return caller{info, trust.PeerRole(&info.State), raw.open, &raw.received, raw.share}
+	return caller{info, trust.PeerRole(&info.State), raw.open, &raw.received, raw.share, raw.versions}
 }
 
 // withCaller does for an HTTP connection's context what gRPC does for its own.
 func withCaller(ctx context.Context, conn net.Conn) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{AuthInfo: conn.(handedOver).caller()})
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: conn.(handedOver).caller()})
 }
 
 // callerOf returns the caller of the gRPC call or HTTP request that ctx belongs to.

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -52,6 +53,8 @@ type link struct {
 	probing, checking atomic.Bool
 	reaching          singleflight.Group
 	redial            redial
+
+	versions atomic.Pointer[api.Versions] // as the member last stated them
 
 	mu       sync.Mutex
 	conns    map[*trackedConn]struct{} // the open gRPC and HTTP connections

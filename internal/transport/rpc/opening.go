@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 )
 
@@ -27,6 +28,8 @@ type Member struct {
 	Address     string // the one that it advertises
 	Coordinator bool
 	Incarnation uint64 // random for each run of a node
+	// Versions is what it stated in the handshake, or nil. Introduce ignores it.
+	Versions *api.Versions
 }
 
 // open makes the TLS handshake and the opening exchange on raw, and closes raw if they fail.
@@ -46,9 +49,13 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 		config.NextProtos[1] = protocolHTTP
 	}
 	conn := tls.Client(raw, config)
-	if err := conn.HandshakeContext(ctx); err != nil || conn.ConnectionState().NegotiatedProtocol != protocolOpening {
-		return conn, Member{}, err
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return nil, Member{}, err
 	}
+	if conn.ConnectionState().NegotiatedProtocol != protocolOpening {
+		return conn, Member{}, p.checkServer(nil)
+	}
+	opening.Versions = statedBy(p.gate)
 	welcome := new(rpcpb.Welcome)
 	// A server that rejects our certificate closes while we write, and its reason is still there to read.
 	sent := writeMessage(conn, opening)
@@ -58,7 +65,10 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if welcome.Refusal != "" {
 		return nil, Member{}, errors.New(welcome.Refusal)
 	}
-	return conn, Member{welcome.Name, welcome.Address, welcome.Coordinator, welcome.Incarnation}, sent
+	if err := p.checkServer(welcome.Versions); err != nil {
+		return nil, Member{}, err
+	}
+	return conn, Member{welcome.Name, welcome.Address, welcome.Coordinator, welcome.Incarnation, welcome.Versions}, sent
 }
 
 // checkMember fails if the member that answered at addr is not the one that addr stands for. All

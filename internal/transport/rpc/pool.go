@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 const (
@@ -36,6 +37,7 @@ type Pool struct {
 	folder *trust.Folder
 	dial   DialFunc
 	http   *http.Client
+	gate   *version.Gate // nil in a client
 
 	congestion congestion
 

@@ -99,6 +99,7 @@ func (l *link) startRepairLocked(testNow bool) {
 // works notes that a connection has just been made by a route, and makes that the link's route
 // if it is the direct one or the present one is in doubt.
 func (l *link) works(via string, member Member) {
+	l.versions.Store(member.Versions)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if via == "" {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -32,6 +33,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/transport/rpc/rpcpb"
 	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // MaxMessage is the size of the largest gRPC message, which leaves room for a 16 MiB value.
@@ -77,6 +79,9 @@ type Server struct {
 
 	self Member // zero, and pool nil, until Introduce
 	pool *Pool
+
+	gate        *version.Gate // nil until CheckVersions
+	logMismatch rate.Sometimes
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -175,6 +180,10 @@ func (s *Server) Handle(pattern string, role trust.Role, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if have := callerOf(r.Context()).role; !have.May(role) {
 			http.Error(w, refusal(r.URL.Path, have, role), http.StatusForbidden)
+			return
+		}
+		if err := s.checkCaller(r.Context(), role); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
 		if !s.enter() {

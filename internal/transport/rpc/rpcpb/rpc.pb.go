@@ -208,7 +208,7 @@ type Opening struct {
 	Use     Opening_Use            `protobuf:"varint,1,opt,name=use,proto3,enum=longshore.transport.Opening_Use" json:"use,omitempty"`
 	RelayTo string                 `protobuf:"bytes,2,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	Padding []byte                 `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
-	// Set by nodes and coordinators, from cluster version 4 on.
+	// Set from cluster version 4 on.
 	Versions      *api.Versions `protobuf:"bytes,4,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

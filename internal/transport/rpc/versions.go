@@ -1,0 +1,65 @@
+package rpc
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/version"
+)
+
+// Both ends of a connection state their cluster versions in its opening exchange. A node or coordinator
+// does not connect to a process with which it shares no version, and refuses that process's internal calls.
+// It cannot refuse the connection itself, since that may be from a client program that holds a node's
+// certificate, and the public services are open to programs of any release.
+
+// CheckVersions makes a process's server and pool state the gate's versions and check those of
+// other processes. Call it before the server serves and the pool is used.
+func (s *Server) CheckVersions(gate *version.Gate, pool *Pool) {
+	s.gate, pool.gate = gate, gate
+	s.logMismatch.Interval = time.Minute
+	s.registry.MustRegister(gate)
+}
+
+// statedBy returns what the owner of gate states. A client has no gate.
+func statedBy(gate *version.Gate) *api.Versions {
+	if gate == nil {
+		return version.Supported()
+	}
+	return gate.Versions()
+}
+
+// checkCaller refuses an internal call from a process that shares no version with this one.
+func (s *Server) checkCaller(ctx context.Context, need trust.Role) error {
+	if need != trust.Node || s.gate == nil {
+		return nil
+	}
+	err := version.CheckOverlap(callerOf(ctx).versions, s.gate.Versions())
+	if err == nil {
+		return nil
+	}
+	s.logMismatch.Do(func() {
+		from, _ := peer.FromContext(ctx)
+		s.log.Error("refusing another process", "peer", from.Addr.String(), "error", err)
+	})
+	return api.Errorf(api.Reason_REASON_REFUSED, "%v", err)
+}
+
+// checkServer fails if the pool's process shares no version with a server.
+func (p *Pool) checkServer(stated *api.Versions) error {
+	if p.gate == nil {
+		return nil
+	}
+	return version.CheckOverlap(p.gate.Versions(), stated)
+}
+
+// Versions returns what the member at addr stated when the pool last connected to it, or nil.
+func (p *Pool) Versions(addr string) *api.Versions {
+	if l := p.existing(addr); l != nil {
+		return l.versions.Load()
+	}
+	return nil
+}
