@@ -140,6 +140,21 @@ func TestASecondZoneMayFailAsSoonAsTheFirstIsBack(t *testing.T) {
 	})
 }
 
+func TestASecondZoneMayFailAsSoonAsTheFirstIsBackWithoutADeadNode(t *testing.T) {
+	playScript(t, 9, func(w *world, r *simRecord) {
+		members := w.shuffledMembers(r)
+		dead := w.nodes[slices.IndexFunc(w.nodes, func(n *simNode) bool { return n.zone == "0" && !slices.Contains(members, n) })]
+		w.keepAway(dead)
+		w.runFor(time.Minute)
+		w.setApart(w.zone("0")...)
+		w.runFor(time.Minute)
+		clear(w.cuts)
+		w.setApart(w.zone("1")...)
+		w.mustServe(r.keys.lo)
+		dead.absent = false
+	})
+}
+
 func TestAWitnessMayFailDuringALongOutageOfAZone(t *testing.T) {
 	playScript(t, 9, func(w *world, r *simRecord) {
 		w.setApart(w.zone("0")...)

@@ -69,10 +69,12 @@ func scramble(n uint64) uint64 {
 
 // chooseWitnesses picks a host's witnesses, or none if the candidates cannot be spread safely.
 //
-// It prefers those that are usable, and then those that have not been away for long. While a zone is
-// away, only a bare quorum could be spread. It then adds one from a zone that is present, so that one more
+// It prefers those that are usable, and then the current witnesses. So an absent witness is replaced only by a
+// host that answers: another silent one may have been dead for much longer.
+//
+// While a zone is away, only a bare quorum could be spread. It then adds one from a zone that is present, so that one more
 // failure does not stop the host's groups. The absent zone keeps its two, which are needed if it returns and the other fails.
-func chooseWitnesses(zone string, candidates []Candidate, usable, away func(name string) bool) []Candidate {
+func chooseWitnesses(zone string, candidates []Candidate, usable, current func(name string) bool) []Candidate {
 	zones := map[string]bool{}
 	if zone != "" {
 		zones[zone] = true
@@ -104,11 +106,12 @@ func chooseWitnesses(zone string, candidates []Candidate, usable, away func(name
 	if len(spread(nil, anyone)) < witnessCount {
 		return nil
 	}
-	present := spread(spread(nil, usable), func(name string) bool { return !away(name) })
+	present := spread(nil, usable)
+	chosen := spread(spread(present, current), anyone)
 	if len(present) > witnessQuorum {
-		return spread(present, anyone)
+		return chosen
 	}
-	return fill(spread(present, anyone), witnessCount+1, maxInOtherZone+1, usable)
+	return fill(chosen, witnessCount+1, maxInOtherZone+1, usable)
 }
 
 // sureQuorum returns how many sure witnesses of a set prove a disk: the fewest that meet every quorum.

@@ -167,10 +167,12 @@ func (s *stamps) chooseLocked() (chosen []*wire.Witness, ok bool) {
 			return nil, false // a call that is under way will tell
 		}
 	}
-	away := func(name string) bool { return s.awayLocked(s.contacts[name]) }
-	usable := func(name string) bool { return s.contacts[name].answering || s.isWitnessLocked(name) && !away(name) }
+	usable := func(name string) bool {
+		c := s.contacts[name]
+		return c.answering || s.isWitnessLocked(name) && !s.awayLocked(c)
+	}
 	working, stale := 0, false
-	for _, c := range chooseWitnesses(s.zone, s.candidates, usable, away) {
+	for _, c := range chooseWitnesses(s.zone, s.candidates, usable, s.isWitnessLocked) {
 		chosen = append(chosen, &wire.Witness{Name: c.Name, Address: c.Address})
 		if usable(c.Name) {
 			working++

@@ -149,16 +149,18 @@ func TestAWitnessRefusesAStampMeantForAnother(t *testing.T) {
 
 func TestChoosingWitnesses(t *testing.T) {
 	// A name's letter is its zone. The host is in zone a.
-	for _, test := range []struct{ name, candidates, away, want string }{
-		{"six nodes", "a2 b1 b2 c1 c2", "", "a2 b1 b2 c1 c2"},
-		{"five nodes", "b1 b2 c1 c2", "", ""},
-		{"zones are spread", "a2 a3 b1 b2 b3 c1 c2 c3", "", "a2 b1 b2 c1 c2"},
-		{"a zone of one node", "a2 a3 b1 b2 c1", "", ""},
-		{"two zones protect nothing, so any five do", "a2 a3 b1 b2 b3", "", "a2 a3 b1 b2 b3"},
-		{"a node is away", "a2 a3 b1 b2 b3 c1 c2 c3", "b1", "a2 b2 b3 c1 c2"},
-		{"one node away is no reason to crowd a zone", "a2 b1 b2 c1 c2 c3", "b1", "a2 b1 b2 c1 c2"},
-		{"a zone is away", "a2 a3 b1 b2 b3 c1 c2 c3", "b1 b2 b3", "a2 b1 b2 c1 c2 c3"},
-		{"a host whose zone does not count", "b1 b2 b3 c1 c2 c3", "", "b1 b2 b3 c1 c2"},
+	for _, test := range []struct{ name, candidates, away, current, want string }{
+		{"six nodes", "a2 b1 b2 c1 c2", "", "", "a2 b1 b2 c1 c2"},
+		{"five nodes", "b1 b2 c1 c2", "", "", ""},
+		{"zones are spread", "a2 a3 b1 b2 b3 c1 c2 c3", "", "", "a2 b1 b2 c1 c2"},
+		{"a zone of one node", "a2 a3 b1 b2 c1", "", "", ""},
+		{"two zones protect nothing, so any five do", "a2 a3 b1 b2 b3", "", "", "a2 a3 b1 b2 b3"},
+		{"a node is away", "a2 a3 b1 b2 b3 c1 c2 c3", "b1", "", "a2 b2 b3 c1 c2"},
+		{"one node away is no reason to crowd a zone", "a2 b1 b2 c1 c2 c3", "b1", "", "a2 b1 b2 c1 c2"},
+		{"a zone is away", "a2 a3 b1 b2 b3 c1 c2 c3", "b1 b2 b3", "", "a2 b1 b2 c1 c2 c3"},
+		{"an absent witness gives way to one that answers", "a2 b1 b2 b3 c1 c2", "b1", "a2 b1 b2 c1 c2", "a2 b2 b3 c1 c2"},
+		{"but not to another that is absent", "a2 b1 b2 b3 c1 c2 c3", "b1 b2 b3", "a2 b2 b3 c1 c2", "a2 b2 b3 c1 c2 c3"},
+		{"a host whose zone does not count", "b1 b2 b3 c1 c2 c3", "", "", "b1 b2 b3 c1 c2"},
 	} {
 		zone := "a"
 		if strings.HasSuffix(test.name, "does not count") {
@@ -168,8 +170,8 @@ func TestChoosingWitnesses(t *testing.T) {
 		for name := range strings.FieldsSeq(test.candidates) {
 			candidates = append(candidates, Candidate{Name: name, Zone: name[:1]})
 		}
-		away := func(name string) bool { return strings.Contains(test.away, name) }
-		chosen := chooseWitnesses(zone, candidates, func(name string) bool { return !away(name) }, away)
+		usable := func(name string) bool { return !strings.Contains(test.away, name) }
+		chosen := chooseWitnesses(zone, candidates, usable, func(name string) bool { return strings.Contains(test.current, name) })
 		got := strings.Join(slices.Sorted(slices.Values(mapped(chosen, func(c Candidate) string { return c.Name }))), " ")
 		if got != test.want {
 			t.Errorf("%s: got %q, want %q", test.name, got, test.want)
