@@ -53,6 +53,8 @@ type leader struct {
 	orders   []*pb.JobOrder
 	probes   map[uint64]*survey
 	progress problems.Progress
+
+	absentCandidates []string // see updateAbsentCandidates
 }
 
 // errDeposed ends a listing that has outlasted its leader, whose view has lost
@@ -76,6 +78,7 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 		backups: map[uint64]*backupRun{}, roundRequests: make(chan roundRequest), roundEnded: parallel.NewSignal(),
 	}
 	l.balancer.Yield = l.yield
+	l.absentCandidates = c.quorum.AbsentNodes() // so that a change of leader takes no substitute away
 	l.ctx, l.resign = context.WithCancel(ctx)
 	defer l.resign()
 	// This entry also settles the fate of every proposal from an earlier spell.

@@ -94,12 +94,6 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	}
 	s.stale, s.probes = false, nil
 	s.collectJobs(v, jobs, orders)
-	if !s.witnessesCurrent {
-		if now := witnessesFor(s.hello, v.Catalog); !proto.Equal(now, s.witnesses) {
-			s.witnesses, orders.Witnesses = now, now
-		}
-		s.witnessesCurrent = true
-	}
 	return orders
 }
 

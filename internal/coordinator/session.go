@@ -228,6 +228,7 @@ func (l *leader) send(ctx context.Context, s *session, stream sessionStream) {
 		// Once the spell ends the session hears of no changes, and must claim no revision.
 		if l.ctx.Err() == nil && l.sessions[s.node] == s {
 			orders = s.collect(l.view, l.orders)
+			orders.Witnesses = s.collectWitnesses(l.view.Catalog, l.absentCandidates)
 			orders.SuspectedStores = l.storePaths.of(s.node)
 		}
 		unlock()

@@ -41,6 +41,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	facts := problems.Facts{View: l.view, Network: l.networkFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	facts.ListedCoordinators, facts.Unwitnessed, facts.Progress = len(l.Folder.Coordinators), unwitnessed(l.view, facts.Coordinators), l.progress
+	facts.CoordinatorWitnesses = l.coordinatorsReliance()
 	status.Jobs, facts.Jobs, status.LastBackup = l.notableJobs()
 	facts.Jobs = append(facts.Jobs, status.Jobs...)
 	status.Problems = problems.List(facts)

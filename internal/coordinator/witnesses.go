@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -31,7 +33,8 @@ const stoppedAfter = 10 * time.Second
 
 // candidatesFor returns the nodes that may witness a process's disk, and those that will never return.
 // A drained node is neither, since it may be stopped at any time. One under maintenance is the last choice.
-func candidatesFor(self replication.Candidate, c *catalog.Catalog) (candidates []replication.Candidate, gone []string) {
+// absent names, in order, the nodes that need a substitute on the list.
+func candidatesFor(self replication.Candidate, c *catalog.Catalog, absent []string) (candidates []replication.Candidate, gone []string) {
 	for _, n := range c.Nodes() {
 		if n.State == pb.NodeRecord_GONE {
 			gone = append(gone, n.Name)
@@ -40,7 +43,7 @@ func candidatesFor(self replication.Candidate, c *catalog.Catalog) (candidates [
 		}
 	}
 	var first, last []replication.Candidate
-	for _, candidate := range replication.Shortlist(self, candidates) {
+	for _, candidate := range replication.ShortlistWithSubstitutes(self, candidates, absent) {
 		if c.Node(candidate.Name).MaintenanceUntilMs > time.Now().UnixMilli() {
 			last = append(last, candidate)
 		} else {
@@ -51,8 +54,8 @@ func candidatesFor(self replication.Candidate, c *catalog.Catalog) (candidates [
 }
 
 // witnessesFor returns a node's candidates, as they go in its orders.
-func witnessesFor(h *pb.Hello, c *catalog.Catalog) *pb.Witnesses {
-	candidates, gone := candidatesFor(replication.Candidate{Name: h.Name, Address: h.Address, Zone: h.Zone}, c)
+func witnessesFor(h *pb.Hello, c *catalog.Catalog, absent []string) *pb.Witnesses {
+	candidates, gone := candidatesFor(replication.Candidate{Name: h.Name, Address: h.Address, Zone: h.Zone}, c, absent)
 	witnesses := &pb.Witnesses{Gone: gone}
 	for _, n := range candidates {
 		witnesses.Candidates = append(witnesses.Candidates, &pb.Peer{Name: n.Name, Address: n.Address, Zone: n.Zone})
@@ -60,15 +63,55 @@ func witnessesFor(h *pb.Hello, c *catalog.Catalog) *pb.Witnesses {
 	return witnesses
 }
 
-// offerWitnesses keeps this coordinator's own candidates up to date with its copy of the catalog.
+// offerWitnesses keeps this coordinator's own candidates up to date with its copy of the catalog, and with the nodes that are absent.
 func (c *coordinator) offerWitnesses(ctx context.Context) {
 	for parallel.Sleep(ctx, offerDelay) {
+		if l := c.leader.Load(); l != nil {
+			c.quorum.ShareAbsentNodes(l.updateAbsentCandidates())
+		}
+		absent := c.quorum.AbsentNodes()
 		c.mu.RLock()
 		self := coordinatorAsCandidate(replication.Candidate{Name: c.Name, Address: c.Advertise, Zone: c.Zone}, c.catalog)
-		candidates, gone := candidatesFor(self, c.catalog)
+		candidates, gone := candidatesFor(self, c.catalog, absent)
 		c.mu.RUnlock()
 		c.quorum.SetCandidates(self.Zone, candidates, gone)
 	}
+}
+
+// updateAbsentCandidates returns the nodes that cannot be counted on as witnesses now. If those have changed, the
+// nodes that were offered one of them, old or new, get their candidates again.
+func (l *leader) updateAbsentCandidates() []string {
+	defer l.lock()()
+	if l.ctx.Err() != nil || !l.view.Informed() {
+		return l.absentCandidates
+	}
+	before, now := l.absentCandidates, l.view.AbsentCandidates()
+	if slices.Equal(before, now) {
+		return now
+	}
+	l.absentCandidates = now
+	affected := map[string]bool{}
+	for _, name := range slices.Concat(before, now) {
+		affected[name] = true
+	}
+	for _, s := range l.sessions {
+		if slices.ContainsFunc(s.witnesses.GetCandidates(), func(p *pb.Peer) bool { return affected[p.Name] }) {
+			s.witnessesCurrent = false
+		}
+	}
+	return now
+}
+
+// collectWitnesses returns a node's candidates if they have changed, and counts them as sent.
+func (s *session) collectWitnesses(c *catalog.Catalog, absent []string) (changed *pb.Witnesses) {
+	if s.witnessesCurrent {
+		return nil
+	}
+	s.witnessesCurrent = true
+	if now := witnessesFor(s.hello, c, absent); !proto.Equal(now, s.witnesses) {
+		s.witnesses, changed = now, now
+	}
+	return changed
 }
 
 // coordinatorAsCandidate describes a coordinator for the choice of its witnesses. A zone without nodes is left out: beside
@@ -141,7 +184,7 @@ func unwitnessed(v *health.View, coordinators []*api.Node) (names []string) {
 		return nil
 	}
 	possible := func(self replication.Candidate) bool {
-		candidates, _ := candidatesFor(self, v.Catalog)
+		candidates, _ := candidatesFor(self, v.Catalog, nil)
 		return replication.CanBeWitnessed(self.Zone, candidates)
 	}
 	for _, c := range coordinators {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestACoordinatorsZoneCountsOnlyIfItHasNodes(t *testing.T) {
 
 // zonedView has a node for each letter, in the zone that the letter names.
 func zonedView(zones string) *health.View {
-	v := health.New(catalog.New(), time.Now())
+	v := health.New(catalog.New(), time.Now().Add(-time.Minute))
 	v.Watch(v)
 	for i, zone := range zones {
 		record := &pb.NodeRecord{Name: fmt.Sprint("n", i), Address: fmt.Sprint("n", i, ":1"), Zone: string(zone)}
@@ -55,10 +56,36 @@ func TestProcessesThatCanHaveNoWitnessesAreNamed(t *testing.T) {
 
 func TestANodeUnderMaintenanceIsTheLastChoiceAsAWitness(t *testing.T) {
 	v, self := zonedView("aaaaaaaa"), replication.Candidate{Name: "c", Zone: "a"}
-	before, _ := candidatesFor(self, v.Catalog)
+	before, _ := candidatesFor(self, v.Catalog, nil)
 	maintain := &pb.Maintain{Name: before[0].Name, UntilMs: time.Now().Add(time.Hour).UnixMilli()}
 	v.Apply(v.Revision()+1, &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Maintain{Maintain: maintain}}}})
-	if after, _ := candidatesFor(self, v.Catalog); !slices.Equal(after, slices.Concat(before[1:], before[:1])) {
+	if after, _ := candidatesFor(self, v.Catalog, nil); !slices.Equal(after, slices.Concat(before[1:], before[:1])) {
 		t.Errorf("the candidates were %v, and are %v", before, after)
+	}
+}
+
+func TestANodeIsOfferedSubstitutesForAbsentCandidates(t *testing.T) {
+	l := newTestLeader(t)
+	l.view = zonedView(strings.Repeat("abc", 8))
+	for _, n := range l.view.Nodes() {
+		l.view.Connect(n.Name)
+	}
+	s := &session{hello: &pb.Hello{Name: "n0", Address: "n0:1", Zone: "a"}}
+	l.sessions = map[string]*session{"n0": s}
+	liveInB := func() (names []string) {
+		s.collectWitnesses(l.view.Catalog, l.updateAbsentCandidates())
+		for _, c := range s.witnesses.Candidates {
+			if c.Zone == "b" && l.view.Status(c.Name).Live {
+				names = append(names, c.Name)
+			}
+		}
+		return names
+	}
+	for live := 8; live >= 2; live-- {
+		offered := liveInB()
+		if len(offered) < 2 {
+			t.Fatalf("%d nodes of zone b are live, and only %v are offered", live, offered)
+		}
+		l.view.Disconnect(offered[0])
 	}
 }

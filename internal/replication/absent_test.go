@@ -155,6 +155,18 @@ func TestASecondZoneMayFailAsSoonAsTheFirstIsBackWithoutADeadNode(t *testing.T) 
 	})
 }
 
+// A restore replaces a dead node's replicas after 3 s, and may succeed just after that.
+func TestAZoneMayFailSoonAfterANodeOfAnotherDied(t *testing.T) {
+	playScript(t, 9, func(w *world, r *simRecord) {
+		members := w.shuffledMembers(r)
+		dead := w.nodes[slices.IndexFunc(w.nodes, func(n *simNode) bool { return n.zone == "0" && !slices.Contains(members, n) })]
+		w.crash(dead)
+		w.runFor(6 * time.Second) // a simulated call takes 2 s to fail
+		w.setApart(w.zone("1")...)
+		w.mustServe(r.keys.lo)
+	})
+}
+
 func TestAWitnessMayFailDuringALongOutageOfAZone(t *testing.T) {
 	playScript(t, 9, func(w *world, r *simRecord) {
 		w.setApart(w.zone("0")...)

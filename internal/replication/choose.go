@@ -61,6 +61,26 @@ func Shortlist(self Candidate, all []Candidate) []Candidate {
 	return list
 }
 
+// ShortlistWithSubstitutes returns the Shortlist, and after it the candidates that would be on it but for the absent
+// ones, whose names must be in order. So a host can replace a dead witness however many of its first choices are dead too.
+// The absent ones stay on the list, since only the host can tell whether they answer it.
+func ShortlistWithSubstitutes(self Candidate, all []Candidate, absent []string) []Candidate {
+	isAbsent := func(c Candidate) bool {
+		_, found := slices.BinarySearch(absent, c.Name)
+		return found
+	}
+	list := Shortlist(self, all)
+	if !slices.ContainsFunc(list, isAbsent) {
+		return list
+	}
+	for _, c := range Shortlist(self, slices.DeleteFunc(slices.Clone(all), isAbsent)) {
+		if !slices.Contains(list, c) {
+			list = append(list, c)
+		}
+	}
+	return list
+}
+
 // scramble spreads the bits of a hash. FNV alone ranks names that differ in their last letter alike for every host.
 func scramble(n uint64) uint64 {
 	n = (n ^ n>>32) * 0x9e3779b97f4a7c15

@@ -17,7 +17,7 @@ const (
 	// every run if an old copy of the disk names them.
 	refreshBeats   = 2
 	candidateBeats = 20
-	// callBeats limits one call, and a witness that has not answered for awayBeats is replaced.
+	// callBeats limits one call, and a witness that has not answered for awayBeats is reported as missing.
 	callBeats = 20
 	awayBeats = 20
 )
@@ -167,9 +167,10 @@ func (s *stamps) chooseLocked() (chosen []*wire.Witness, ok bool) {
 			return nil, false // a call that is under way will tell
 		}
 	}
+	// A witness that fails while a quorum answers is replaced at once, since no zone can be lost until it is.
 	usable := func(name string) bool {
 		c := s.contacts[name]
-		return c.answering || s.isWitnessLocked(name) && !s.awayLocked(c)
+		return c.answering || s.isWitnessLocked(name) && !s.awayLocked(c) && !s.overdueLocked(c)
 	}
 	working, stale := 0, false
 	for _, c := range chooseWitnesses(s.zone, s.candidates, usable, s.isWitnessLocked) {

@@ -29,6 +29,8 @@ type Facts struct {
 	Network  Network
 	// MissingWitnesses lists, for each process that has too few witnesses left, those that are silent.
 	MissingWitnesses map[string][]string
+	// CoordinatorWitnesses holds the witnesses of each coordinator. The view has those of the nodes.
+	CoordinatorWitnesses map[string]health.Reliance
 	// Unwitnessed names the processes that can have no witnesses, in a cluster that is large enough for them.
 	Unwitnessed []string
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -33,6 +34,21 @@ var waitingChecks = []check{{
 		return subjects
 	},
 }, {
+	kind:  "zone_needed",
+	title: "Zones that cannot be lost now, because processes in other zones would have too few witnesses",
+	next: "Stop no zone yet. Witnesses are spread again by themselves, within seconds of a node's death or a zone's return. " +
+		"If this lasts, bring absent nodes back, or add nodes to their zones.",
+	automatic: true,
+	find: func(f Facts) (subjects []subject) {
+		needed := f.ZonesNeededAsWitnesses(f.CoordinatorWitnesses)
+		for _, zone := range slices.Sorted(maps.Keys(needed)) {
+			if outside := slices.DeleteFunc(needed[zone], func(name string) bool { return f.zoneOf(name) == zone }); len(outside) > 0 {
+				subjects = append(subjects, subject{zone, "needed by " + units.Some(outside)})
+			}
+		}
+		return subjects
+	},
+}, {
 	kind:  "no_witnesses",
 	title: "Processes whose disks can have no witnesses, so that after a restart they wait for every absent member",
 	next:  "Add nodes to the smallest zones. With three zones or more, a disk needs five witnesses: at most one in its own zone, and two in each other.",
@@ -43,6 +59,16 @@ var waitingChecks = []check{{
 		return subjects
 	},
 }}
+
+// zoneOf returns the zone of a node or coordinator.
+func (f Facts) zoneOf(process string) string {
+	for _, c := range f.Coordinators {
+		if c.Name == process {
+			return c.Zone
+		}
+	}
+	return f.Node(process).GetZone()
+}
 
 // waits says which of a shard's replicas waits for which absent node, or returns "".
 func (f Facts) waits(s *pb.Shard) string {

@@ -133,7 +133,7 @@ func (s service) Greet(_ context.Context, greeting *quorumpb.Greeting) (*quorump
 		return nil, err
 	}
 	answer := s.q.greeting()
-	answer.Holder = s.q.holderBeside(greeting)
+	answer.Holder, answer.AbsentNodes = s.q.holderBeside(greeting), s.q.lastAbsentNodes()
 	return answer, nil
 }
 

@@ -90,6 +90,8 @@ type Quorum struct {
 
 	firstAsked atomic.Pointer[time.Time] // when a node first asked to follow the rebuild; nil until then
 
+	absentNodes atomic.Pointer[[]string] // see ShareAbsentNodes
+
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	workers sync.WaitGroup

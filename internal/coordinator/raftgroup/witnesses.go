@@ -13,6 +13,26 @@ func (q *Quorum) SetCandidates(zone string, candidates []replication.Candidate, 
 	}
 }
 
+// ShareAbsentNodes is called by the leader, which alone knows which nodes are absent. Its greetings pass the names on.
+func (q *Quorum) ShareAbsentNodes(names []string) { q.absentNodes.Store(&names) }
+
+// AbsentNodes returns the names that a leader last shared.
+func (q *Quorum) AbsentNodes() []string {
+	for name, answer := range q.LastGreetings() {
+		if name != q.self.Name && answer.GetLeading() {
+			q.absentNodes.Store(&answer.AbsentNodes)
+		}
+	}
+	return q.lastAbsentNodes()
+}
+
+func (q *Quorum) lastAbsentNodes() []string {
+	if names := q.absentNodes.Load(); names != nil {
+		return *names
+	}
+	return nil
+}
+
 // Relocate notes where a node says that it is. After a power cut a witness may have a new address,
 // which the catalog cannot record until this coordinator has reached it.
 func (q *Quorum) Relocate(node, address string) { q.host.Relocate(node, address) }

@@ -261,6 +261,8 @@ type Greeting struct {
 	DiskTrouble string `protobuf:"bytes,9,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"`
 	// Its replica votes, but is not running because its checkpoint is damaged.
 	LogOnly bool `protobuf:"varint,10,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
+	// From the leader: the nodes that are away or have only just returned, so that the others look further for witnesses.
+	AbsentNodes []string `protobuf:"bytes,45,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// It does not use its name: another process may be at work under it, or it was removed.
 	Waiting bool `protobuf:"varint,30,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// In the answer to one that is waiting: the address of such a process.
@@ -369,6 +371,13 @@ func (x *Greeting) GetLogOnly() bool {
 		return x.LogOnly
 	}
 	return false
+}
+
+func (x *Greeting) GetAbsentNodes() []string {
+	if x != nil {
+		return x.AbsentNodes
+	}
+	return nil
 }
 
 func (x *Greeting) GetWaiting() bool {
@@ -556,7 +565,7 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12#\n" +
 	"\rdisplaced_gen\x18\t \x01(\x04R\fdisplacedGen\x12+\n" +
 	"\x11displaced_rebuilt\x18\n" +
-	" \x01(\x04R\x10displacedRebuilt\"\xb6\x03\n" +
+	" \x01(\x04R\x10displacedRebuilt\"\xd9\x03\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
@@ -569,7 +578,8 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\twitnesses\x18\b \x03(\tR\twitnesses\x12!\n" +
 	"\fdisk_trouble\x18\t \x01(\tR\vdiskTrouble\x12\x19\n" +
 	"\blog_only\x18\n" +
-	" \x01(\bR\alogOnly\x12\x18\n" +
+	" \x01(\bR\alogOnly\x12!\n" +
+	"\fabsent_nodes\x18- \x03(\tR\vabsentNodes\x12\x18\n" +
 	"\awaiting\x18\x1e \x01(\bR\awaiting\x12\x16\n" +
 	"\x06holder\x18\x1f \x01(\tR\x06holder\x12\x16\n" +
 	"\x06forked\x18  \x01(\x04R\x06forked\"k\n" +
