@@ -1,0 +1,57 @@
+# shellcheck shell=bash
+# Runs checks side by side for .ci/run, and reports on them.
+
+logs=$(mktemp -d -t longshore-ci-XXXXXX)
+failed=()
+declare -A running=() # the name of each running check, by the id of its process group
+
+interrupt() {
+  for group in "${!running[@]}"; do
+    kill -INT -- "-$group" || true
+  done
+  wait
+  exit 130
+}
+trap interrupt INT TERM
+
+# stage runs the named checks at once, and prints the output of each in one piece.
+# A failure does not stop other checks, so one run finds every problem.
+stage() {
+  local name group groups=() result began=$SECONDS
+  printf '\n== Start at %d s: %s\n' "$began" "$*"
+  set -m # gives each check a process group, in which it does not ignore interrupts
+  for name in "$@"; do
+    (
+      trap 'echo $((SECONDS - began)) >"$logs/$name.seconds"' EXIT
+      "check_$name"
+    ) </dev/null >"$logs/$name.log" 2>&1 &
+    groups+=($!)
+    running[$!]=$name
+  done
+  set +m
+  for group in "${groups[@]}"; do
+    name=${running[$group]} result=passed
+    if ! wait "$group"; then
+      result=FAILED
+      failed+=("$name")
+    fi
+    unset "running[$group]"
+    printf '\n== %s %s in %d s\n' "$name" "$result" "$(cat "$logs/$name.seconds")"
+    cat "$logs/$name.log"
+  done
+}
+
+# summarize names the checks and tests that failed, and fails if there are any.
+summarize() {
+  if ((${#failed[@]} == 0)); then
+    printf '\n== All checks passed in %d s\n' "$SECONDS"
+    rm -r "$logs"
+    return
+  fi
+  for name in "${failed[@]}"; do
+    printf '\n== FAILED: %s. Its output is above, and in %s\n' "$name" "$logs/$name.log"
+    grep -E -m 30 '^ *--- FAIL|^FAIL.|^panic:|DATA RACE' "$logs/$name.log" || tail "$logs/$name.log"
+  done
+  printf '\nTo repeat what failed: .ci/run %s\n' "${failed[*]}"
+  return 1
+}
