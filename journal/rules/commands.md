@@ -1,0 +1,25 @@
+# Rules for commands
+
+Each rule is followed by the bugs that taught it.
+
+- **Refuse ambiguous input.** Show how to write each meaning.
+  - [A mistyped URL was taken for a folder, or for another prefix](../bugs/mistyped-url.md)
+  - [`[[:digit:]]` in a glob silently meant something else](../bugs/named-class-in-a-glob.md)
+  - [Removing a dead coordinator removed a sound node of the same name](../bugs/namesakes.md)
+- **Read paths and URLs as other tools do.** Whatever one command prints, another must accept.
+  - [`..` named another backup](../bugs/dotdot-names-another-folder.md)
+  - [`s3://b/a%20b` named another backup than it does for the AWS tools](../bugs/needless-escapes.md)
+  - [A URL that one command printed was refused by another](../bugs/printed-url-is-refused.md)
+- **Truncated output must not look complete.** Mark its start and its end.
+  - [An export that was cut at a line's end imported as a whole](../bugs/cut-export-imports.md)
+- **A dry run makes real checks.** So does a statement of what is at risk.
+  - [`recover --catalog --dry-run` accepted any folder](../bugs/catalog-dry-run-checks-nothing.md)
+  - [`recover --gone` said that nothing was at risk, and gave up the only copy](../bugs/gone-says-nothing-is-at-risk.md)
+- **Say what a command is waiting for.** Wait for an absent node once, however many shards it has.
+  - [With one node down, `verify` was silent for minutes](../bugs/verify-waits-for-each-shard.md)
+  - [A rename or drop that waited for full disks hung in silence](../bugs/table-change-hangs-on-full-disks.md)
+- **An answer at an address may be another process's.** A copied folder has the same addresses and credentials.
+  - [`up` on a copy of a cluster's folder said "ready"](../bugs/up-on-a-copy.md)
+- **Change only what was asked for.** Leave other files alone, even if their content would be the same.
+  - [Renewing a certificate reverted `cluster.json`, and could change the role](../bugs/renewal-reverts-a-folder.md)
+  - [`up` started nothing on a full disk](../bugs/up-on-a-full-disk.md)

@@ -1,0 +1,35 @@
+# Rules for jobs, balancing and status
+
+Each rule is followed by the bugs that taught it.
+
+- **Report only what is durable and still true.** Check each promise at the moment of reporting.
+  - [A job called a table restored before its replicas had stored that, and a rebuild deleted it](../bugs/job-counts-a-table-not-yet-stored.md)
+  - [A job counted a table whose shard was lost between its publishing and its report](../bugs/lost-shard-counts-as-restored.md)
+  - [A restore succeeded on a cluster that was neither compact nor balanced](../bugs/success-past-the-bounds.md)
+- **A listing is complete, or an error.** Callers overlook a flag that says "incomplete".
+  - [The tables of a new restore were left out with no word](../bugs/unlisted-tables.md)
+- **A refusal is final, and a retry acts once.** Record the answer under the request's token, and bind the request to its target's identity.
+  - [A refused removal of a coordinator happened afterwards](../bugs/refused-removal-acts-later.md)
+  - [One `node remove` removed a node and then its replacement](../bugs/removal-takes-the-successor.md)
+  - [A command's try could outlive the record of its answer](../bugs/try-outlives-its-answer.md)
+- **Watch outcomes as well as causes.** A list of known causes misses the next one. "No progress" catches them all.
+  - [`status` said that nothing was wrong with a cluster that needed an operator](../bugs/status-missed-outcomes.md)
+  - [`status` listed shards that waited for witnesses as serving](../bugs/status-says-waiting-shards-serve.md)
+- **Running does not mean useful.** A member may lag, be damaged, or have a full or frozen disk.
+  - [`node maintain` called nodes safe to stop that were not](../bugs/safe-to-stop-was-not.md)
+  - [A member that needed a snapshot counted as running](../bugs/lagging-member-counted-as-running.md)
+  - [`node maintain` counted on a member whose disk had just frozen](../bugs/maintain-counted-on-a-frozen-disk.md)
+- **"Safe to stop" binds later decisions.** Plans, repair and balancing must all respect it.
+  - [A plan placed shards on two nodes that had just been called safe to stop](../bugs/plan-ignores-new-maintenance.md)
+  - [Repair deleted a voter while another member had been called safe to stop](../bugs/repair-beside-maintenance.md)
+- **Do not wait for a quiet moment.** Under steady load it never comes. Let competing kinds of work take turns.
+  - [A steady flow of table changes starved drops, renames, restores and backups](../bugs/steady-table-changes-starve.md)
+  - [A shard did not split while its tables were steadily dropped](../bugs/steady-drops-starve-splits.md)
+  - [A restore waited behind routine measurements](../bugs/restore-waits-for-routine-measurements.md)
+- **The observer may be the one that paused.** Count a timeout in several ticks, and ask again before declaring a process gone.
+  - [A leader that had been paused called live nodes away](../bugs/paused-leader-blames-nodes.md)
+  - [After a pause, a live coordinator could be declared gone](../bugs/live-coordinator-declared-gone.md)
+- **Advice is part of the product.** Operators follow it, so test that doing so works and loses nothing.
+  - [`status` advised dropping a table that the last disk had whole](../bugs/advice-drops-a-whole-table.md)
+  - [`status` advised emptying the data folder of a node that had been replaced](../bugs/stale-advice-names-a-successor.md)
+  - [A backup whose folder was emptied gave advice that could not work](../bugs/emptied-backup-folder.md)

@@ -1,0 +1,24 @@
+# Rules for connections and clients
+
+Each rule is followed by the bugs that taught it.
+
+- **Repeat a write only with proof that it was not applied.** The proof must not depend on anything that the application supplies.
+  - [The Go client applied a put twice with some dialers](../bugs/write-sent-twice.md)
+- **Detect failures apart from any caller's deadline.** Otherwise callers with short deadlines never learn of them.
+  - [Callers with short deadlines kept a dead connection for 20 s](../bugs/dead-connection-kept.md)
+  - [Clients with short deadlines never learned that a node had gone](../bugs/short-deadlines-never-learn.md)
+- **Time out on silence.** A long transfer may be healthy, and a dead connection may accept writes. Have the receiver signal progress.
+  - [Requests were given up while their bytes were still moving](../bugs/slow-links.md)
+  - [A snapshot on a forgotten connection waited for ever](../bugs/snapshot-on-a-dead-connection.md)
+- **Failure detection must not add to an overload.** Probe less often when every path is slow.
+  - [A large cluster on starved machines never started](../bugs/connection-storm.md)
+- **No client may hold all of a shared budget.** Count bytes that wait for a client apart from the node's own work.
+  - [One client could hold a node's whole budget](../bugs/one-client-holds-the-budget.md)
+  - [One paused client with thousands of reads in flight could stop all requests to a node](../bugs/paused-client-holds-every-call.md)
+- **Budget the memory that is really used.** Pooled buffers and escaping can multiply a value's size, and earlier values do not predict later ones.
+  - [Each queued reply of just over 32 KiB took 1 MiB](../bugs/queued-replies-take-a-mebibyte.md)
+  - [Export read far past its budget when values were control characters](../bugs/export-of-control-characters.md)
+  - [An export read too far ahead when large values followed tiny tables](../bugs/export-reads-far-ahead-after-tiny-tables.md)
+- **A table's name can change hands.** Tie an operation of several requests to the table's id.
+  - [`Ranges` answered for a table that was gone, and its ranges could mix two tables](../bugs/ranges-of-another-table.md)
+  - [A scan of a table that was dropped and restored again said "being restored"](../bugs/replaced-scan.md)

@@ -1,0 +1,32 @@
+# Rules for replication and recovery
+
+Each rule is followed by the bugs that taught it.
+
+- **A name or a disk does not identify a process.** Disks are cloned and rolled back, and removed nodes keep running. Order a name's runs, and count only the latest.
+  - [A cloned or woken process voted with an old disk](../bugs/clones-vote.md)
+  - [The original of a cloned witness could prove an old disk](../bugs/cloned-witness.md)
+  - [Removed nodes went on serving, came back, or disturbed their successors](../bugs/removed-nodes-go-on.md)
+- **Never delete a copy that may be needed.** First show that another is readable, has caught up and can be copied.
+  - [Repair deleted a copy that it could not replace](../bugs/repair-deleted-good-copies.md)
+  - [Beside a full disk, repair deleted a voter that the shard needed](../bugs/repair-deleted-a-needed-voter.md)
+  - [A node that missed a split deleted the right half's last copy](../bugs/snapshot-deletes-right-halfs-last-copy.md)
+- **Data that a recovered catalog does not know is not garbage.** The catalog may have missed its creation, and its node may start late.
+  - [A rebuilt catalog deleted the tables that it had never heard of](../bugs/rebuilt-catalog-deletes-unknown-tables.md)
+  - [A rebuilt catalog deleted tables on nodes that started late](../bugs/late-nodes-tables-lost.md)
+- **Recovery must fence what it replaces.** The old side may return, and the recovery may be repeated or interrupted. Ids must stay unique through all of that.
+  - [The catalog from before a rebuild led again, and nodes deleted the tables made since](../bugs/old-catalog-outlives-its-rebuild.md)
+  - [A second rebuild from the same saved coordinator reused ids and revisions](../bugs/second-rebuild-reuses-ids.md)
+  - [A `recover --catalog` that was cut short made nodes delete tables](../bugs/rebuild-cut-short.md)
+- **A last copy may have missed anything.** Test it against splits, merges, drops and renames, alone and combined.
+  - [After `recover --shard`, a dropped or renamed table was served again](../bugs/survivor-lacks-fences.md)
+  - [`recover --shard` refused a last copy that had missed a split or merge](../bugs/survivor-missed-a-split.md)
+  - [`recover --shard` never ended for a disk from before a split and a merge](../bugs/disk-from-before-a-split-and-a-merge.md)
+- **Serving must not wait for the catalog.** A shard has to leave any intermediate state, and replace a bad leader, by itself.
+  - [A shard that was frozen for a merge served nothing while the catalog was down](../bugs/freeze-outlasts-the-catalog.md)
+  - [With the coordinators down, a damaged replica kept leading](../bugs/damaged-leader-without-catalog.md)
+  - [With the coordinators down, cached routes did not always work](../bugs/cached-routes-need-the-catalog.md)
+- **Reads must not need a write.** Elections and commits stop on full disks.
+  - [Two disks with no free byte served no reads once their leader had crashed](../bugs/no-reads-without-an-election.md)
+  - [When another program kept two disks full to the last byte, one delete stopped all reads](../bugs/waiting-delete-stops-reads.md)
+- **A replica with damaged data still has a vote.** Its log may be the longest.
+  - [After a power cut, a damaged coordinator with the longest log kept the catalog down](../bugs/broken-replica-blocks-election.md)

@@ -1,0 +1,32 @@
+# Rules for disks and the storage engine
+
+Each rule is followed by the bugs that taught it.
+
+- **A failed read is not proof of damage.** It may be an outage, and may have struck every machine. Read again later, and discard a disk only once the cluster serves without it.
+  - [An outage of reads made every node set its disk aside](../bugs/read-outage-empties-disks.md)
+  - [A short outage of reads left sound copies marked as damaged](../bugs/read-outage-condemns-copies.md)
+  - [An outage of reads broke each leader in turn, and left only the laggard](../bugs/failed-log-read-breaks-replicas.md)
+- **Check what a library does with an error.** Pebble ignored a failed read while it divided a file, and dropped one side. Inject a failure into each read and write of a new operation.
+  - [One failed read during a drop erased other tables' writes](../bugs/failed-read-in-a-cut.md)
+  - [One failed read while a snapshot was installed broke the replica](../bugs/failed-read-in-an-install.md)
+- **Start-up can crash too.** Test a crash and a full disk at every step, including those that recover from the last crash.
+  - [A crash during start-up emptied an intact disk](../bugs/crash-in-start-up.md)
+  - [A crash or a full disk in mid-restore left a node that never started again](../bugs/torn-list-of-attached-files.md)
+- **Each folder may be a separate volume.** Measure, test and reserve space on each. Any of them may be unmounted, stale or another node's.
+  - [A separate data volume could fill unnoticed](../bugs/data-volume-fills.md)
+  - [A busy volume hid a frozen one](../bugs/busy-volume-hides-frozen-one.md)
+  - [A start before a separate data volume was mounted set a sound disk aside](../bugs/late-volume.md)
+  - [An old `data/` folder, or another node's, was believed](../bugs/mixed-folders.md)
+- **Reserve space before accepting work.** Count what is accepted and not yet written, however small each piece is.
+  - [A burst of values of 64 KiB filled a leader's disk for good](../bugs/many-small-puts-fill-a-disk.md)
+  - [A node that caught up filled its own disk to the last byte](../bugs/returning-node-fills-its-disk.md)
+  - [Rewriting another program's files filled the disks](../bugs/conversion-filled-disks.md)
+- **Freeing space takes space.** Deletes write to the log, and rewrites copy live data. Bound both.
+  - [Deletes filled full disks for good](../bugs/deletes-fill-full-disks.md)
+  - [Dropping tables during a backup filled every disk](../bugs/drops-fill-disks.md)
+  - [Raft logs filled a disk, and dropping every table did not free it](../bugs/raft-logs-keep-disks-full.md)
+- **Bytes are not all that runs out.** Inodes and file descriptors need limits and reserves too.
+  - [A disk with no inodes left lost its reads](../bugs/out-of-inodes.md)
+  - [A moment without file descriptors crashed a node, with no legible reason](../bugs/no-file-descriptor-crashes-a-node.md)
+- **A lost marker must fail safe.** Mark what may be deleted, so that data without a marker is kept.
+  - [A rebuilt catalog deleted a restored table that nobody had written to](../bugs/published-mark-lost.md)

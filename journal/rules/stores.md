@@ -1,0 +1,30 @@
+# Rules for object stores and backups
+
+Each rule is followed by the bugs that taught it.
+
+- **Success needs proof.** Find every file in the store before writing the root, and read the root back.
+  - [A backup or an import succeeded without its files](../bugs/backup-without-proof.md)
+- **Deleting needs proof.** Only the store's own "no such key" shows absence. A gateway's page, a denial and a truncated listing do not.
+  - [Clean-up deleted the files of a backup that had a root](../bugs/clean-up-without-proof.md)
+  - [An import deleted an earlier backup](../bugs/import-sweeps-earlier-backup.md)
+  - [A truncated listing was taken for a whole one](../bugs/listing-without-token.md)
+- **One wrong answer is not damage.** Confirm it from another node, while the store serves the backup's root.
+  - [A file that only one node lacked failed its table](../bugs/one-nodes-view-fails-table.md)
+  - [`inspect --check` called a sound file damaged](../bugs/check-blames-sound-files.md)
+  - [Without the right to list, a denied file failed its table](../bugs/denial-without-the-right-to-list.md)
+- **A bad file holds up only its own table.** Keep the rest of the job moving.
+  - [Many archived or denied files held up other tables](../bugs/archived-files-hold-up-other-tables.md)
+  - [A served table waited behind archived shards](../bugs/served-table-waits-behind-archived-shards.md)
+- **A folder is a remote store.** It can hang, or be unmounted and look empty. Never wait for it without a way out, and never create it again in mid-job.
+  - [A hung backup folder stopped coordinators, restores and shutdowns](../bugs/hung-backup-folder.md)
+  - [A backup straight into a mount point did not wait for its share](../bugs/backup-into-a-mount-point.md)
+  - [A share that was mounted again stayed dead to Longshore](../bugs/remounted-share-stays-dead.md)
+- **Slow is not dead.** A fixed timeout discards the same work for ever. Watch for progress, or let the timeout grow.
+  - [A backup over a slow link threw its work away, and might never end](../bugs/backup-over-a-slow-link.md)
+  - [A folder whose sync took over a minute never took a backup](../bugs/very-slow-store-counts-as-hung.md)
+- **Compatible stores differ.** Rely on the manifest's hashes, and as little as possible on headers and status codes.
+  - [A restore from `rclone serve s3` never ended](../bugs/range-with-status-200.md)
+  - [A store that sent no Content-Length could not be read](../bugs/store-without-length.md)
+- **Report the current cause.** Silence must not hide an error, and progress must clear one.
+  - [A moment's silence hid why the store refused a restore](../bugs/stall-hid-denial.md)
+  - [A restore kept blaming credentials that had been mended](../bugs/stale-store-error.md)
