@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -12,6 +13,8 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/transport/directory"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
 // rewaitPause separates the tries of a wait that broke.
@@ -22,7 +25,8 @@ const rewaitPause = 250 * time.Millisecond
 //
 // It may be called before the restore has begun, or while the cluster is down. It rides out
 // failures of nodes and coordinators, and only ctx limits how long it takes, not [WithTimeout].
-// It returns [ErrRestoreFailed] if one of the tables fails or its restore is cancelled.
+// It returns [ErrRestoreFailed] if one of the tables fails or its restore is cancelled, and
+// [ErrUnavailable] if it loses the cluster after the client's certificate has expired.
 func (c *Client) WaitTables(ctx context.Context, globs ...string) (tables int, err error) {
 	if c.closed.Err() != nil {
 		return 0, ErrClosed
@@ -31,7 +35,7 @@ func (c *Client) WaitTables(ctx context.Context, globs ...string) (tables int, e
 	defer cancel()
 	defer context.AfterFunc(c.closed, cancel)()
 	request := &api.WaitTablesRequest{Patterns: globs, Awaited: &api.TableSet{}}
-	for {
+	for began := time.Now(); ; {
 		response, err := c.waitAtNode(ctx, request)
 		if awaited := response.GetAwaited(); awaited != nil {
 			// Whichever node answers from now on checks that these tables still exist.
@@ -43,6 +47,8 @@ func (c *Client) WaitTables(ctx context.Context, globs ...string) (tables int, e
 		}
 		if status.Code(err) != codes.Unavailable { // the wait itself was cut short
 			err = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the tables are not ready yet")
+		} else if final := cmp.Or(trust.CheckOwnExpiry(c.pool.CertificateExpires()), rpc.ReportWait(ctx, err, began)); final != nil {
+			return 0, translate(ctx, api.Errorf(api.Reason_REASON_UNAVAILABLE, "%v", final))
 		}
 		if !parallel.Sleep(ctx, max(directory.RetryAfter(err), rewaitPause/2+rand.N(rewaitPause))) {
 			return 0, translate(ctx, err)

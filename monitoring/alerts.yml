@@ -46,12 +46,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer Prometheus."
 
-      # Silent on a cluster that has never been backed up.
+      # The time is 0 on a cluster that has tables and no backup of them all, so that raises it too.
       - alert: LongshoreBackupIsOld
         expr: time() - max(longshore_cluster_last_backup_timestamp_seconds) > 2 * 86400
         labels: {severity: warning}
         annotations:
-          summary: The last good backup is over two days old.
+          summary: No backup of all the tables has data from the last two days.
 
       - alert: LongshoreCertificateExpires
         expr: longshore_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -56,7 +56,7 @@ func (env *environment) withAdmin(run func(ctx context.Context, a *admin, args [
 			return err
 		}
 		defer a.pool.Close()
-		return run(command.Context(), a, args)
+		return run(env.explainWaits(command.Context(), a.pool.CertificateExpires()), a, args)
 	}
 }
 
@@ -64,9 +64,12 @@ func (env *environment) withAdmin(run func(ctx context.Context, a *admin, args [
 type persistent struct{ *rpc.Leader }
 
 func (p persistent) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	for {
+	for began := time.Now(); ; {
 		err := p.Leader.Invoke(ctx, method, request, reply, options...)
 		if status.Code(err) != codes.Unavailable || !parallel.Sleep(ctx, retryPause) {
+			return err
+		}
+		if err := rpc.ReportWait(ctx, err, began); err != nil {
 			return err
 		}
 	}

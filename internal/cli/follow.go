@@ -85,17 +85,17 @@ func (env *environment) follow(ctx context.Context, a *admin, job *api.Job, flag
 func (env *environment) awaitJob(ctx context.Context, a *admin, job *api.Job, satisfied func(*api.Job) bool) (*api.Job, error) {
 	display := newProgress(env.stderr)
 	defer display.close()
-	for outage := false; !satisfied(job); {
+	for outage := error(nil); !satisfied(job); {
 		display.show(job, outage, time.Now())
 		latest, err := ask(ctx, pollTimeout, a.GetJob, &api.GetJobRequest{Id: job.Id, WaitMs: uint32(followInterval.Milliseconds())})
-		switch outage = unavailable(err); {
+		switch outage = err; {
 		case err == nil:
 			job = latest
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("detached from job %s, which goes on; come back with `%s`, or stop it with `%s`",
 				job.Id, env.jobCommand("wait", job), env.jobCommand("cancel", job))
-		case !outage:
-			return nil, fmt.Errorf("cannot follow job %s: %w; try `%s`", job.Id, err, env.jobCommand("wait", job))
+		case !unavailable(err):
+			return nil, fmt.Errorf("cannot follow job %s, which may go on: %w; try `%s`", job.Id, err, env.jobCommand("wait", job))
 		}
 	}
 	return job, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -56,8 +57,12 @@ type inspection struct {
 type inspectReport struct {
 	backupReport
 	Missing *backup.Missing `json:"missing_tables,omitempty"`
-	Checked bool            `json:"checked"`
-	Damaged []damagedReport `json:"damaged,omitempty"`
+	// Selection is set with --tables. All the other fields but the digest are then about those tables only.
+	Selection object          `json:"selection,omitempty"`
+	Checked   bool            `json:"checked"`
+	Damaged   []damagedReport `json:"damaged,omitempty"`
+
+	selection *api.Selection
 }
 
 type damagedReport struct {
@@ -76,6 +81,10 @@ func (i inspection) run(ctx context.Context, env *environment, src backup.Source
 		return err
 	}
 	report := inspectReport{backupReport: reportBackup(url, b.Digest, backup.Summarize(tables)), Checked: i.check}
+	if patterns := i.selection.Include; len(patterns) > 0 {
+		report.selection = &api.Selection{Tables: patterns, BackupTables: b.Summary.Tables, NotSelected: b.Summary.Tables - int64(len(tables))}
+		report.Selection = objectOf(report.selection)
+	}
 	if b.Missing.Count > 0 {
 		report.Missing = &b.Missing
 		env.logf("%s", partialBackup(b.Missing))
@@ -107,11 +116,19 @@ func (i inspection) run(ctx context.Context, env *environment, src backup.Source
 
 // describeBackup prints the report and the largest tables. It reorders tables.
 func (env *environment) describeBackup(r inspectReport, tables []backup.Table) error {
-	verified := "the manifest only (--check reads the data files too)"
+	manifest, files := "the manifest", "every data file"
+	if r.selection.GetNotSelected() > 0 {
+		manifest, files = "the selected tables' entries in the manifest", "their data files"
+	}
+	verified := manifest + " only (--check reads the data files too)"
 	if len(r.Damaged) > 0 {
 		verified = "no: " + counted(len(r.Damaged), "damaged file")
 	} else if r.Checked {
-		verified = "the manifest and every data file"
+		verified = manifest + " and " + files
+	}
+	if s := r.selection; s.GetNotSelected() > 0 {
+		verified += fmt.Sprintf("\nLeft out  %s of the backup's %s, not matched by %s",
+			units.Count(s.NotSelected), counted(s.BackupTables, "table"), printable(describeSelection(s, "backup")))
 	}
 	if r.Missing != nil {
 		verified += fmt.Sprintf("\nPartial   lacks %v", *r.Missing)

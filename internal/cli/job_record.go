@@ -29,6 +29,9 @@ func summarizeRecord(f *facts, job *api.Job) {
 		f.add(fmt.Sprint("Location ", i+1), "%s", url)
 	}
 	f.add("Started", "%s", date(job.StartedUnixMs))
+	if job.AsOfUnixMs != 0 {
+		f.add("As of", "%s", date(job.AsOfUnixMs))
+	}
 	if job.EndedUnixMs != 0 {
 		f.add("Ended", "%s", date(job.EndedUnixMs))
 	}
@@ -36,7 +39,11 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if s == nil {
 		return
 	}
-	f.add("Selection", "%s", describeSelection(s))
+	source := "backup"
+	if job.Kind == "backup" {
+		source = "cluster"
+	}
+	f.add("Selection", "%s", describeSelection(s, source))
 	if leftOut := s.NotSelected + s.Excluded; leftOut > 0 {
 		var causes []string
 		if s.NotSelected > 0 {
@@ -45,15 +52,15 @@ func summarizeRecord(f *facts, job *api.Job) {
 		if s.Excluded > 0 {
 			causes = append(causes, fmt.Sprintf("%s by --exclude: %s", units.Count(s.Excluded), quoteNames(s.ExcludedNames, s.Excluded)))
 		}
-		f.add("Left out", "%s of the backup's %s; %s", units.Count(leftOut), counted(s.BackupTables, "table"), strings.Join(causes, "; "))
+		f.add("Left out", "%s of the %s's %s; %s", units.Count(leftOut), source, counted(s.BackupTables, "table"), strings.Join(causes, "; "))
 	}
 }
 
-// describeSelection writes a selection as the flags that asked for it.
-func describeSelection(s *api.Selection) string {
+// describeSelection writes a selection of source's tables as the flags that asked for it.
+func describeSelection(s *api.Selection, source string) string {
 	var words []string
 	if len(s.Tables)+len(s.Exclude) == 0 {
-		words = append(words, "every table of the backup")
+		words = append(words, "every table of the "+source)
 	}
 	for _, pattern := range s.Tables {
 		words = append(words, "--tables "+shellWord(pattern))

@@ -70,7 +70,7 @@ Scenarios:` + catalogue.String(),
 		for _, s := range scenarios {
 			env.logf("Running %s with --seed %d.", s.Name, options.Seed)
 			lines := &progressLines{out: env.stderr, warned: warned{}}
-			options.Progress = func(job *api.Job) { lines.show(job, false, time.Now()) }
+			options.Progress = func(job *api.Job) { lines.show(job, nil, time.Now()) }
 			result, err := bench.Run(command.Context(), s, options)
 			if err != nil {
 				return fmt.Errorf("%s: %w", s.Name, err)

@@ -21,8 +21,8 @@ func newNodeMaintainCommand(env *environment) *cobra.Command {
 		Long: `Announce that a node will be away for a while, so that its replicas are not replaced meanwhile.
 
 The command returns once each of the node's shards has two other running replicas, on nodes that are not
-under maintenance, and every other process has three such witnesses. If the node is still away when the
-time is up, its replicas are replaced at once.`,
+under maintenance, every other process has three such witnesses, and no running backup would have to
+start again without it. If the node is still away when the time is up, its replicas are replaced at once.`,
 		Example: "  longshore node maintain node-7 --for 2h\n  longshore node maintain node-7 --end",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
@@ -44,8 +44,7 @@ time is up, its replicas are replaced at once.`,
 		reply, err := change(ctx, a, a.ChangeNode, request, "`longshore nodes` shows the maintenance of "+name)
 		for said := (time.Time{}); err == nil && reply.ShardsAtRisk > 0; {
 			if time.Since(said) > pollTimeout {
-				env.logf("Do not stop %s yet: %s could stop serving. Waiting for %s to run, and for any maintenance there to end.",
-					name, counted(reply.ShardsAtRisk, "shard"), printable(units.Some(reply.WaitingFor)))
+				env.logf("%s", maintainProgress(name, reply))
 				said = time.Now()
 			}
 			parallel.Sleep(ctx, retryPause)
@@ -63,4 +62,18 @@ time is up, its replicas are replaced at once.`,
 			"%s is safe to stop. When it is back, run `longshore node maintain %[1]s --end`.", name)
 	})
 	return command
+}
+
+func maintainProgress(name string, reply *api.ChangeNodeResponse) string {
+	shards := reply.ShardsAtRisk - int64(len(reply.Backups))
+	if shards == 0 {
+		return neededByBackups(name, reply.Backups)
+	}
+	return fmt.Sprintf("Do not stop %s yet: %s could stop serving. Waiting for %s to run, and for any maintenance there to end.",
+		name, counted(shards, "shard"), printable(units.Some(reply.WaitingFor)))
+}
+
+func neededByBackups(name string, jobs []string) string {
+	return fmt.Sprintf("Do not stop %s yet: it has the last copy of a running backup's snapshot (job %s), which would have to start again. "+
+		"Waiting for that to end; `longshore job cancel` ends it now.", name, printable(units.Some(jobs)))
 }

@@ -16,8 +16,8 @@ import (
 
 // progress shows how a job is going.
 type progress interface {
-	// show is given the last known state, and whether the cluster has since stopped answering.
-	show(job *api.Job, outage bool, now time.Time)
+	// show is given the last known state, and the cause if the cluster has since stopped answering.
+	show(job *api.Job, outage error, now time.Time)
 	close()
 }
 
@@ -52,10 +52,10 @@ func describeProgress(job *api.Job) string {
 }
 
 // stoppage says why a job is not moving or is bound to fail, or is empty.
-func stoppage(job *api.Job, outage bool) string {
+func stoppage(job *api.Job, outage error) string {
 	switch {
-	case outage:
-		return "the cluster is unavailable; waiting for it, and the job goes on when it returns"
+	case outage != nil:
+		return "the cluster is unavailable to this command, which is waiting for it: " + strings.TrimPrefix(describe(outage), "unavailable: ")
 	case job.State == api.JobPaused:
 		return "paused: " + printable(job.Reason)
 	case !job.Ended():
@@ -65,7 +65,7 @@ func stoppage(job *api.Job, outage bool) string {
 }
 
 // describeActivity says how fast a job is moving and what holds it up.
-func describeActivity(job *api.Job, outage bool) string {
+func describeActivity(job *api.Job, outage error) string {
 	if text := stoppage(job, outage); text != "" {
 		return text
 	}
@@ -99,7 +99,7 @@ type progressLines struct {
 	stoppage string
 }
 
-func (p *progressLines) show(job *api.Job, outage bool, now time.Time) {
+func (p *progressLines) show(job *api.Job, outage error, now time.Time) {
 	_, _ = io.WriteString(p.out, p.warned.news(job))
 	interval := min(max(2*time.Second, time.Duration(job.Seconds/20)*time.Second), time.Minute)
 	stopped := stoppage(job, outage)
@@ -124,7 +124,7 @@ type progressBar struct {
 	stoppage string
 }
 
-func (p *progressBar) show(job *api.Job, outage bool, _ time.Time) {
+func (p *progressBar) show(job *api.Job, outage error, _ time.Time) {
 	frame := p.erase() + p.warned.news(job)
 	if stopped := stoppage(job, outage); stopped != p.stoppage {
 		if p.stoppage = stopped; stopped != "" {

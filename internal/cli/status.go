@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -68,7 +67,7 @@ func describeStatus(status *api.StatusResponse, now time.Time) string {
 		row("Nodes", describeMembers(status.Nodes, api.RoleNode))
 		row("Data", counted(status.Tables, "table")+" in "+counted(status.Shards, "shard"))
 		for _, job := range status.Jobs {
-			row("Job "+printable(job.Id), job.Kind+", "+strings.TrimSpace(describeProgress(job))+"; "+describeActivity(job, false))
+			row("Job "+printable(job.Id), job.Kind+", "+strings.TrimSpace(describeProgress(job))+"; "+describeActivity(job, nil))
 		}
 		row("Last good backup", describeLastBackup(status.LastBackup, now))
 		_ = columns.Flush() // a Builder cannot fail
@@ -103,8 +102,8 @@ func describeMembers(members []*api.Node, role string) string {
 
 func describeLastBackup(job *api.Job, now time.Time) string {
 	if job == nil {
-		return "none"
+		return "none that has every table"
 	}
-	ended := time.UnixMilli(cmp.Or(job.EndedUnixMs, job.StartedUnixMs))
-	return fmt.Sprintf("%s ago: %s to %s", span(max(0, now.Sub(ended).Seconds())), counted(job.Tables, "table"), printable(job.Url))
+	age := max(0, now.Sub(time.UnixMilli(job.AsOfUnixMs)))
+	return fmt.Sprintf("as of %s ago: %s to %s", span(age.Seconds()), counted(job.Tables, "table"), printable(job.Url))
 }

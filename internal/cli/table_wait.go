@@ -31,6 +31,11 @@ cluster. The exit status is 1 if one of the tables fails, its restore is cancell
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
+			folder, err := env.folder()
+			if err != nil {
+				return err
+			}
+			ctx = env.explainWaits(ctx, folder.Expires)
 			flags := dataFlags{timeout: client.DefaultTimeout}
 			return flags.withClient(env, func(c *client.Client) error {
 				tables, err := c.WaitTables(ctx, globs...)

@@ -53,6 +53,13 @@ type copyNews struct {
 func (r *backupRun) beginWork(held []*backupjob.Held) {
 	r.endWork()
 	r.tryStorePaths(r.job.Backup.Request.Url)
+	holders := backupjob.NewHolders(held, func(node string) uint64 {
+		defer r.rlock()()
+		return r.incarnation(node)
+	})
+	unlock := r.lock()
+	r.holders = holders
+	unlock()
 	r.work = &copying{
 		held: held, entries: newEntrySpool(r.FS, r.spools(), len(held)), board: backupjob.NewBoard(held), tally: backupjob.NewTally(held),
 		calls: map[*backupjob.Copy]*copyCall{}, troubles: map[string]string{}, moved: time.Now(),

@@ -43,6 +43,7 @@ func (r *backupRun) cut(ctx context.Context) error {
 	taken := &pb.StepBackup_Taken{
 		Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes,
 		NotRestored: plan.NotRestored.Count, NotRestoredNames: plan.NotRestored.Names,
+		NotSelected: plan.NotSelected, ClusterTables: int64(len(plan.Tables)) + plan.NotRestored.Count + plan.NotSelected,
 	}
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: taken}}); err != nil {
 		return err

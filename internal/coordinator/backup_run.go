@@ -27,6 +27,8 @@ type backupRun struct {
 	*leader
 	record *pb.JobRecord   // the catalog's own; guarded by mu
 	notes  backupjob.Notes // guarded by mu
+	// holders is nil until the nodes that hold the job's snapshot are known. Guarded by mu.
+	holders *backupjob.Holders
 
 	job  *pb.JobRecord // a copy, from the start of the step
 	work *copying      // of the present cut, if it is known

@@ -24,6 +24,12 @@ func (l *leader) drain(ctx context.Context, r *api.ChangeNodeRequest, remove boo
 	if !draining || left > 0 {
 		return &api.ChangeNodeResponse{ReplicasLeft: left}, nil
 	}
+	unlock := l.rlock()
+	backups := l.backupsNeeding(r.Name)
+	unlock()
+	if len(backups) > 0 {
+		return &api.ChangeNodeResponse{ReplicasLeft: int64(len(backups)), Backups: backups}, nil
+	}
 	relying, err := l.replaceWitness(ctx, r.Name)
 	if err == nil && len(relying) == 0 && remove {
 		err = l.removeDrained(r.Name)

@@ -69,5 +69,8 @@ func selectionOf(job *pb.JobRecord) *api.Selection {
 	if r := job.Request; job.Selection == nil && r != nil {
 		return &api.Selection{Tables: r.Tables, Exclude: r.Exclude, Prefix: r.Prefix}
 	}
+	if b := job.Backup; job.Selection == nil && b != nil {
+		return &api.Selection{Tables: b.Request.Tables}
+	}
 	return job.Selection
 }

@@ -52,6 +52,9 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	status.Reason, status.Bottleneck = sendable(status.Reason), sendable(status.Bottleneck)
 	if job.State == pb.JobRecord_RUNNING {
 		status.Warnings = append(l.networkWarnings(), l.storeWarnings()...)
+		if held := l.view.SpaceHeldByBackups(); held != "" {
+			status.Warnings = append(status.Warnings, held)
+		}
 	}
 	return status
 }

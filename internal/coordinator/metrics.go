@@ -20,7 +20,7 @@ var (
 	tablesMetric         = metric("cluster_tables", "Tables in any state.")
 	shardsMetric         = metric("cluster_shards", "Shards in any state.")
 	problemsMetric       = metric("cluster_problems", "How many coordinators, nodes, shards or jobs have each kind of problem that the status command lists.", "kind", "needs_operator")
-	lastBackupMetric     = metric("cluster_last_backup_timestamp_seconds", "When the last good backup ended.")
+	lastBackupMetric     = metric("cluster_last_backup_timestamp_seconds", "The moment whose data the last backup of every table holds, or 0 if there are tables and no such backup.")
 	jobBytesMetric       = metric("job_bytes", "Stored bytes of a running job.", "id")
 	jobBytesDoneMetric   = metric("job_done_bytes", "Stored bytes that a running job has done.", "id")
 	jobTablesMetric      = metric("job_tables", "Tables of a running job.", "id")
@@ -68,8 +68,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			for _, p := range status.Problems {
 				gauge(problemsMetric, p.Count, p.Kind, strconv.FormatBool(p.NeedsOperator))
 			}
-			if status.LastBackup != nil {
-				gauge(lastBackupMetric, status.LastBackup.EndedUnixMs/1000)
+			if status.LastBackup != nil || status.Tables > 0 {
+				gauge(lastBackupMetric, status.LastBackup.GetAsOfUnixMs()/1000)
 			}
 		}
 	}

@@ -71,6 +71,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 			l.closeManifest(m)
 		}
 	}()
+	l.awaitRoom(ctx, r, m.Split.Shards)
 	if r.DryRun {
 		return l.dryRun(ctx, r, m, found)
 	}
@@ -212,7 +213,7 @@ func (l *leader) scatterAll(r *api.RestoreRequest, shards []plan.Shard) (*scatte
 	if err == nil && !r.Emergency {
 		err = plan.CheckEven(shards, p.nodes)
 	}
-	return p, err
+	return p, l.explainNoRoom(err)
 }
 
 func (l *leader) scatter(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -63,23 +64,22 @@ func (l *leader) watchJobs() {
 	}
 }
 
-// notableJobs returns the jobs that have not ended, the failed ones that still matter, and the last
-// whole backup. A failed backup stops mattering once a later one has succeeded. The caller holds the lock.
+// notableJobs returns the jobs that have not ended, the failed ones that no later backup has superseded, and the
+// last backup of every table. The caller holds the lock.
 func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job) {
-	backedUp := false
-	for _, job := range slices.Backward(l.view.Jobs()) {
-		switch backup := job.Backup != nil; {
+	jobs := l.view.Jobs()
+	for i, job := range slices.Backward(jobs) {
+		supersedes := func(later *pb.JobRecord) bool { return catalog.Supersedes(later, job) }
+		switch {
 		case job.State == pb.JobRecord_RUNNING:
 			running = append(running, l.describe(job))
-		case job.State == pb.JobRecord_FAILED && (!backup || !backedUp):
+		case job.State == pb.JobRecord_FAILED && !slices.ContainsFunc(jobs[i+1:], supersedes):
 			failed = append(failed, l.describe(job))
-		case job.State == pb.JobRecord_SUCCEEDED && backup && lastBackup == nil:
-			backedUp = true
-			if described := l.describe(job); described.BackupLacks.GetCount() == 0 && described.TablesLeftOut == 0 {
-				lastBackup = described
-			}
 		}
 	}
 	slices.Reverse(running)
+	if last := l.view.LastBackup(); last != nil {
+		lastBackup = l.describe(last)
+	}
 	return running, failed, lastBackup
 }

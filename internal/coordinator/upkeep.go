@@ -47,6 +47,8 @@ func (l *leader) judgeStop(node string, coordinators map[string]health.Reliance)
 	}
 	response := &api.ChangeNodeResponse{}
 	response.ShardsAtRisk, response.WaitingFor = l.view.AtRiskWithout(node, coordinators)
+	response.Backups = l.backupsNeeding(node)
+	response.ShardsAtRisk += int64(len(response.Backups))
 	l.view.Status(node).ToldToStay = response.ShardsAtRisk > 0
 	return response, nil
 }

@@ -2,8 +2,9 @@
 //
 // A backup reads top to bottom:
 //
-//	cut.go       choose the tables, and divide them into pieces by shard
+//	plan.go      choose the tables, and divide them into pieces by shard
 //	board.go     share the pieces among the replicas that pinned them
+//	holders.go   know which nodes the snapshot cannot do without
 //	manifest.go  join the copied pieces into a manifest; name the objects
 //	progress.go  describe all this to the operator
 //
@@ -49,6 +50,8 @@ type Plan struct {
 	Bytes  int64 // an estimate, made by Place
 	// NotRestored lists the tables that match, and have no data to back up yet.
 	NotRestored backup.Missing
+	// NotSelected counts the tables that match no pattern.
+	NotSelected int64
 
 	layout *catalog.Catalog // that it was made from
 	match  func(name string) bool
@@ -78,6 +81,8 @@ func NewPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, error) {
 			p.Tables, names = append(p.Tables, t), append(names, t.Name)
 		case (t.Shown() == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && match(t.Name):
 			notRestored = append(notRestored, t.Name)
+		case t.State != pb.TableRecord_CREATING && t.State != pb.TableRecord_DROPPING && !match(t.Name):
+			p.NotSelected++
 		}
 	}
 	if err := globs.CheckMatched(slices.Values(names)); err != nil {

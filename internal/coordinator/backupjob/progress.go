@@ -33,7 +33,7 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 	p := &api.Job{
 		Id: job.Id, Kind: "backup", State: strings.ToLower(job.State.String()), Url: b.Request.Url, Phase: "done",
 		Tables: job.Tables, TablesLeftOut: b.NotRestored, Shards: job.Shards, Bytes: job.Bytes, Files: job.Files, RateLimit: job.RateLimit,
-		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
+		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs, AsOfUnixMs: job.PlannedMs,
 		Traffic:      proto.CloneOf(cmp.Or(job.Outcome.GetTraffic(), notes.Traffic)),
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
 	}

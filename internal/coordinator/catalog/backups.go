@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -95,15 +96,17 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 	case *pb.StepBackup_Taken_:
 		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
 		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
+		job.Selection = &api.Selection{Tables: b.Request.Tables, BackupTables: step.Taken.ClusterTables, NotSelected: step.Taken.NotSelected}
 		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now
 	case *pb.StepBackup_Abandon:
 		b.Restarts++
-		dropCut(job)
+		c.dropCut(job)
 	case *pb.StepBackup_Swept:
 		b.Written = false
 	case *pb.StepBackup_Leave:
 		b.Written, b.Left = false, step.Leave
 	case *pb.StepBackup_Commit_:
+		c.releaseSnapshot(job)
 		commit := step.Commit
 		b.Phase, b.Root, b.Pages = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages
 		job.Files, job.Bytes, job.Verified, job.LoadedMs = commit.Files, commit.Bytes, commit.Totals, c.now
@@ -114,7 +117,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		c.end(job, pb.JobRecord_SUCCEEDED)
 	case *pb.StepBackup_Fail:
 		b.Failure = step.Fail
-		dropCut(job)
+		c.dropCut(job)
 		c.end(job, pb.JobRecord_FAILED)
 	}
 	c.indexBackup(job)
@@ -140,7 +143,8 @@ func mayStep(job *pb.JobRecord, cmd *pb.StepBackup) bool {
 	return running
 }
 
-func dropCut(job *pb.JobRecord) {
+func (c *Catalog) dropCut(job *pb.JobRecord) {
+	c.releaseSnapshot(job)
 	job.Backup.Phase, job.Backup.Root = pb.BackupRecord_IDLE, nil
 	job.PlannedMs, job.LoadedMs, job.Files, job.Verified = 0, 0, 0, nil
 }
@@ -149,6 +153,6 @@ func (c *Catalog) cancelBackup(job *pb.JobRecord) {
 	if b := job.Backup; b.Phase == pb.BackupRecord_COMMITTING {
 		b.Written, b.Left = false, "its root may have been written, and if `longshore inspect` finds one, the backup is whole"
 	}
-	dropCut(job)
+	c.dropCut(job)
 	c.end(job, pb.JobRecord_CANCELLED)
 }

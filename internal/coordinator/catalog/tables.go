@@ -94,6 +94,9 @@ func (c *Catalog) editTable(t *pb.TableRecord, change func(*pb.TableRecord)) {
 }
 
 func (c *Catalog) deleteTable(t *pb.TableRecord) {
+	if t.State != pb.TableRecord_RENAMING {
+		c.header.DiscardedMs = c.now
+	}
 	c.tables.Delete(t)
 	c.tableChanged(t)
 	c.names.Delete(name{text: t.Name})

@@ -68,6 +68,8 @@ var nodeChecks = []check{{
 	kind:  "node_full",
 	title: "Nodes whose disks are too full to take more replicas",
 	next:  "Drop tables, free other space or inodes on those disks, or add nodes. Replicas move away where others have room.",
+
+	lacksRoom: true,
 	find: eachNode(func(f Facts, name string) (string, bool) {
 		status := f.Status(name)
 		full := f.DiskTrouble(name) == pb.DiskReport_FULL || status.Live && status.Disk.Above(space.Shed)

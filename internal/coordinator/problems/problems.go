@@ -50,6 +50,8 @@ type check struct {
 	next  string // what to do
 	// automatic says that the cluster deals with the problem, and needs no operator.
 	automatic bool
+	// lacksRoom says that more disk space would end the problem.
+	lacksRoom bool
 	find      func(Facts) []subject
 }
 
@@ -79,5 +81,10 @@ func (c check) run(f Facts) *api.Problem {
 		}
 	}
 	problem.Summary = c.title + ": " + units.Some(described)
+	if c.lacksRoom && len(subjects) > 0 {
+		if held := f.SpaceHeldByBackups(); held != "" {
+			problem.NextStep += " Note that " + held + "."
+		}
+	}
 	return problem
 }

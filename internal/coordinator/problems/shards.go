@@ -30,6 +30,8 @@ var shardChecks = []check{{
 	title: "Shards with a replica that must move, and no disk with room for it",
 	next:  "Add nodes, drop tables or free disk space.",
 	find:  func(f Facts) []subject { return shardSubjects(slices.Sorted(maps.Keys(f.Unplaced))) },
+
+	lacksRoom: true,
 }, {
 	kind:  "shard_copy_stuck",
 	title: "Shards with a copy that keeps failing",

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -26,6 +27,8 @@ type Remote struct {
 	folder *trust.Folder
 	dial   rpc.DialFunc
 	asking singleflight.Group // the leader for nodes
+	// failure is why the search for the leader has not succeeded yet, if a try has failed.
+	failure atomic.Pointer[error]
 
 	mu        sync.Mutex
 	addresses []string // the first is in use
@@ -70,6 +73,9 @@ func (r *Remote) address(ctx context.Context) (string, error) {
 	case result := <-r.asking.DoChan("", func() (any, error) { return r.ask() }):
 		return result.Val.(string), result.Err
 	case <-ctx.Done():
+		if failure := r.failure.Load(); failure != nil {
+			return "", *failure
+		}
 		return "", api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: no leading coordinator has answered; check that most coordinators are running and reachable")
 	}
 }
@@ -94,10 +100,15 @@ func (r *Remote) ask() (string, error) {
 	brief := rpc.NewPool(r.folder, r.dial)
 	defer brief.Close()
 	defer r.pool.AfterClose(cancel)()
+	ctx = rpc.ObserveWaits(ctx, func(cause error, _ time.Duration) error {
+		r.failure.Store(&cause)
+		return nil
+	})
 	servers, err := api.NewDirectoryClient(rpc.NewLeader(brief, r.folder.Coordinators)).ListServers(ctx, &api.ListServersRequest{})
 	if err != nil {
 		return "", err
 	}
+	r.failure.Store(nil)
 	if len(servers.Addresses) == 0 {
 		return "", api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: no node is live")
 	}

@@ -23,8 +23,8 @@ var (
 // explain returns the cause of a failure to connect, in an operator's words. The text has no port
 // numbers of our own, so it stays the same for as long as the cause does.
 func (p *Pool) explain(err error) error {
-	if expires := p.folder.Expires; time.Now().After(expires) {
-		return fmt.Errorf("the caller's own certificate %s", trust.DescribeExpiry(expires, time.Now()))
+	if expired := trust.CheckOwnExpiry(p.folder.Expires); expired != nil {
+		return expired
 	}
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
 		return fmt.Errorf("its certificate is valid only from %s to %s; check the clocks, or renew it with `longshore cert issue`",

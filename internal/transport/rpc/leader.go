@@ -3,9 +3,10 @@ package rpc
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -96,9 +97,8 @@ func (a *attempt) settle(err error) (again bool, _ error) {
 
 // search runs try at one coordinator after another. If it succeeds, the caller ends the attempt.
 func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt, error) {
-	var cause, source string
-	answered := false // a coordinator's own account says more than a failure to reach another, or a redirection to it
-	pause := firstPause
+	var causes searchCauses
+	began, pause := time.Now(), firstPause
 	for tries := 1; ; tries++ {
 		a := &attempt{leader: l, addr: l.Address()}
 		a.ctx, a.end = l.pool.link(a.addr).watch(ctx, tries == 1)
@@ -113,12 +113,12 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 		if !again {
 			return nil, err
 		}
-		failure := api.FailureOf(err)
-		if answer := failure != nil && (failure.Leader != source || a.addr == source); cause == "" || answer || !answered && status.Code(err) != codes.DeadlineExceeded {
-			cause, source, answered = fmt.Sprintf("%s: %s", a.addr, status.Convert(err).Message()), a.addr, failure != nil
-		}
+		causes.add(a.addr, err)
 		// Finding a healthy leader takes up to three tries, so only then is there reason to wait.
 		if tries%3 == 0 {
+			if err := ReportWait(ctx, causes.err(), began); err != nil {
+				return nil, err
+			}
 			parallel.Sleep(ctx, pause/2+rand.N(pause))
 			pause = min(2*pause, lastPause)
 		}
@@ -126,10 +126,52 @@ func (l *Leader) search(ctx context.Context, try func(*attempt) error) (*attempt
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 		if ctx.Err() != nil {
-			return nil, status.Errorf(codes.Unavailable,
-				"unavailable: no leading coordinator answered (%s); check that most coordinators are running and reachable", cause)
+			return nil, causes.err()
 		}
 	}
+}
+
+// searchCauses remembers why each coordinator failed a search.
+type searchCauses struct {
+	byAddr map[string]string
+	// answerer is the last coordinator that gave an answer of its own, which says more than a failure to reach another.
+	answerer string
+}
+
+func (c *searchCauses) add(addr string, err error) {
+	if c.byAddr == nil {
+		c.byAddr = map[string]string{}
+	}
+	switch failure := api.FailureOf(err); {
+	case failure != nil && c.answerer != "" && c.answerer != addr && failure.Leader == c.answerer:
+		return // it only redirects to the one that has answered
+	case failure != nil:
+		c.answerer = addr
+	case addr == c.answerer:
+		if status.Code(err) == codes.DeadlineExceeded {
+			return
+		}
+		c.answerer = ""
+	case len(c.byAddr) > 0 && status.Code(err) == codes.DeadlineExceeded:
+		return // the caller's own deadline
+	}
+	c.byAddr[addr] = status.Convert(err).Message()
+}
+
+// err gives a coordinator's own answer, or else each different cause once.
+func (c *searchCauses) err() error {
+	addrs := []string{c.answerer}
+	if c.answerer == "" {
+		addrs = slices.Sorted(maps.Keys(c.byAddr))
+	}
+	var seen, causes []string
+	for _, addr := range addrs {
+		if cause := c.byAddr[addr]; !slices.Contains(seen, cause) {
+			seen, causes = append(seen, cause), append(causes, addr+": "+cause)
+		}
+	}
+	return status.Errorf(codes.Unavailable,
+		"unavailable: no leading coordinator answered (%s); check that most coordinators are running and reachable", strings.Join(causes, "; "))
 }
 
 // expired reports whether time ran out. A long stream has no deadline, and is cancelled with that cause instead.

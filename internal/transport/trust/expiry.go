@@ -18,3 +18,11 @@ func DescribeExpiry(expires, now time.Time) string {
 	return fmt.Sprintf("%s at %s, after which no new connection can be made; renew it with `longshore cert issue`, and restart what uses it",
 		verb, expires.UTC().Format(time.RFC3339))
 }
+
+// CheckOwnExpiry fails if the caller's certificate, which expires at the given time, has done so.
+func CheckOwnExpiry(expires time.Time) error {
+	if now := time.Now(); now.After(expires) {
+		return fmt.Errorf("the caller's own certificate %s", DescribeExpiry(expires, now))
+	}
+	return nil
+}

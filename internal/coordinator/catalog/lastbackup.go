@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// LastBackup returns, of the backups that succeeded with every table that the cluster had, the one
+// with the newest data, or nil. Its record is never forgotten.
+func (c *Catalog) LastBackup() (last *pb.JobRecord) {
+	for _, job := range c.Jobs() {
+		if job.State == pb.JobRecord_SUCCEEDED && selectedAll(job) && job.Backup.NotRestored == 0 && job.PlannedMs >= last.GetPlannedMs() {
+			last = job
+		}
+	}
+	return last
+}
+
+// selectedAll reports whether job is a backup whose patterns left no table out.
+func selectedAll(job *pb.JobRecord) bool {
+	if job.Backup == nil {
+		return false
+	}
+	counted := job.Selection.GetBackupTables() > 0
+	return len(job.Backup.Request.Tables) == 0 || counted && job.Selection.NotSelected == 0
+}
+
+// Supersedes reports whether a backup has succeeded with all that an earlier one was asked for, so that the
+// earlier one's failure no longer matters.
+func Supersedes(later, earlier *pb.JobRecord) bool {
+	if later.Backup == nil || earlier.Backup == nil || later.State != pb.JobRecord_SUCCEEDED {
+		return false
+	}
+	wanted := earlier.Backup.Request.Tables
+	lacks := func(pattern string) bool { return !slices.Contains(later.Backup.Request.Tables, pattern) }
+	return selectedAll(later) || len(wanted) > 0 && !slices.ContainsFunc(wanted, lacks)
+}
