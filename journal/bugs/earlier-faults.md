@@ -1,6 +1,6 @@
 # What became of the faults that were known at the second release
 
-An independent reading of the journal, the manual and the history listed these. Bugs that were shown on real processes have [files of their own](../README.md#bugs).
+An independent reading of the journal, the manual and the history listed these. Bugs that were shown on real processes have [files of their own](README.md).
 
 ## Faults
 
