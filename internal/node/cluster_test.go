@@ -18,6 +18,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/node"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
@@ -68,6 +69,7 @@ func newClusterOnRealDisks(t *testing.T, names ...string) *cluster {
 }
 
 func newClusterIn(t *testing.T, newDir func() string, names []string) *cluster {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	c := &cluster{T: t, folders: trusttest.Folders(t, listener.Addr().String()), machines: map[string]*machine{}, lastID: 100}

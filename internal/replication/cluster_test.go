@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
@@ -55,6 +56,7 @@ type record struct {
 }
 
 func newCluster(t testing.TB, nodes int, options ...func(*cluster)) *cluster {
+	slowtest.SkipIfShort(t)
 	c := &cluster{
 		t: t, folder: trusttest.Folders(t).Node, log: slog.New(slog.NewTextHandler(t.Output(), nil)), beat: 40 * time.Millisecond,
 		processes: map[string]*process{}, byAddr: map[string]*process{}, cuts: map[[2]string]bool{}, records: map[uint64]*record{},

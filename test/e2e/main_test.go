@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,6 +37,10 @@ func runTests(m *testing.M) error {
 	}
 	if state := os.Getenv(proxiesVariable); state != "" {
 		return runProxies(state)
+	}
+	if flag.Parse(); testing.Short() {
+		m.Run() // every test skips itself, so the program is not built
+		return nil
 	}
 	dir, err := os.MkdirTemp("", "longshore-e2e-")
 	if err != nil {

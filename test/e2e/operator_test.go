@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // patience is how long any one command or condition may take. It only turns a hang into a failure.
@@ -33,9 +35,7 @@ type operator struct {
 
 // newOperator makes t parallel, and gives it a store and a folder for a cluster.
 func newOperator(t *testing.T) *operator {
-	if testing.Short() {
-		t.Skip("runs real processes")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	slots <- struct{}{}
 	began := time.Now()

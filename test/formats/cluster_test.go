@@ -20,6 +20,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/node"
@@ -68,6 +69,7 @@ type cluster struct {
 
 // newCluster starts only the store.
 func newCluster(t *testing.T) *cluster {
+	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)

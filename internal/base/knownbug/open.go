@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // Open marks the calling test as expected to fail because of the bug with that title in the
@@ -17,6 +19,7 @@ func Open(t *testing.T, title string) {
 	if os.Getenv(Variable) != "" {
 		return
 	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	levels := strings.Split(t.Name(), "/")
 	for i, level := range levels {

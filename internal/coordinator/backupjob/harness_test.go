@@ -19,6 +19,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/cli"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
@@ -52,6 +53,7 @@ type cluster struct {
 // newCluster starts a cluster and, if bytes is not zero, restores that much into it.
 func newCluster(t *testing.T, nodes int, bytes int64, options ...func(*rig.Config)) *cluster {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	config := rig.Config{Parent: t.TempDir(), Nodes: nodes}

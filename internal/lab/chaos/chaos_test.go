@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/cli"
 	"github.com/longshore-db/longshore/internal/lab/chaos"
 	"github.com/longshore-db/longshore/internal/process/local"
@@ -28,6 +29,7 @@ var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4/4))
 
 func run(t *testing.T, options chaos.Options) chaos.Result {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("the lab's links need Linux")
 	}
@@ -106,6 +108,7 @@ func TestExtras(t *testing.T) {
 }
 
 func TestExternalCluster(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	cluster, err := local.Open(t.TempDir(), local.Options{Attached: true})
 	if err != nil {
