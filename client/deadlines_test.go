@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
@@ -36,6 +37,7 @@ func TestShortDeadlinesStillFindAShardThatHasMoved(t *testing.T) {
 }
 
 func TestShortDeadlinesStillLeaveAPausedNodeThatAnsweredRetries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	cluster, c := start(t)
 	for range 5 { // enough to be sent to a node
 		getHastily(t, c, "later", time.Minute, client.ErrNoSuchTable)

@@ -7,10 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // TestPartsOfASharedBackupAddUp follows "Many machines" in docs/lab.md, on one machine.
 func TestPartsOfASharedBackupAddUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	dataset := []string{"--tables", "40", "--files", "200", "--bytes", "20MB", "--distinct", "2MB", "--seed", "5"}
 	run := func(args ...string) transcript { return transcribe(t.Context(), t, args...) }
 	lab := func(args ...string) transcript { return run(slices.Concat([]string{"lab"}, args, dataset)...) }

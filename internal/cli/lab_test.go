@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
@@ -61,6 +62,7 @@ func TestDemoChecksItsKeysAndCleansUp(t *testing.T) {
 }
 
 func TestLabBenchIsHeldToItsFloor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("link caps need Linux")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
@@ -98,6 +99,7 @@ func commitInvented(t testing.TB, shards int, shardBytes int64) (files, heap int
 }
 
 func TestABackupsFilesTakeLittleOfTheLeadersMemory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if files, _ := commitInvented(t, 10, 256<<20); files != 80 {
 		t.Errorf("ten shards of 256 MiB make %d files, want 80", files)
 	}

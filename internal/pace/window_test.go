@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 const (
@@ -85,6 +87,7 @@ func (n *network) run(length time.Duration) (used, inFlight float64) {
 }
 
 func TestWindowFillsTheBottleneckWithoutFloodingIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		network

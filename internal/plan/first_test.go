@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // Tables that are wanted first are ready when their busiest node is, however few shards they would usually fill.
 func TestFirstTablesLieEvenly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, n := range []int{6, 30, 150} {
 		for _, rank := range []int{0, 1, 5} {
 			m := heavyTailed(uint64(rank), 2000, 100_000, 60e9)

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // evenZones returns empty nodes, dealt to zones in turn.
@@ -168,6 +170,7 @@ func TestUnevenZonesKeepP5(t *testing.T) {
 }
 
 func TestDoublesUpOnlyAsMuchAsNeeded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, c := range []struct {
 		zones                      []int
 		shards, doubledUp, oneZone int
@@ -187,6 +190,7 @@ func TestDoublesUpOnlyAsMuchAsNeeded(t *testing.T) {
 }
 
 func TestHeavyTailedBackupIsBalanced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(3) {
 		for _, n := range []int{3, 12, 30, 150} {
 			shards := heavyTailed(seed, 2000, 40_000, 6e9).split(Options{Nodes: n}).Shards
@@ -220,6 +224,7 @@ func TestEarlyShardsAreSpread(t *testing.T) {
 
 // An operator may ask for any table first while the job runs, and then waits for its busiest node.
 func TestEachLargeTableIsSpread(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(3) {
 		for _, n := range []int{12, 30, 150} {
 			shards := heavyTailed(seed, 2000, 40_000, 6e9).split(Options{Nodes: n}).Shards
@@ -256,6 +261,7 @@ func TestLaterJobEvensOutTheTotals(t *testing.T) {
 }
 
 func TestPartnersAreBoundedAndStable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodes := evenZones(151, 3)
 	place(t, equalShards(3000), nodes[:150])
 	place(t, equalShards(3000), nodes[:150])

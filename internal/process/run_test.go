@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func TestADoorOutlastsItsServers(t *testing.T) {
@@ -39,6 +41,7 @@ func TestADoorOutlastsItsServers(t *testing.T) {
 }
 
 func TestRunOutlastsStorageFailuresOnly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func TestAnEmptiedWitnessBesideAnAbsentMemberBlocksNothing(t *testing.T) {
@@ -131,6 +132,7 @@ func TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway(t *testing.T) {
 }
 
 func TestASecondZoneMayFailAsSoonAsTheFirstIsBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 9, func(w *world, r *simRecord) {
 		w.setApart(w.zone("0")...)
 		w.runFor(30 * time.Second)
@@ -141,6 +143,7 @@ func TestASecondZoneMayFailAsSoonAsTheFirstIsBack(t *testing.T) {
 }
 
 func TestASecondZoneMayFailAsSoonAsTheFirstIsBackWithoutADeadNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 9, func(w *world, r *simRecord) {
 		members := w.shuffledMembers(r)
 		dead := w.nodes[slices.IndexFunc(w.nodes, func(n *simNode) bool { return n.zone == "0" && !slices.Contains(members, n) })]

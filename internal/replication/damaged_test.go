@@ -1,8 +1,13 @@
 package replication
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
+)
 
 func TestTheLeadStaysWithASoundMember(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 3, func(w *world, r *simRecord) {
 		members := w.leaderFirst(r)
 		r.edit(func(want *Want) { want.Leader = w.machineOf(r, want.Members[0]).handle.Status().Leader.ID })

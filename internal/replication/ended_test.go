@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // The clone works with one zone. Its witness forgets that, and then vouches for the original to the other zone.
@@ -79,6 +81,7 @@ func TestAWitnessEndsItsLastRunBeforeItIsAdmitted(t *testing.T) {
 }
 
 func TestTwinsBesideAForgetfulWitnessLoseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, nodes := range []int{6, 7, 9} {
 		t.Run("", func(t *testing.T) {
 			playScript(t, nodes, func(w *world, _ *simRecord) {

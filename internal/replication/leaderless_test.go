@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -212,6 +213,7 @@ func TestOneLaterLogEndsNoLeaderlessRound(t *testing.T) {
 
 // Clients here read at any follower at any time, which tries the rule far more than stalls would.
 func TestLeaderlessReadsAreLinearizable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var reads int
 	for seed := *firstSimSeed; seed <= *firstSimSeed+*simSeeds/8; seed++ {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 var (
@@ -40,6 +42,7 @@ func simulateWith(seed uint64, trace io.Writer, play func(*world)) (w *world, fa
 // twins, partitions, moves, splits, merges and snapshots. It checks that no term has two leaders, that
 // replicas apply the same commands, that the history is linearizable, and that every group recovers.
 func TestSimulation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const shown, enough = 5, 20 // failures
 	var trace io.Writer
 	if *simSeeds == 1 {
@@ -92,6 +95,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	digests := map[uint64]bool{}
 	for seed := range uint64(20) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -31,6 +32,7 @@ func (w *world) churn(job *pb.JobRecord, zones int) {
 
 // A job does not wait for replicas to move to nodes that it found absent, so those moves begin as it ends.
 func TestLeadersStayWithinTheBoundJustAfterAJob(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range []uint64{47, 52, 61, 112, 155, 157, 193, 200, 260, 305, 356, 380} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

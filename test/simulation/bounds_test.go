@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -106,6 +107,7 @@ func TestOnlyAnEmergencyEndsPastTheBoundOnSmallDisks(t *testing.T) {
 
 // The check at every success is the assertion; that each job ends at all is the other.
 func TestEveryJobEndsWithinTheBoundsOnRandomShapes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	seeds := []uint64{671} // in which a merge makes room in a zone just after a repair has found none
 	for seed := range uint64(60) {
 		seeds = append(seeds, seed)

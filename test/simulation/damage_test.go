@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -123,6 +124,7 @@ func TestADamagedReplicaStaysWhileAnotherMemberLags(t *testing.T) {
 }
 
 func TestADamagedReplicaStaysWhileAnotherMemberMayBeStopped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := threeNodes(t, 64<<20)
 	sound, maintained, name := w.names[0], w.names[1], w.names[2]

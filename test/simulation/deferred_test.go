@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -49,6 +50,7 @@ func (w *world) watchRefusals(job *pb.JobRecord, refused map[int64]bool) {
 
 // Files thaw one by one while nodes crash and leaders change. On odd seeds others are damaged too.
 func TestDeferredTablesComeBackWhole(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range firstSeeds(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

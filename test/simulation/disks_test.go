@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -109,6 +110,7 @@ func nearlyFull(t *testing.T) *world {
 }
 
 func TestAZoneIsWaitedForAndRepairStopsAtTheReserve(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := nearlyFull(t)
 	stopped := w.stopZone("zone-0")
@@ -129,6 +131,7 @@ func TestAZoneIsWaitedForAndRepairStopsAtTheReserve(t *testing.T) {
 }
 
 func TestAZoneThatReturnsNodeByNodeMovesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := nearlyFull(t)
 	stopped := w.stopZone("zone-0")
@@ -147,6 +150,7 @@ func TestAZoneThatReturnsNodeByNodeMovesNothing(t *testing.T) {
 }
 
 func TestAJobWaitsForAZoneOnceItsTablesServe(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t, 2, 9, 3)
 	job := w.submit("a", slices.Repeat([]int64{10 << 20}, 30))
@@ -175,6 +179,7 @@ func TestAJobWaitsForAZoneOnceItsTablesServe(t *testing.T) {
 }
 
 func TestSmallDisksNeitherOverflowNorHoldUpAJob(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		w := newWorld(t, seed, 9, 3)

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 func TestAJobJustAfterANodeWasAddedEndsWithNoShardNeedlesslyDoubledUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(150) {
 		w := newWorld(t, seed, 5, 4)
@@ -31,6 +33,7 @@ func TestAJobJustAfterANodeWasAddedEndsWithNoShardNeedlesslyDoubledUp(t *testing
 
 // The node's zone has doubled many shards up, and their copies take longer than the job.
 func TestAJobWaitsUntilOtherShardsHaveMovedApart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t, 2, 6, 3)
 	w.finish(w.submit("a", []int64{1500 << 20}))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -44,6 +45,7 @@ func (w *world) checkValidNodesLead() {
 }
 
 func TestARestoreSucceedsBesideNodesWhoseCertificatesHaveExpired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, c := range []struct{ nodes, zones, expired int }{{3, 1, 3}, {6, 3, 1}, {9, 3, 1}, {12, 3, 2}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
@@ -56,6 +58,7 @@ func TestARestoreSucceedsBesideNodesWhoseCertificatesHaveExpired(t *testing.T) {
 
 // With over a fifth of the nodes leading nothing, the others must lead over 1.25 times the mean.
 func TestARestoreWaitsForCertificatesIfTheOtherNodesMustLeadTooMany(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, c := range []struct{ nodes, zones, expired int }{{3, 1, 1}, {3, 1, 2}, {4, 1, 1}, {6, 3, 2}, {12, 3, 4}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()

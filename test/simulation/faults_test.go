@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -14,6 +15,7 @@ var seeds = flag.Uint64("seeds", 12, "how many seeds the fault simulation runs")
 // TestFaults runs jobs and table changes while nodes crash and lose their
 // disks, leaders change, decisions are lost, and old commands arrive again.
 func TestFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range append(firstSeeds(*seeds), onceFailed...) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

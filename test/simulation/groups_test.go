@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -40,6 +41,7 @@ func (w *world) checkGroups(job *pb.JobRecord, size int) {
 // Nodes crash and lose their disks, leaders change, old commands arrive again and files are damaged.
 // A third of the jobs are cancelled at some moment.
 func TestGroupsOpenAndFailWhole(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range firstSeeds(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

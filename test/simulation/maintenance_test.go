@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -45,6 +46,7 @@ func TestMaintenanceKeepsReplicasUntilItsEnd(t *testing.T) {
 }
 
 func TestASlowReceiverDoesNotHoldUpARepair(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	steps := map[bool]int{}
 	for _, slow := range []bool{false, true} {

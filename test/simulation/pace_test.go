@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -34,6 +35,7 @@ func (w *world) doubledUp() (count int) {
 }
 
 func TestBusyAndUnequalNodesAreNotSlow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, seed := range append(firstSeeds(max(*seeds/4, 1)), 19, 24) { // those two once named a node
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -60,6 +62,7 @@ func TestBusyAndUnequalNodesAreNotSlow(t *testing.T) {
 }
 
 func TestSlowNodeIsFoundAmongBusyOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, speed := range []int64{0, 150 << 10} {
 		w := newWorld(t, 1, 18, 3)
@@ -75,6 +78,7 @@ func TestSlowNodeIsFoundAmongBusyOnes(t *testing.T) {
 
 // Behind a full store, a node that has few requests in flight gets little, until the others have finished.
 func TestAnUnfairStoreNamesNobody(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, slow := range []bool{false, true} {
 		w := newWorld(t, 2, 12, 3)
@@ -104,6 +108,7 @@ func TestAnUnfairStoreNamesNobody(t *testing.T) {
 
 // A slow node's work never leaves its zone. That of a node which is dead or stalled does, but only once the rest of the zone is at the bound.
 func TestWorkStaysInItsZoneWhileTheBoundAllows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, nodes := range []int{24, 6} {
 		for _, fault := range []string{"slow", "stalled", "dead"} {
@@ -165,6 +170,7 @@ func TestANodeThatSlowsDownLateGetsNoWorkBack(t *testing.T) {
 
 // Once a store stops throttling, a node that reads alone is slow for some seconds, through no fault of its own.
 func TestANodeThatSlowsDownAtTheEndLosesItsWorkAndIsNotNamed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, slowdown := range []int64{4, 100} {
 		w := newWorld(t, 5, 18, 1)

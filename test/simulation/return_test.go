@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -26,6 +27,7 @@ func (w *world) steps(n int) {
 }
 
 func TestABriefAbsenceInALongJobMovesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w, job := longJob(t, 1)
 	w.stop(w.nodes["node-1"])
@@ -56,6 +58,7 @@ func TestAnAbsenceHoldsUpNoSmallJobBesideALongOne(t *testing.T) {
 }
 
 func TestWaitingForADeadNodeCostsALongJobLittle(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	steps := map[bool]int{}
 	for _, dead := range []bool{false, true} {
@@ -74,6 +77,7 @@ func TestWaitingForADeadNodeCostsALongJobLittle(t *testing.T) {
 
 // A node that stands still loses only the replicas that the others pass meanwhile.
 func TestANodeThatRecoversKeepsItsLaterWork(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, limit := range []pb.JobReport_Limit{pb.JobReport_LINK, pb.JobReport_PEERS} {
 		w, job := longJob(t, 4)
@@ -137,6 +141,7 @@ func TestANodeThatKeepsCrashingHoldsUpNoTables(t *testing.T) {
 }
 
 func TestANodeThatNeverRecoversHoldsUpNoTables(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w, job := longJob(t, 8)
 	w.nodes["node-1"].speed = 0

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -34,6 +35,7 @@ func TestBookkeepingIsLinear(t *testing.T) {
 // TestWorkDoesNotGrowWithShards counts what a shard costs the leader, and the
 // allocations of what it does all the time, whatever the size of the job.
 func TestWorkDoesNotGrowWithShards(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const size = 20 << 10
 	var first map[string]float64
 	for _, shards := range []int{240, 960, 3840} {
@@ -79,6 +81,7 @@ func TestWorkDoesNotGrowWithShards(t *testing.T) {
 
 // TestCensusYields checks that a pass over every shard lets others in, and still counts each once.
 func TestCensusYields(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const shards = 4500
 	w := newWorld(t, 13, 12, 3)
 	w.tinyShards = true
@@ -140,6 +143,7 @@ func TestNodesThatStoodStillInATakeoverAreNotBlamed(t *testing.T) {
 
 // TestManyLeadsAreSpread gives every shard to the first-named of its nodes, so that most leads must travel, many along chains.
 func TestManyLeadsAreSpread(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	w := newWorld(t, 15, 30, 3)
 	w.tinyShards = true
 	w.finish(w.submit("a", slices.Repeat([]int64{1 << 10}, 2400)))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -68,6 +69,7 @@ func (w *world) restoreOneFile(size int64) *oneFile {
 }
 
 func TestSuccessWaitsForSplits(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

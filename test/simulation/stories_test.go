@@ -9,6 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -182,6 +183,7 @@ func TestTableWithALostShardCanBeDropped(t *testing.T) {
 
 // Placement alone can leave a later job's cluster past P5, most often with uneven zones. Success must wait for the balancer.
 func TestEveryJobOfASeriesEndsWithinP5(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(60) {
 		w := newWorld(t, seed, 0, 1)
 		for zone := range 3 {

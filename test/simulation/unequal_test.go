@@ -6,12 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // The times in these tests are those of the model, so they do not depend on the machine.
 
 func TestEveryMixOfLinksEndsNearItsFloor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, count := range []int{1, 6} {
 		t.Run(fmt.Sprint(count, " slow"), func(t *testing.T) {
 			t.Parallel()
@@ -50,6 +52,7 @@ func lateSlowdown(node int, seconds float64) float64 {
 }
 
 func TestLinksThatDifferAndChange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		link               func(int, float64) float64
 		store              float64
@@ -85,6 +88,7 @@ func TestLinksThatDifferAndChange(t *testing.T) {
 }
 
 func TestTheNodeThatHoldsAJobUpIsNamed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := planFleet(newWorld(t, 1, 3, 3), slices.Repeat([]int64{10e6}, 10), someAt(1, 0.2))
 	for f.seconds() < 10 {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -115,6 +116,7 @@ func (w *world) belowBound(node string, extra int) bool {
 
 // With zones this even, 1.25 never forces doubling up.
 func TestNoStepOfEverydayWorkDoublesUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		w := newWorld(t, seed, 18, 3+int(seed%2))
@@ -179,6 +181,7 @@ func TestDoublingUpIsUndoneWhileAJobLoads(t *testing.T) {
 }
 
 func TestADrainWaitsOutABriefOutageOfItsZone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t, 1, 12, 3)
 	w.addNode("zone-0")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
@@ -26,6 +27,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 func TestTablesThatHaveGrownAreNotReadFarAhead(t *testing.T) { checkReadAhead(t, 0) }
 
 func TestTablesThatHaveGrownAreNotReadFarAheadAfterTinyOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	checkReadAhead(t, 100)
 }
 

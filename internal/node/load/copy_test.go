@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -28,6 +29,7 @@ func (n *node) serveWith(h http.HandlerFunc) {
 }
 
 func TestReplicasShareOneDownload(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	nodes := []*node{w.node(1), w.node(2), w.node(3)}
@@ -87,6 +89,7 @@ func TestCopyingStartsBeforeTheLeaderHasFinished(t *testing.T) {
 }
 
 func TestABadPeerOnlyCostsTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	event := func(e event) []byte { return binary.BigEndian.AppendUint32(nil, uint32(e)) }
 	for name, c := range map[string]struct {
@@ -134,6 +137,7 @@ func TestABadPeerOnlyCostsTime(t *testing.T) {
 }
 
 func TestFollowersOutliveTheirLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, lose := range map[string]func(leader, follower *node){
 		"stopped": func(leader, _ *node) { leader.stop() },
@@ -167,6 +171,7 @@ func TestFollowersOutliveTheirLeader(t *testing.T) {
 }
 
 func TestALeaderThatSendsSlowlyIsLeft(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	w.grace = 500 * time.Millisecond
@@ -197,6 +202,7 @@ func TestALeaderThatSendsSlowlyIsLeft(t *testing.T) {
 }
 
 func TestFollowersFindDamageForThemselves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 3, 2, 2)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -25,6 +26,7 @@ type crash struct {
 
 // TestPowerLossAtEveryStep cuts the power before each disk operation of a load, an epoch change and a drop.
 func TestPowerLossAtEveryStep(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	first := w.shard(1, 3, 2, 2)

@@ -25,6 +25,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -99,6 +100,7 @@ var damages = map[string]func(w *world, table uint64, name string) string{
 }
 
 func TestDamageIsNamedAndTheRestIsReused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for kind, spoil := range damages {
 		t.Run(kind, func(t *testing.T) {
@@ -136,6 +138,7 @@ func TestDamageIsNamedAndTheRestIsReused(t *testing.T) {
 
 // The store refuses the ranges past the cut, and answers the others with the wrong size.
 func TestACutFileThatIsReadInRangesIsDamaged(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, size := range []int{0, 99, 1_500_000} {
 		w := newWorld(t)
@@ -151,6 +154,7 @@ func TestACutFileThatIsReadInRangesIsDamaged(t *testing.T) {
 }
 
 func TestAllDamageIsReportedTogether(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, len(damages)+2, 2, 2)
@@ -173,6 +177,7 @@ func TestAllDamageIsReportedTogether(t *testing.T) {
 }
 
 func TestPassingFaultsAreNotDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const failures = 2*damageConfirmations + 6
 	load := func(t *testing.T, policy *api.Policy, hangs bool) *api.Traffic {
@@ -214,6 +219,7 @@ func TestPassingFaultsAreNotDamage(t *testing.T) {
 }
 
 func TestScatteredRefusalsOfALargeFileAreNotDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 1, 1, 600)
@@ -247,6 +253,7 @@ func TestBrokenBodiesResume(t *testing.T) {
 }
 
 func TestStoreTroubleEndsByItself(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, cause := range []error{syscall.ECONNREFUSED, objstore.ErrDenied, objstore.ErrExpired, objstore.ErrArchived, objstore.ErrNoBucket, objstore.ErrThrottled} {
 		t.Run(cause.Error(), func(t *testing.T) {
@@ -261,6 +268,7 @@ func TestStoreTroubleEndsByItself(t *testing.T) {
 
 // Large files keep every request open for seconds, so none ends well between two that stall.
 func TestStalledRequestsAreTroubleOnlyWhileNoOtherMoves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 1, 3, 200)
@@ -295,6 +303,7 @@ func TestStalledRequestsAreTroubleOnlyWhileNoOtherMoves(t *testing.T) {
 }
 
 func TestAMissingBackupIsTroubleNotDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 2, 2, 1)
@@ -332,6 +341,7 @@ func (f crowdedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestDiskTroubleEndsByItself(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	failing := func(kind errorfs.OpKind, err error) func(*atomic.Bool) vfs.FS {
 		return func(on *atomic.Bool) vfs.FS {
@@ -360,6 +370,7 @@ func TestDiskTroubleEndsByItself(t *testing.T) {
 }
 
 func TestWaitingForAFullDiskDownloadsNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 4, 10, 20)
@@ -389,6 +400,7 @@ func TestWaitingForAFullDiskDownloadsNothing(t *testing.T) {
 }
 
 func TestASlowDiskHoldsTheStoreBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	var shards []*pb.Shard

@@ -9,6 +9,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -38,6 +39,7 @@ func TestLaterShardsWaitWhileFirstOnesArrive(t *testing.T) {
 }
 
 func TestAFirstShardThatCannotBeReadHoldsUpNoOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	first := w.shard(1, 1, 2, 2)

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -113,6 +114,7 @@ func TestAFileThatRecordsNoSizesCanBeCut(t *testing.T) {
 
 // Pebble's writer takes pairs that no client could read back.
 func TestAPairBeyondTheLimitsIsDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ files, key, value int }{
 		"long value":          {1, 0, backup.MaxValue + 1},

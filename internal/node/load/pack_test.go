@@ -3,10 +3,12 @@ package load
 import (
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 2, 3, engine.PartSize*3/10/1000) // four files fill a part, and two a section
@@ -27,6 +29,7 @@ func TestALargeShardIsWrittenAndReadBackInParts(t *testing.T) {
 }
 
 func TestAFollowerLoadsALargeFileCold(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 1, 1, engine.PartSize*11/10/1000)

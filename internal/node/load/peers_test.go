@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -24,6 +25,7 @@ func (b brokenPath) Read(ctx context.Context, _ string, _, _ int64) (objstore.Ob
 }
 
 func TestANodeThatCannotReadTheStoreCopiesEvenTheShardsThatItLeads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, read := range map[string]func(ctx context.Context) error{
 		"refused":     func(context.Context) error { return objstore.ErrDenied },

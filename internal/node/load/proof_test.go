@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func TestAGatewaysPageIsTroubleNotDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, page := range map[string]func(data []byte) []byte{
 		"another size":  func([]byte) []byte { return []byte("<html>Back soon</html>") },
@@ -41,6 +43,7 @@ func TestAGatewaysPageIsTroubleNotDamage(t *testing.T) {
 }
 
 func TestDamageIsReportedWhileOtherFilesAreOutstanding(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 3, 2, 1)

@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 func TestAPeerThatCannotReachTheStoreConfirmsNoDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	checkPeersOutage(t, errors.New("connection refused"), 10) // as many as one patient read tries
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -32,6 +33,7 @@ func (n *node) sees(read readFunc) {
 }
 
 func TestAFileThatOnlyOneNodeSeesWrongIsNoDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(objstore.Object) (objstore.Object, error){
 		"missing":    func(objstore.Object) (objstore.Object, error) { return objstore.Object{}, fs.ErrNotExist },
@@ -61,6 +63,7 @@ func TestAFileThatOnlyOneNodeSeesWrongIsNoDamage(t *testing.T) {
 }
 
 func TestAFileThatAPeerMissesTooIsDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 2, 2, 1)
@@ -76,6 +79,7 @@ func TestAFileThatAPeerMissesTooIsDamage(t *testing.T) {
 }
 
 func TestAStoreThatStatesNoSizes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	intact, cut := w.shard(1, 2, 2, 5), w.shard(2, 2, 2, 5)
@@ -97,6 +101,7 @@ func TestAStoreThatStatesNoSizes(t *testing.T) {
 }
 
 func TestAWrongSizeWithTheRightHashIsDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 2, 2, 1)
@@ -111,6 +116,7 @@ func TestAWrongSizeWithTheRightHashIsDamage(t *testing.T) {
 }
 
 func TestAPeerThatReadsSlowlyIsWaitedFor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	w := newWorld(t)
 	s := w.shard(1, 2, 2, 1)

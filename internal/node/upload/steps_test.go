@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
@@ -69,6 +70,7 @@ func play(t *testing.T, r *fakeReplica, before func(pb.CutRequest_Step), steps .
 }
 
 func TestTheLogAndNotTheClockDecidesACut(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, written := range []bool{false, true} {
 		r := &fakeReplica{}
 		_, err := play(t, r, func(step pb.CutRequest_Step) {

@@ -6,12 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
 func TestCheckStoreNamesEachKindOfBadFile(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
 	request, all := write(t)
 	request.Selection.Exclude = []string{"t5"}

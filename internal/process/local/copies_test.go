@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func TestATakenPortStopsUpUnlessItsProcessIsRetired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := open(t, t.TempDir(), Options{Nodes: 2})
 	must(t, os.MkdirAll(filepath.Join(c.DataDir("node-2"), "data"), 0o700))
 	stranger, err := net.Listen("tcp", c.Nodes()[1].Listen)

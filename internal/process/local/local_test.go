@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
@@ -148,6 +149,7 @@ func TestUpStartsOnlyWhatIsMissing(t *testing.T) {
 }
 
 func TestUpStartsNothingBesideARunningCopyOfItsFolder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	original := open(t, t.TempDir(), Options{Nodes: 2})
 	dir := filepath.Join(t.TempDir(), "copy")
 	must(t, os.CopyFS(dir, os.DirFS(original.Dir())))
@@ -213,6 +215,7 @@ func TestUpNamesAProcessThatExitsUnlessItIsRetired(t *testing.T) {
 }
 
 func TestUpSaysWhatItWaitsFor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := open(t, t.TempDir(), Options{Nodes: 1})
 	must(t, up(t, c))
 	must(t, os.WriteFile(filepath.Join(c.Dir(), "leaderless"), nil, 0o600))
@@ -229,6 +232,7 @@ func TestUpSaysWhatItWaitsFor(t *testing.T) {
 }
 
 func TestStoppedClustersKeepTheirPorts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	root := t.TempDir()
 	t.Setenv("TMPDIR", root)
 	// By chance alone, these clusters would share about fifteen blocks.

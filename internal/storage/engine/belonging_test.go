@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // withFolders returns a copy of disk that has other's dirs in place of its own.
@@ -23,6 +24,7 @@ func withFolders(disk, other *vfs.MemFS, dirs ...string) *vfs.MemFS {
 }
 
 func TestFoldersOfDifferentTimesAreSetAside(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, id, _ := usedDisk(t)
 	stopped := disk.CrashClone(vfs.CrashCloneCfg{})

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func checkAll(t *testing.T, e *Engine, pace Pace) {
@@ -26,6 +27,7 @@ func flipInPlace(disk vfs.FS, path string) {
 }
 
 func TestCheckFindsDamageThatTheCacheHides(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for dir, attach := range map[string]func(*Lease, *Pack, []File) error{packDir: (*Lease).Attach, dataDir: (*Lease).AttachCopy} {
 		t.Run(dir, func(t *testing.T) {
 			t.Parallel()
@@ -55,6 +57,7 @@ func TestCheckFindsDamageThatTheCacheHides(t *testing.T) {
 }
 
 func TestCheckBlamesNothingOnDeletedFilesOrItsOwnEnd(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk := vfs.NewMem()
 	e, reports := reopenWatching(t, disk)

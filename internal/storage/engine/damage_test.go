@@ -22,6 +22,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -34,6 +35,7 @@ func reopenWatching(t *testing.T, disk vfs.FS) (*Engine, chan keys.Span) {
 }
 
 func TestDamagedPackIsReportedAndReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	harms := map[string]func(vfs.FS, string){
 		"missing":   func(disk vfs.FS, path string) { must(0, disk.Remove(path)) },
 		"truncated": func(disk vfs.FS, path string) { editFile(disk, path, func(b []byte) []byte { return b[:len(b)/2] }) },
@@ -110,6 +112,7 @@ func TestCorruptFileAcrossTwoLeases(t *testing.T) {
 }
 
 func TestCorruptBlockAtAnEdgeDoesNotEmptyTheNeighbour(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk := vfs.NewMem()
 	e := openSwept(t, disk)
@@ -184,6 +187,7 @@ func harmsTo(original vfs.FS, path string) map[string]func(vfs.FS) {
 
 // Whichever file is harmed, the disk is whole, reports damage, or starts empty under a new identity.
 func TestNoHarmGoesUnnoticed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	original, id, data := usedDisk(t)
 	for _, path := range append(filesIn(original, dataDir, ""), filesIn(original, logDir, "")...) {
@@ -221,6 +225,7 @@ func TestLostDatabaseGivesANewIdentity(t *testing.T) {
 }
 
 func TestPassingErrorsSetNothingAside(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	original, id, data := usedDisk(t)
 	for failFrom, failed := int64(1), true; failed; failFrom++ {

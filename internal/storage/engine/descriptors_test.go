@@ -14,9 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 func TestWritesOutlastAShortageOfFileDescriptors(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, errno := range []syscall.Errno{syscall.ENFILE, syscall.EMFILE} {
 		t.Run(errno.Error(), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -170,6 +171,7 @@ func TestBadAttachesChangeNothing(t *testing.T) {
 }
 
 func TestPackLivesAsLongAsItIsUsed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk := vfs.NewMem()
 	e := openSwept(t, disk)
@@ -196,6 +198,7 @@ func TestPackLivesAsLongAsItIsUsed(t *testing.T) {
 }
 
 func TestSweepRemovesWhatNobodyClaims(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk := vfs.NewMem()
 	e := openSwept(t, disk)
@@ -214,6 +217,7 @@ func TestSweepRemovesWhatNobodyClaims(t *testing.T) {
 }
 
 func TestSpaceComesBackAfterDrops(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, attach := range map[string]func(*Lease, *Pack, []File) error{"pack": (*Lease).Attach, "copy": (*Lease).AttachCopy} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -299,6 +303,7 @@ func TestMeasure(t *testing.T) {
 }
 
 func TestLargestPairsAndEmptyValues(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	e := openSwept(t, vfs.NewMem())
 	data := contents{

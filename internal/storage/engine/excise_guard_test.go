@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -50,6 +51,7 @@ func (f faultyCutFile) ReadAt(p []byte, offset int64) (int, error) {
 const cutValueSize = 600 << 10
 
 func TestAFailedReadInACutRemovesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	at := func(i int) []byte { return keys.Encode(1, userKey(i)) }
 	all, middle := keys.TableSpan(1), keys.Span{Start: at(1), End: at(2)}

@@ -11,10 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // A race build turns on Pebble's own checks, which panic at the size that it gives the part.
 func TestAPartOfAFileThatRecordsNoSizesIsRewritten(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	e := openSwept(t, vfs.NewMem())
 	data := randomTables(1, 1, 1, 2000, 1000)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -28,6 +29,7 @@ func attachSimplest(t *testing.T, e *Engine, data contents) *Lease {
 }
 
 func TestAFileThatRecordsNoSizesIsMeasured(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const pairs, pairSize = 20_000, 1007
 	data := randomTables(1, 1, 1, pairs, 1000)

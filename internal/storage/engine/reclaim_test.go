@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 const (
@@ -32,6 +33,7 @@ func awaitFreed(t *testing.T, disk vfs.FS, before, bytes int64) {
 }
 
 func TestDeletesFreeSpaceWithNoFurtherWrites(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		percent   int64
@@ -65,6 +67,7 @@ func TestDeletesFreeSpaceWithNoFurtherWrites(t *testing.T) {
 }
 
 func TestDeletesOfAnEarlierRunFreeSpaceOnAFullDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, data := newSizedFS(50), randomTables(1, 1, 1, largePairs, largeValue)
 	e := openSwept(t, disk)
@@ -81,6 +84,7 @@ func TestDeletesOfAnEarlierRunFreeSpaceOnAFullDisk(t *testing.T) {
 }
 
 func TestARewriteWaitsUntilItCanFinish(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, data := newSizedFS(50), randomTables(1, 1, 1, largePairs, largeValue)
 	e := openSwept(t, disk)
@@ -117,6 +121,7 @@ func halfDeadPacks(t *testing.T, e *Engine, beforeDrops func(*Lease)) {
 }
 
 func TestRewritesStopWhileAViewKeepsTheOldFiles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk := newSizedFS(60)
 	var view *View
@@ -130,6 +135,7 @@ func TestRewritesStopWhileAViewKeepsTheOldFiles(t *testing.T) {
 }
 
 func TestRewritesDoNotMakeADiskFull(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk := newSizedFS(60)
 	var before int64

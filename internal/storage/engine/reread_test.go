@@ -17,10 +17,12 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 func TestRotCondemnsOnlyTheLeaseThatItLiesIn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, data := vfs.NewMem(), randomTables(1, 1, 4, 200, 1000)
 	e, reports := reopenWatching(t, disk)
@@ -71,6 +73,7 @@ func TestADeletedPackIsFoundThoughItIsStillOpen(t *testing.T) {
 }
 
 func TestABadSectorBreaksTheLogDatabaseButAnOutageDoesNot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var badSector, outage atomic.Bool
 	d := must(OpenDisk(testConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -101,6 +104,7 @@ func TestABadSectorBreaksTheLogDatabaseButAnOutageDoesNot(t *testing.T) {
 }
 
 func TestAnUnreadableDiskStaysUntilItIsGivenUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, file := range []string{`log/.*\.sst`, `log/MANIFEST`, `log/.*\.log`, `data/MANIFEST`, `data/.*\.log`} {
 		t.Run(file, func(t *testing.T) {

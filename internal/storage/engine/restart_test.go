@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // crashes records what a kill and a power cut would leave before each change to a disk.
@@ -100,6 +101,7 @@ func expectWhole(t *testing.T, images map[string]*vfs.MemFS, id uint64, allowed 
 }
 
 func TestACrashAtEachStepOfARestart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, id, data := usedDisk(t)
 	watched := watchCrashes(disk)
@@ -114,6 +116,7 @@ func TestACrashAtEachStepOfARestart(t *testing.T) {
 const manyFiles = 900
 
 func TestACrashAtEachStepOfALoadAndADrop(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, id, before := usedDisk(t)
 	watched := watchCrashes(disk)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // writeBoth syncs count values of 32 KiB into each database.
@@ -50,6 +51,7 @@ func TestHarmToAnOlderLogIsNoticed(t *testing.T) {
 
 // The log database may lose its latest writes, as a rolled-back disk does, but never earlier ones alone.
 func TestHarmToTheLogDatabaseLeavesNoHole(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	original := vfs.NewCrashableMem()
 	d := must(OpenDisk(testConfig(original)))
@@ -117,6 +119,7 @@ func (f lockedReuse) ReuseForWrite(oldName, newName string, category vfs.DiskWri
 
 // Logs are closed, removed and reused here, and power is cut around each change to one or its seal.
 func TestSealsSurvivePowerCuts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	var mu sync.Mutex

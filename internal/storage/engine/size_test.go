@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // readCounter counts the bytes that are read from files.
@@ -100,6 +101,7 @@ func TestSizeNeedsNoScanAndDoesNotJump(t *testing.T) {
 }
 
 func TestSizeNoticesThatLittleIsLeft(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const pairs = 12_000
 	data := textTable(pairs, 1000)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -208,6 +209,7 @@ func TestADiskWithAMountedFolderCanBeSetAside(t *testing.T) {
 }
 
 func TestACrashAtEachStepOfSettingAside(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	disk, id, _ := usedDisk(t)
 	check(t, must(disk.Create(disk.PathJoin(testDir, damagedFile), vfs.WriteCategoryUnspecified)).Close())
@@ -291,6 +293,7 @@ func (m smallDataFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func TestPacksCountOnTheVolumeThatCompactionsMoveThemTo(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const size = 500 << 10
 	cfg := testConfig(smallDataFS{mountedFS{FS: mountPoints(dataDir), folder: dataDir}})
@@ -312,6 +315,7 @@ func TestPacksCountOnTheVolumeThatCompactionsMoveThemTo(t *testing.T) {
 }
 
 func TestACompactionNeedsRoomOnItsOwnVolume(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, full := range []string{logDir, dataDir} {
 		e := open(t, testConfig(mountedFS{mountPoints(full), full, 1 << 30}))

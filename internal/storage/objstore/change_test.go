@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
@@ -79,6 +80,7 @@ func TestARetryTakesNoPooledConnection(t *testing.T) {
 }
 
 func TestRetriesReachTheOnlyAddressThatWorks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	good, direct := emulated(t, emulator.Config{})
 	put(t, direct, "x", []byte("x"))
 	failing := objstoretest.Emulator(t, emulator.Config{Faults: emulator.Faults{Errors: 1}})
@@ -108,6 +110,7 @@ func TestAnObjectIsMissingOnlyIfNoAddressHasIt(t *testing.T) {
 }
 
 func TestANewAuthorityIsTrustedWithoutReopening(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, variable := range []string{"AWS_CA_BUNDLE", "SSL_CERT_FILE"} {
 		t.Run(variable, func(t *testing.T) {
 			objstoretest.SetEnv(t)

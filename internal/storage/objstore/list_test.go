@@ -6,12 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
 func TestSweepDeletesOnlyWhatIsUnwantedInItsFolder(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
 	for kind, place := range map[string]func(*testing.T) (url string, objects int){
 		"directory": func(t *testing.T) (string, int) { return t.TempDir(), 5 },

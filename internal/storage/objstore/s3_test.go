@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
@@ -116,6 +117,7 @@ func TestErrorsNeverEchoTheStore(t *testing.T) {
 }
 
 func TestPatientRidesOutErrorsAndCuts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	e, s := emulated(t, emulator.Config{Seed: 1, Latency: time.Millisecond, Faults: emulator.Faults{Errors: 0.2, Cuts: 0.6}})
 	p, data := objstore.Patient(s), string(randomBytes(1<<20))
 	for i := range 10 {

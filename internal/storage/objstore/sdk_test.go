@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
@@ -81,6 +82,7 @@ func TestReadsAreSignedAsWritesAre(t *testing.T) {
 }
 
 func TestASilentSourceOfCredentialsIsAskedAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
 	var asked atomic.Int32
 	t.Setenv("AWS_ACCESS_KEY_ID", "")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -191,6 +192,7 @@ func (r *rig) awaitWaiters(outcomes []<-chan error) {
 }
 
 func TestListingsMatchANaiveModel(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r, random, model := newRig(t), rand.New(rand.NewPCG(1, 2)), map[string]bool{}
 	word := func(letters ...string) (text string) {
 		for range 1 + random.IntN(3) {
@@ -244,6 +246,7 @@ func TestARenameHidesNoTableFromAListing(t *testing.T) {
 }
 
 func TestAWaitEndsOnlyWhenEveryTableIsReady(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r := newRig(t)
 	outcome := r.wait("acme/*", "shared")
 	r.stillWaiting(outcome)
@@ -288,6 +291,7 @@ func TestAWaitThatCannotSucceedFails(t *testing.T) {
 }
 
 func TestWaitersShareTheNodesCalls(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r, names := newRig(t), numbered(2000)
 	r.set(api.TableRestoring, names...)
 	var outcomes []<-chan error

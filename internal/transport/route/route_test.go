@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 )
@@ -144,6 +145,7 @@ func TestAWriteOnAConnectionWithoutAnAddressIsNeverRepeated(t *testing.T) {
 }
 
 func TestReadLeavesAPausedLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r := newRig(t)
 	r.Freeze(t, 0)
 	r.With(func(s *routetest.State) { s.Leader = 1 })
@@ -151,6 +153,7 @@ func TestReadLeavesAPausedLeader(t *testing.T) {
 }
 
 func TestOnlyOneWriteIsLostToAPausedLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r := newRig(t)
 	r.Freeze(t, 0)
 	r.wantPut(api.Reason_REASON_OUTCOME_UNKNOWN, 0)

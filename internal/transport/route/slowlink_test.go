@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/route/routetest"
 )
 
@@ -50,6 +51,7 @@ func dialAtRate(ctx context.Context, network, address string, bytesPerSecond tim
 var longValue = strings.Repeat("v", 600_000)
 
 func TestAPutThatIsStillBeingSentIsNotGivenUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r := newRigWithDialer(t, slowLink)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -59,6 +61,7 @@ func TestAPutThatIsStillBeingSentIsNotGivenUp(t *testing.T) {
 }
 
 func TestAReadWhoseReplyIsArrivingIsNotStartedAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r := newRigWithDialer(t, slowLink)
 	reads := 0
 	r.With(func(s *routetest.State) {
@@ -76,6 +79,7 @@ func TestAReadWhoseReplyIsArrivingIsNotStartedAgain(t *testing.T) {
 }
 
 func TestAShortPutOverAVerySlowLinkIsNotGivenUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	r := newRigWithDialer(t, func(ctx context.Context, network, address string) (net.Conn, error) {
 		return dialAtRate(ctx, network, address, 14_000)
 	})

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
@@ -118,6 +119,7 @@ func (s *limitedServer) awaitEmptyBudget() {
 }
 
 func TestWritesPastTheBudgetAreRefusedWhileOthersGoOn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s := newLimitedServer(t)
 	ours := s.client(s.folders.Client, nil)
 	plain := s.plainClient(nil)

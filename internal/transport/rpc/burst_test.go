@@ -8,10 +8,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // Each read begins inside the one before, so that all have their values in memory at once.
 func TestABurstOfLargeReadsStaysWithinTheBudget(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	b, method := newBudget(0), &admittedMethod{replies: newReplySizes()}
 	method.replies.note("t", 1)
 	var held int64

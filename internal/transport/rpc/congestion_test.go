@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // With every handshake slow, 30 routes come into doubt together. Testing each would add 30 handshakes every few seconds.
 func TestSlowHandshakesEverywhereCauseFewMore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const routes = 30
 	n := newNetwork(t, []string{memberA})
 	var dials atomic.Int32

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // These callers do not use Watch. Without the pool's own check, they would wait 20 s for gRPC's keepalive.
 
 func TestOneUnansweredCallGetsAForgottenConnectionReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, []string{memberA, memberB})
 	n.epoch.Add(1)
 	_, err := api.NewKVClient(n.pools[memberA].Conn(memberB)).Get(patience(t), &api.GetRequest{})
@@ -26,6 +28,7 @@ func TestOneUnansweredCallGetsAForgottenConnectionReplaced(t *testing.T) {
 }
 
 func TestCallsWithShortDeadlinesGetAForgottenConnectionReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const deadline, limit = 200 * time.Millisecond, 75 // a keepalive takes 90 such calls
 	n := newNetwork(t, []string{memberA, memberB})
 	n.epoch.Add(1)
@@ -43,6 +46,7 @@ func TestCallsWithShortDeadlinesGetAForgottenConnectionReplaced(t *testing.T) {
 }
 
 func TestAnUploadLeavesAForgottenConnectionThoughGRPCWorks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, []string{memberB})
 	n.pool(memberA, n.folders.Node)
 	if body := n.upload(memberA, memberB); body != memberB { // leaves an idle connection
@@ -59,6 +63,7 @@ func TestAnUploadLeavesAForgottenConnectionThoughGRPCWorks(t *testing.T) {
 }
 
 func TestAnUploadMayTakeLong(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, []string{memberA, memberB})
 	body, w := io.Pipe()
 	time.AfterFunc(10*time.Second, func() { _ = w.Close() }) // longer than a server may be silent

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
@@ -128,6 +129,7 @@ func TestLeaderFollowsHintsBeyondItsList(t *testing.T) {
 }
 
 func TestLeaderLeavesADeadOrSilentCoordinator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTrio(t)
 	leader := rpc.NewLeader(c.pool, c.addrs[:])
 	wantLeader(t, leader, "t", 2)
@@ -140,6 +142,7 @@ func TestLeaderLeavesADeadOrSilentCoordinator(t *testing.T) {
 }
 
 func TestLeaderWaitsForASlowCall(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTrio(t)
 	wantLeader(t, rpc.NewLeader(c.pool, c.addrs[:]), "slow", 2)
 }
@@ -175,6 +178,7 @@ func TestServerStreamFindsTheLeader(t *testing.T) {
 }
 
 func TestSessionLeavesASilentCoordinator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTrio(t)
 	client, ctx := pb.NewControlClient(rpc.NewLeader(c.pool, c.addrs[:])), patience(t)
 	connect := func(want uint64) pb.Control_SessionClient {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
 )
@@ -38,6 +39,7 @@ func (n *network) awaitFault(from string, want rpc.Fault) {
 }
 
 func TestAForgottenConnectionIsReplacedAfterOneSilence(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, []string{memberA, memberB})
 	n.epoch.Add(1)
 	if silences := n.reach(memberA, memberB); silences > 2 {
@@ -49,6 +51,7 @@ func TestAForgottenConnectionIsReplacedAfterOneSilence(t *testing.T) {
 }
 
 func TestABrokenPathIsRelayedAndNamedUntilItHeals(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, largest := range map[string]int{"all packets lost": 0, "large packets lost": 4000} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, abc)
@@ -82,6 +85,7 @@ func (n *network) upload(from, to string) string {
 }
 
 func TestAnUploadLeavesAPathThatBeginsToLoseLargePackets(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, abc)
 	if body := n.upload(memberA, memberB); body != memberB { // leaves an idle connection
 		t.Fatal(body)
@@ -98,6 +102,7 @@ func TestAClientReachesACoordinatorThroughAnother(t *testing.T) {
 }
 
 func TestCoordinatorsDoNotRelayBetweenNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, []string{memberA, memberB}, memberC)
 	n.change(func() { n.largest[path{memberA, memberB}] = 0 })
 	if _, err := n.ask(memberA, memberB, nil); err == nil {
@@ -151,6 +156,7 @@ func TestANameThatDoesNotResolveIsTheCause(t *testing.T) {
 }
 
 func TestADialOutlastsAResolversFailover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	folders := trusttest.Folders(t)
 	_, addr := serve(t, folders.Node, func(s *rpc.Server) { api.RegisterKVServer(s, named{name: memberA}) })

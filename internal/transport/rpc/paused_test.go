@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // stallingConn stops in each direction once it has carried a mebibyte, until resume is closed.
@@ -121,6 +122,7 @@ func TestAReadThatWaitsHoldsNoRoomForItsReply(t *testing.T) {
 }
 
 func TestRepliesCountUntilTheyHaveLeft(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s := newLimitedServer(t)
 	other := s.client(s.folders.Client, nil)
 	s.learnSize()
@@ -153,6 +155,7 @@ func TestARequestPastTheLimitIsRefused(t *testing.T) {
 }
 
 func TestAPausedReaderOfManyValuesLeavesCallsForOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	b := newBudget(0)
 	share := b.newShare()
 	const reply = allowance + 8<<10
@@ -179,6 +182,7 @@ func TestACallThatWaitsForItsClientHoldsNoneOfTheNodesCalls(t *testing.T) {
 }
 
 func TestOneConnectionsWaitingReadsLeaveCallsForOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s := newLimitedServer(t)
 	kv, calls := s.plainClient(nil), int32(leastBudget/allowance)
 	var refused atomic.Int32
