@@ -163,6 +163,8 @@ func (r *backupRun) askNodes(ctx context.Context, ask func(ctx context.Context, 
 	}
 	unlock := r.rlock()
 	live, silent := slices.Sorted(maps.Keys(r.sessions)), r.view.Absent()
+	// A node that is only failing may well answer.
+	silent = slices.DeleteFunc(silent, func(name string) bool { return r.sessions[name] != nil && r.view.Away(name) <= 0 })
 	unlock()
 	errs := make([]error, len(live))
 	var calls sync.WaitGroup

@@ -46,6 +46,9 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 				node.Note = job.Trouble
 			}
 		}
+		if symptom := l.view.Symptom(n.Name); symptom != "" {
+			node.Note = "failing: " + symptom
+		}
 		response.Nodes = append(response.Nodes, node)
 	}
 	response.Nodes = l.withNetworkNotes(response.Nodes)

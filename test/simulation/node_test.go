@@ -16,6 +16,7 @@ type node struct {
 	record    *pb.NodeRecord
 	up        bool
 	disk      disk
+	flaw      flaw
 	expired   bool   // its certificate
 	trouble   string // with its store
 	limit     pb.JobReport_Limit
@@ -125,7 +126,7 @@ func (w *world) load(n *node, s *pb.Shard, r *replica, budget *int64) *pb.Replic
 		r.epoch, r.state = s.Content.Epoch, pb.ReplicaReport_LOADING
 	}
 	said := &pb.ReplicaReport{Epoch: r.epoch}
-	if s.Job != 0 && !w.ordered(s.Job) {
+	if s.Job != 0 && !w.ordered(s.Job) || n.flaw == neverLoads {
 		return said
 	}
 	take := max(0, min(*budget, s.StoredBytes-r.fetched, w.roomOn(n, s)))
@@ -172,6 +173,9 @@ func (w *world) running(s *pb.Shard) (members []*pb.Replica) {
 func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.ReplicaReport {
 	running := w.running(s)
 	quorum := len(running) >= 2
+	if n.flaw == neverStarts && r.state != pb.ReplicaReport_RUNNING || n.flaw == neverReceives && r.state == pb.ReplicaReport_JOINING {
+		return &pb.ReplicaReport{}
+	}
 	if r.state == pb.ReplicaReport_JOINING && quorum && w.slowCopies {
 		take := min(*budget, s.StoredBytes-r.fetched)
 		if r.fetched, *budget = r.fetched+take, *budget-take; r.fetched < s.StoredBytes {
@@ -185,20 +189,25 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 		r.state = pb.ReplicaReport_RUNNING
 	}
 	if quorum {
-		if r.frozenGen = 0; s.Freeze != nil {
+		if r.frozenGen = 0; s.Freeze != nil && n.flaw != neverFreezes {
 			r.frozenGen = s.Gen
 		}
 	}
 	said := &pb.ReplicaReport{FrozenGen: r.frozenGen}
 	leader := slices.IndexFunc(running, func(m *pb.Replica) bool { return m.Id == s.Leader })
-	if willing := func(m *pb.Replica) bool { return !w.nodes[m.Node].expired }; leader < 0 || !willing(running[leader]) {
+	if willing := func(m *pb.Replica) bool { return w.nodes[m.Node].willLead() }; leader < 0 || !willing(running[leader]) {
 		leader = slices.IndexFunc(running, willing)
 	}
 	if !quorum || running[max(leader, 0)].Id != r.id {
 		return said
 	}
 	said.Leading, said.Term, said.End = true, 1, w.ends[s.Id]
-	if s.Id == w.deaf {
+	for _, m := range s.Replicas {
+		if w.nodes[m.Node].flaw == neverReceives && !slices.Contains(running, m) {
+			said.StuckCopies = map[string]string{m.Node: "connection reset"}
+		}
+	}
+	if s.Id == w.deaf || n.flaw == neverCommits {
 		return said
 	}
 	if len(s.Fences) > 0 {

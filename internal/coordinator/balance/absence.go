@@ -20,7 +20,7 @@ const (
 	AbsenceTimeout = 2 * time.Minute
 )
 
-// patience says how long an absent node keeps each replica.
+// patience says how long an absent or failing node keeps each replica.
 type patience struct {
 	least time.Duration
 	jobs  []*pb.JobRecord          // that are not paused
@@ -46,8 +46,8 @@ func (r *Round) newPatience() patience {
 	return p
 }
 
-// with returns the wait for a replica of s. The time that its node has lately missed counts as waited.
-func (p patience) with(s *pb.Shard, missed time.Duration) time.Duration {
+// with returns the wait for a replica of s.
+func (p patience) with(s *pb.Shard) time.Duration {
 	if s.Job == 0 && !s.Published {
 		return p.least // a table is being created
 	}
@@ -56,11 +56,11 @@ func (p patience) with(s *pb.Shard, missed time.Duration) time.Duration {
 		switch {
 		case !Owns(job, s):
 		case s.Published:
-			wait = min(wait, p.spare[job.Number]-missed)
+			wait = min(wait, p.spare[job.Number])
 		case s.Content.GetPriority() == 0:
 			return p.least
 		default:
-			wait = min(wait, min(p.spare[job.Number], hiddenTimeout)-missed)
+			wait = min(wait, min(p.spare[job.Number], hiddenTimeout))
 		}
 	}
 	return max(wait, p.least)

@@ -9,6 +9,7 @@
 package balance
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -81,7 +82,7 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	if s.Survivor != nil && s.Survivor.Surplus == 0 && !s.Merging() && string(report.End) > string(s.End) {
 		return fitSurvivor(v, s, report.End)
 	}
-	if command := leadFromSoundReplica(v, s); command != nil {
+	if command := cmp.Or(leadFromSoundReplica(v, s), replaceLeader(v, s)); command != nil {
 		return command
 	}
 	stored, logical := v.Sizes(s)

@@ -30,6 +30,8 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 	case len(expired) > 0 && c.exceeds(leading):
 		verdict.Pending = fmt.Sprintf("%s%s, and a node whose certificate has expired leads nothing; the job goes on once you have renewed that of %s "+
 			"(run `longshore cert issue` again, and restart the node)", Stuck, breach, units.Some(expired))
+	case len(v.Unplaced) == 0 && len(v.FailingNotes()) > 0:
+		verdict.Pending = Stuck + breach + ", and no other node can take the place of a failing one; repair that, or add a node"
 	case len(v.Unplaced) > 0 || needsRepair < 0:
 		verdict.Pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
 		verdict.NoRoom = breach
@@ -44,14 +46,19 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 
 // replaceAbsent repairs every shard as soon as a job's own would be. One with a replica on an absent node can be
 // neither moved nor merged. This ends with the breach, so the node keeps the rest for as long as usual.
+// A failing node loses only the replicas that are in the way of a merge.
 func (b *Balancer) replaceAbsent(c *census) {
 	v, patience := c.View, c.newPatience().least
-	for _, e := range c.entries {
+	for i, e := range c.entries {
 		for _, r := range e.Replicas {
-			if v.Away(r.Node) <= 0 || b.awaited(v, v.Node(r.Node)) || !v.Serves(e.Shard) || len(c.Targets) < catalog.Copies {
+			away := v.Away(r.Node)
+			if v.Failing(r.Node) && c.byName[r.Node] == nil && c.awaitsMerge(i) {
+				away = max(away, v.FailingFor(r.Node))
+			}
+			if away <= 0 || b.awaited(v, v.Node(r.Node)) || !v.Serves(e.Shard) || len(c.Targets) < catalog.Copies {
 				continue
 			}
-			if v.Away(r.Node) > patience && !c.Full() && !c.Busy(e.Shard) && !e.Reshaping() {
+			if away > patience && !c.Full() && !c.Busy(e.Shard) && !e.Reshaping() {
 				c.replace(e.Shard, r)
 			}
 			_, unplaced := v.Unplaced[e.Id]
@@ -102,10 +109,10 @@ func (c *census) absentHolders() (names []string) {
 	return names
 }
 
-// expired returns the members that may not lead.
+// expired returns the members whose certificates have expired.
 func (c *census) expired() (names []string) {
 	for _, m := range c.members {
-		if !c.View.MayLead(m.Name) {
+		if c.View.Expired(m.Name) {
 			names = append(names, m.Name)
 		}
 	}

@@ -278,7 +278,6 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	if split := c.splitting(settling); split != "" {
 		return split
 	}
-	c.adoptLeaders()
 	if c.moving = c.moving || len(r.Commands) > 0; c.settling && !even {
 		c.exemptFull()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -48,20 +49,21 @@ func (c *census) spreadLeaders() {
 	}
 }
 
-// adoptLeaders makes a shard's real leader its planned one, where that is on a node which may not lead.
-func (c *census) adoptLeaders() {
-	if len(c.leaders) == len(c.members) {
-		return
+// replaceLeader returns the command that plans another leader for s, if the planned one's node may not lead.
+// It prefers the real leader, which then stops trying to hand over.
+func replaceLeader(v *health.View, s *pb.Shard) *pb.Command {
+	if v.MayLead(s.Member(s.Leader).Node) {
+		return nil
 	}
-	v := c.View
-	for _, e := range c.entries {
-		if c.Full() || c.Busy(e.Shard) || v.MayLead(e.Member(e.Leader).Node) {
-			continue
-		}
-		if leader, _ := v.Leader(e.Shard); slices.Contains(e.Replicas, leader) && v.MayLead(leader.Node) && v.Sound(e.Shard, leader) {
-			c.Add(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: e.Id, Replica: leader.Id}}}, e.Shard)
-		}
+	able := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return !v.MayLead(r.Node) || !v.Sound(s, r) })
+	if len(able) == 0 {
+		return nil
 	}
+	next, _ := v.Leader(s)
+	if !slices.Contains(able, next) {
+		next = able[s.Id%uint64(len(able))]
+	}
+	return &pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: s.Id, Replica: next.Id}}}
 }
 
 // handoff is the shards whose lead one member can pass to another, so that a search costs

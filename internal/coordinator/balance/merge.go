@@ -46,13 +46,32 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 	return pairs, pending
 }
 
+// awaitsMerge reports whether entry i is small, or lies beside a small shard that has no viable neighbour.
+func (c *census) awaitsMerge(i int) bool {
+	// neighbour returns the entry at j if it could merge with the one beside it at k.
+	neighbour := func(j, k int) *entry {
+		if j < 0 || j >= len(c.entries) || c.entries[j].KeepSmall || !c.View.Adjacent(c.entries[min(j, k)].Shard, c.entries[max(j, k)].Shard) {
+			return nil
+		}
+		return c.entries[j]
+	}
+	return !c.entries[i].KeepSmall && slices.ContainsFunc([]int{-1, 1}, func(side int) bool {
+		next := neighbour(i+side, i)
+		if next == nil {
+			return false
+		}
+		beyond := neighbour(i+2*side, i+side)
+		return c.entries[i].small || next.small && (beyond == nil || !c.viable(beyond))
+	})
+}
+
 // viable reports whether a shard is healthy, or busy with an order that it can finish. One that ends
 // elsewhere than its record says is not: a merge would break it, or have it serve the keys between as missing.
 // Nor is one with a member that lags, since a merge pauses the shard until every member has applied its freeze.
 // A full disk could leave it paused for good.
 func (c *census) viable(e *entry) bool {
 	unfit := func(r *pb.Replica) bool {
-		return c.byName[r.Node] == nil || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
+		return c.byName[r.Node] == nil || c.View.Failing(r.Node) || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
 	}
 	return c.View.Serves(e.Shard) && !c.View.Lags(e.Shard) && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
 }
@@ -125,7 +144,7 @@ func (c *census) join(pairs []pair, resting map[uint64]time.Time) {
 			continue
 		}
 		if catalog.SharedNodes(left.Shard, right.Shard) == catalog.Copies {
-			if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return c.View.Unresponsive(r.Node) }) {
+			if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return c.View.Overdue(r.Node) }) {
 				continue // it would pause the shard until it is called off
 			}
 			merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard)}

@@ -28,7 +28,8 @@ func (b *Balancer) replaceUnfit(r *Round) {
 	v := r.View
 	suspects := maps.Clone(b.needsRepair)
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_DRAINING || v.Away(n.Name) > AbsenceTimeout && !b.awaited(v, n) || v.Away(n.Name) > JobAbsenceTimeout && v.Waiting() {
+		away := max(v.Away(n.Name), v.FailingFor(n.Name))
+		if n.State == pb.NodeRecord_DRAINING || away > AbsenceTimeout && !b.awaited(v, n) || away > JobAbsenceTimeout && v.Waiting() {
 			maps.Copy(suspects, v.Holding(n.Name).Shards)
 		}
 	}
@@ -122,7 +123,7 @@ func (b *Balancer) unfit(v *health.View, s *pb.Shard, replica *pb.Replica, p pat
 	if v.Unrecoverable(s, replica) || replica.Abandoned || n.State == pb.NodeRecord_DRAINING {
 		return true
 	}
-	return v.Away(n.Name) > p.with(s, v.Status(n.Name).Missed) && (!s.Published || !b.awaited(v, n))
+	return v.HeldUp(s, replica) > p.with(s) && (!s.Published || !b.awaited(v, n))
 }
 
 // replace moves a replica if the shard can fill a new one. If it cannot and

@@ -49,7 +49,7 @@ func (c *census) shift(b bounds, allowed resort) (moved bool) {
 					continue
 				}
 				if !c.mayCopyTo(to.Target, c.mostFilling) {
-					c.moving = c.moving || c.View.Unresponsive(to.Name) // so that no worse move is made instead
+					c.moving = c.moving || c.View.Overdue(to.Name) // so that no worse move is made instead
 					continue
 				}
 				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed); e != nil {

@@ -124,9 +124,9 @@ func (r *Round) Busy(s *pb.Shard) bool { return r.busy[s.Id] }
 func (r *Round) Full() bool { return len(r.Commands) >= 2048 }
 
 // mayCopyTo reports whether a copy that can wait should be sent to t now, if up to most may be on their way there.
-// One to a disk that has stopped answering would tie its shard up until that counts as frozen, and then be made again.
+// One to a node that is overdue would tie its shard up until that counts as failing, and then be made again.
 func (r *Round) mayCopyTo(t *Target, most int) bool {
-	return t.Filling < most && !r.View.Unresponsive(t.Name)
+	return t.Filling < most && !r.View.Overdue(t.Name)
 }
 
 // Crowded reports whether one more replica would put t past P5.

@@ -79,6 +79,7 @@ func (d *Decider) next() (next Decision) {
 		}
 	}
 	d.moves.run(d.Clock, Tick/2, func() {
+		v.Judge()
 		round := balance.NewRound(v)
 		round.Follow(next.Commands)
 		d.Balancer.Tick(v)

@@ -26,8 +26,13 @@ func (v *View) Unreadable(s *pb.Shard, r *pb.Replica) bool {
 // Sound reports whether a replica runs and knows of no damage, and so can lead and fill others.
 func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool { return v.Runs(s, r) && !v.Unreadable(s, r) }
 
-// MayLead reports whether a node accepts leaderships, which it does until its certificate expires.
-func (v *View) MayLead(node string) bool { return !v.nodes[node].expired(v.Now) }
+// MayLead reports whether a node should lead shards. One with an expired certificate or a full disk would refuse to.
+func (v *View) MayLead(node string) bool {
+	return !v.Expired(node) && v.nodes[node].diskState != pb.DiskReport_FULL && !v.Failing(node)
+}
+
+// Expired reports whether a node's certificate has expired.
+func (v *View) Expired(node string) bool { return v.nodes[node].expired(v.Now) }
 
 // CaughtUp reports whether a replica runs, and its leader does not say that it is too far behind to help a commit.
 func (v *View) CaughtUp(s *pb.Shard, r *pb.Replica) bool {

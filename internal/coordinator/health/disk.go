@@ -15,18 +15,23 @@ func (v *View) takeDisk(node string, report *pb.DiskReport) {
 	}
 	n := v.nodes[node]
 	was := n.stuck()
-	if !was && !n.unresponsive {
+	if !was && !n.writeWaiting() {
 		n.stuckSince = v.Now // at the earliest
 	}
 	n.Disk, n.diskState = space.Usage{Total: report.Total, Used: report.Used}, report.State
-	n.unresponsive = report.Unresponsive
+	if waiting := report.Unresponsive || n.WritesStuck; waiting {
+		n.account.queues[orderWrite].count = 1
+	} else if n.writeWaiting() {
+		n.account.queues[orderWrite].count = 0
+		n.account.close(order{kind: orderWrite}, true, v.Now)
+	}
 	if n.stuck() != was {
 		v.touchAll(node)
 	}
 }
 
-// Unresponsive reports whether a node's disk has stopped answering, if only for a moment so far.
-func (v *View) Unresponsive(node string) bool { return v.nodes[node].unresponsive }
+// writeWaiting reports whether the node's disk has stopped answering, if only for a moment so far.
+func (n *Status) writeWaiting() bool { return n.account.queues[orderWrite].count > 0 }
 
 // stuck reports whether the node's disk takes no writes at all. Such a node counts as away,
 // although it keeps its session.

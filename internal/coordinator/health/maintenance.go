@@ -31,14 +31,16 @@ func (v *View) Staying(node string) bool {
 	return v.Node(node) != nil && v.nodes[node].present() && v.Maintenance(node) == 0 && !v.Retired(node)
 }
 
-// Dependable reports whether a node is staying, and its disk answers.
-func (v *View) Dependable(node string) bool { return v.Staying(node) && !v.nodes[node].unresponsive }
+// Dependable reports whether a node is staying, and gets its orders done.
+func (v *View) Dependable(node string) bool { return v.Staying(node) && v.responsive(node) }
+
+func (v *View) responsive(node string) bool { return !v.nodes[node].writeWaiting() && !v.Failing(node) }
 
 // MayRepairBeside reports whether repair may count on a node's vote for now. That includes one whose maintenance
 // has yet to be called safe, since it may be waiting for that very repair.
 func (v *View) MayRepairBeside(node string) bool {
 	n := v.nodes[node]
-	return v.Dependable(node) || v.Maintenance(node) > 0 && n.ToldToStay && n.present() && !n.unresponsive
+	return v.Dependable(node) || v.Maintenance(node) > 0 && n.ToldToStay && n.present() && v.responsive(node)
 }
 
 // AtRiskWithout counts the shards that could stop serving if a node stopped, with the catalog or those to come as one more, and names the

@@ -212,6 +212,8 @@ func (v *View) Note(s *pb.Shard) string {
 			notes = append(notes, r.Node+" is away")
 		case v.DiskNote(r.Node) != "":
 			notes = append(notes, v.DiskNote(r.Node))
+		case v.Symptom(r.Node) != "":
+			notes = append(notes, r.Node+" is failing")
 		case report.GetUnreadable() != "":
 			notes = append(notes, fmt.Sprintf("the replica on %s must be replaced: %s", r.Node, report.Unreadable))
 		case report.GetState() == pb.ReplicaReport_JOINING:

@@ -68,6 +68,7 @@ func (v *View) measure(n *Status) {
 		active := v.Active(job)
 		if active && measuring && (l.working || l.gained > 0) {
 			l.speed.Add(interval, l.gained)
+			n.account.speed, _ = l.speed.Rate(schedule.Memory)
 			l.worked, working, progressed = v.Now, true, progressed || l.gained > 0 || l.finished
 		}
 		if v.Now.Sub(l.worked) > schedule.Memory {
@@ -75,6 +76,7 @@ func (v *View) measure(n *Status) {
 		} else {
 			lately = true
 		}
+		n.account.loaded += l.gained
 		v.flow(number).measure(v.Now, l.gained, l.gainedFiles, active && v.Informed(), job.RateLimit)
 		l.gained, l.gainedFiles, l.finished, l.working = 0, 0, false, active && n.Left[number] > 0
 	}

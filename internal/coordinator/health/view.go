@@ -11,7 +11,6 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
-	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -41,6 +40,9 @@ type View struct {
 
 	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
 
+	owed   map[uint64][]order // by shard that is waiting for a node
+	judged time.Time          // when Judge last ran
+
 	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
 }
 
@@ -56,8 +58,6 @@ type Status struct {
 	Left map[uint64]int64
 	// Still is for how long it has had replicas to load, and made no progress on any.
 	Still time.Duration
-	// Missed is the length of its earlier absences, since it last stayed for schedule.Memory. It is reset when it next leaves.
-	Missed time.Duration
 	// ToldToStay says that the last operator who asked this leader was told not to stop the node yet.
 	ToldToStay bool
 	// Jobs holds the node's latest report on each job.
@@ -71,9 +71,10 @@ type Status struct {
 	reliance    Reliance // outlasts the session
 	expiresUnix int64    // when its certificate does; zero if it has not said
 
-	diskState    pb.DiskReport_State
-	unresponsive bool      // its disk may be about to count as frozen
-	stuckSince   time.Time // of a frozen disk, since it was first unresponsive
+	diskState  pb.DiskReport_State
+	stuckSince time.Time // of a frozen disk, since it stopped answering
+
+	account account // outlasts the session and the run
 
 	loads    map[uint64]*load // by job
 	partners map[string]int   // by node: the shards that the two share
@@ -88,7 +89,7 @@ func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
 		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
-		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{},
+		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{}, owed: map[uint64][]order{}, judged: now,
 	}
 	for _, job := range c.Jobs() {
 		v.inheritTraffic(job)
@@ -120,6 +121,7 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 		v.flow(after.Job).Sealed = v.Now
 	}
 	v.indexZones(before, after)
+	v.retrackOrders(before.GetId())
 	if after != nil {
 		v.Touch(after.Id)
 	} else {
@@ -131,6 +133,7 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 func (v *View) NodeChanged(node string) {
 	if v.nodes[node] == nil {
 		v.nodes[node] = &Status{since: v.Now.Add(reconnect), Left: map[uint64]int64{}, loads: map[uint64]*load{}, partners: map[string]int{}}
+		v.nodes[node].account.mayLead = true
 	}
 	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
 		v.Disconnect(node)
@@ -146,7 +149,7 @@ func (v *View) Connect(node string) {
 		v.grace = later
 	}
 	if !n.Live {
-		n.Missed, n.since = n.Missed+max(0, v.Away(node)), v.Now
+		n.since = v.Now
 	}
 	for shard := range n.reports {
 		v.setReport(n, shard, nil)
@@ -163,9 +166,7 @@ func (v *View) Connect(node string) {
 // Disconnect notes that a node's session has ended. Its reports stop counting.
 func (v *View) Disconnect(node string) {
 	if n := v.nodes[node]; n.Live {
-		if v.Now.Sub(n.since) > schedule.Memory {
-			n.Missed = 0
-		}
+		n.account.charge(lapseCost, sessionSymptom)
 		n.Live, n.since = false, v.Now
 		v.touchAll(node)
 	}
@@ -178,6 +179,7 @@ func (v *View) Take(node string, report *pb.Report) {
 		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
 			v.noteProgress(n, v.Shard(r.Shard), n.reports[r.Shard], r)
 			v.setReport(n, r.Shard, r)
+			v.retrackOrders(r.Shard)
 			v.Touch(r.Shard)
 		}
 	}
@@ -218,6 +220,7 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 		delete(v.dirty, id)
 		if s := v.Shard(id); s != nil {
 			v.noteService(s)
+			v.trackOrders(id)
 			shards = append(shards, s)
 		}
 	}
@@ -239,26 +242,22 @@ func (v *View) Away(node string) time.Duration {
 	}
 }
 
-// Steady reports whether a node has been live for as long as it was lately away, or for schedule.Memory.
-func (v *View) Steady(node string) bool {
-	n := v.nodes[node]
-	return n.present() && v.Now.Sub(n.since) >= min(n.Missed, schedule.Memory)
-}
+func (n *Status) usable() bool { return n.present() && !n.account.excluded }
 
 // Usable returns the live nodes that may take replicas, by name.
 func (v *View) Usable() (nodes []*pb.NodeRecord) {
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_ACTIVE && v.nodes[n.Name].present() {
+		if n.State == pb.NodeRecord_ACTIVE && v.nodes[n.Name].usable() {
 			nodes = append(nodes, n)
 		}
 	}
 	return nodes
 }
 
-// Absent returns the names of the active nodes that are not live, or whose disks are frozen or read-only.
+// Absent returns the names of the active nodes that are not Usable: they are not live, are failing, or have frozen or read-only disks.
 func (v *View) Absent() (nodes []string) {
 	for _, n := range v.Nodes() {
-		if n.State == pb.NodeRecord_ACTIVE && !v.nodes[n.Name].present() {
+		if n.State == pb.NodeRecord_ACTIVE && !v.nodes[n.Name].usable() {
 			nodes = append(nodes, n.Name)
 		}
 	}

@@ -87,6 +87,13 @@ var nodeChecks = []check{{
 		return "a write has waited for 20 s", f.Status(name).Live && f.Status(name).WritesStuck
 	}),
 }, {
+	kind:  "node_failing",
+	title: "Nodes that do not get their work done",
+	next:  "Check their logs, disks and links. Meanwhile they lead nothing, and replicas that hold up a job move to other nodes. To give one up, run `longshore node remove NAME`.",
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		return f.Symptom(name), f.Symptom(name) != ""
+	}),
+}, {
 	kind:  "node_stalled",
 	title: "Nodes that cannot do their part of a job",
 	next:  "Fix what is named. The job goes on by itself.",

@@ -77,6 +77,11 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	if p.Reason == "" && job.TablesDeferred > 0 {
 		p.Reason = deferralReason(job, notes)
 	}
+	if failing := v.FailingNotes(); len(failing) > 0 && p.State == api.JobPaused {
+		p.Reason += "; " + units.Some(failing)
+	} else if len(failing) > 0 {
+		p.Bottleneck = strings.TrimSuffix(units.Some(failing)+"; "+p.Bottleneck, "; ")
+	}
 	return p
 }
 

@@ -1,0 +1,311 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// This file finds the nodes that are up but do not get their orders done, whatever the cause.
+//
+// Each node has a debt, which outlasts its restarts. The debt grows while the node is overdue: it owes orders
+// of some kind, and has finished none for much longer than its peers need. It also grows by lapseCost when the
+// node drops its session, or an overdue order is called off. At debtLimit the node is failing, and the cluster
+// works around it until it has behaved for a probation period. If half of the nodes are in debt, the cause is
+// not theirs and none is failing.
+//
+// The verdict only steers placement. A failing node still votes and serves, and its reports still count.
+
+const (
+	debtLimit = 10 * time.Second
+	lapseCost = 4 * time.Second
+	// repayRatio is how many seconds without an overdue order repay one second of debt.
+	repayRatio = 10
+	// The probation doubles with each verdict, until the node has gone without one for maxProbation.
+	minProbation = 10 * time.Second
+	maxProbation = 8 * time.Minute
+
+	// An order may take peerRatio times as long as the median node has needed for one within peerMemory.
+	peerRatio  = 4
+	peerMemory = 2 * time.Minute
+	// A node may move data as slowly as slowestRate bytes a second, or the median node's speed divided by slowestShare
+	// if that is less. It may share that among parallelOrders.
+	slowestRate    = 1 << 20
+	slowestShare   = 8
+	parallelOrders = 8
+
+	// maxJudgeStep is the most time that one call of Judge charges for, so that a slow or paused leader blames no node.
+	maxJudgeStep = 500 * time.Millisecond
+)
+
+// orderRules gives the time that an order of each kind may take however quick the peers are, and describes a node that takes longer.
+var orderRules = [orderKinds]struct {
+	allowed time.Duration
+	symptom string
+}{
+	orderWrite:  {0, "its disk does not finish writes"}, // the node reports only those that have waited
+	orderLoad:   {5 * time.Second, "it does not load its replicas"},
+	orderRun:    {3 * time.Second, "it does not start its replicas"},
+	orderCopy:   {5 * time.Second, "copies to it do not arrive"},
+	orderFreeze: {500 * time.Millisecond, "it is too slow for its shards to merge"},
+	orderLead:   {2 * time.Second, "it does not take over as leader"},
+	orderCommit: {3 * time.Second, "the shards that it leads do not finish their changes"},
+}
+
+const sessionSymptom = "it keeps restarting or losing touch"
+
+// An orderQueue is the orders of one kind that a node owes.
+type orderQueue struct {
+	count int
+	bytes int64
+	// waited is for how long the node has owed any since it last finished one. Calling an order off does not reset it.
+	waited  time.Duration
+	overdue bool
+}
+
+func (q *orderQueue) add(o order, sign int) {
+	q.count += sign
+	q.bytes += int64(sign) * o.bytes
+}
+
+// An account is one node's record of getting orders done.
+type account struct {
+	queues  [orderKinds]orderQueue
+	debt    time.Duration // at most debtLimit
+	symptom string        // of the last charge
+	clean   time.Duration // for how long it has been present since then
+
+	// These show how quick the node is, as a yardstick for the others.
+	took   time.Duration // its last wait for an order that moves no data
+	tookAt time.Time
+	speed  float64 // bytes a second when it last loaded; zero if it never has
+
+	loaded int64 // bytes since the last Judge
+
+	failingSince time.Time     // zero unless it is failing
+	probation    time.Duration // of its last verdict; zero once that is forgiven
+	excluded     bool          // it is failing, and enough other nodes can take replicas
+	mayLead      bool          // as of the last Judge
+}
+
+func (a *account) charge(cost time.Duration, symptom string) {
+	a.debt, a.symptom, a.clean = min(a.debt+cost, debtLimit), symptom, 0
+}
+
+// close notes that an order was done or called off.
+func (a *account) close(o order, done bool, now time.Time) {
+	q := &a.queues[o.kind]
+	if o.kind != orderLoad && o.bytes == 0 && (q.waited > a.took || done && now.Sub(a.tookAt) > peerRatio*a.took) {
+		a.took, a.tookAt = q.waited, now
+	}
+	if !done && q.overdue {
+		a.charge(lapseCost, orderRules[o.kind].symptom)
+	}
+	if done || q.overdue {
+		q.waited, q.overdue = 0, false
+	}
+}
+
+// latency returns how long the node has lately needed for an order that moves no data.
+func (a *account) latency(now time.Time) (longest time.Duration) {
+	if now.Sub(a.tookAt) < peerMemory {
+		longest = a.took
+	}
+	for kind, q := range a.queues {
+		if orderKind(kind) != orderLoad && q.count > 0 && q.bytes == 0 {
+			longest = max(longest, q.waited)
+		}
+	}
+	return longest
+}
+
+// A yardstick is how slow a node may be, given how quick its peers are.
+type yardstick struct {
+	latency time.Duration
+	rate    float64 // bytes a second
+}
+
+func (y yardstick) timeFor(bytes int64) time.Duration {
+	return time.Duration(min(float64(bytes)/y.rate, 1e6) * float64(time.Second))
+}
+
+func (v *View) yardstickOf(nodes []*Status) yardstick {
+	y := yardstick{rate: slowestRate}
+	var latencies []time.Duration
+	var speeds []float64
+	for _, n := range nodes {
+		if latencies = append(latencies, n.account.latency(v.Now)); n.account.speed > 0 {
+			speeds = append(speeds, n.account.speed)
+		}
+	}
+	if slices.Sort(latencies); len(latencies) > 0 {
+		y.latency = peerRatio * latencies[len(latencies)/2]
+	}
+	if slices.Sort(speeds); len(speeds) > 0 {
+		y.rate = min(y.rate, speeds[len(speeds)/2]/slowestShare)
+	}
+	return y
+}
+
+// Judge charges the nodes for the time since its last call, and updates which are failing. It costs time in nodes, not in shards.
+func (v *View) Judge() {
+	elapsed := v.Now.Sub(v.judged)
+	step := min(elapsed, maxJudgeStep)
+	v.judged = v.Now
+	var present []*Status
+	for _, record := range v.Nodes() {
+		if n := v.nodes[record.Name]; n.present() {
+			present = append(present, n)
+		}
+	}
+	peers, inDebt := v.yardstickOf(present), 0
+	for _, n := range present {
+		v.markOverdue(n, step, peers)
+		a := &n.account
+		if kind := a.firstOverdue(); kind >= 0 {
+			a.charge(step, orderRules[kind].symptom)
+		} else {
+			a.clean += elapsed
+		}
+		if a.debt >= debtLimit/2 {
+			inDebt++
+		}
+	}
+	v.giveVerdicts(2*inDebt < len(present))
+	for _, n := range present {
+		if a := &n.account; a.clean > 0 {
+			a.debt = max(0, a.debt-step/repayRatio)
+		}
+	}
+}
+
+func (a *account) firstOverdue() int {
+	return slices.IndexFunc(a.queues[:], func(q orderQueue) bool { return q.overdue })
+}
+
+// markOverdue adds step to a node's waits, and notes which are too long.
+func (v *View) markOverdue(n *Status, step time.Duration, peers yardstick) {
+	a := &n.account
+	for kind := range orderKinds {
+		q := &a.queues[kind]
+		accountable := v.accountable(n, kind)
+		if accountable {
+			q.waited += step
+		}
+		if kind == orderLoad { // its progress is reported, and counts
+			q.waited, a.loaded = max(0, q.waited-peers.timeFor(max(0, a.loaded))), 0
+		}
+		bytes := q.bytes / int64(max(1, q.count)) * int64(min(q.count, parallelOrders))
+		q.overdue = accountable && q.waited > orderRules[kind].allowed+peers.latency+peers.timeFor(bytes)
+	}
+}
+
+// accountable reports whether a node owes orders of a kind, and nothing outside it is holding them back.
+func (v *View) accountable(n *Status, kind orderKind) bool {
+	switch {
+	case n.account.queues[kind].count == 0:
+		return false
+	case kind == orderCopy:
+		return v.RepairLimit() == 0
+	case kind == orderLoad:
+		for job := range n.Left {
+			if job != 0 && v.loadHeldBack(n, job) {
+				return false
+			}
+		}
+		return n.account.queues[orderCopy].count == 0 // a copy may take all of its link
+	}
+	return true
+}
+
+// loadHeldBack reports whether the store, other nodes, clients or an operator keep a node from loading a job.
+func (v *View) loadHeldBack(n *Status, job uint64) bool {
+	report := n.Jobs[job]
+	limit := float64(v.Job(job).GetRateLimit())
+	limited := limit > 0 && limit*float64(n.Left[job]) < slowestRate*float64(v.Flow(job).Left)
+	outside := []pb.JobReport_Limit{pb.JobReport_STORE, pb.JobReport_PEERS, pb.JobReport_CLIENTS}
+	return !v.Active(v.Job(job)) || limited || v.FirstPending(job) || report.GetTrouble() != "" ||
+		slices.Contains(outside, report.GetLimit()) || v.Now.Sub(v.Flow(job).Retried) < schedule.Memory
+}
+
+// giveVerdicts starts and ends the nodes' times as failing. None is failing unless most are sound.
+func (v *View) giveVerdicts(mostAreSound bool) {
+	takers := 0
+	for _, record := range v.Nodes() {
+		n := v.nodes[record.Name]
+		a := &n.account
+		switch failing := v.Failing(record.Name); {
+		case !mostAreSound || record.State == pb.NodeRecord_GONE || failing && a.clean >= a.probation:
+			a.failingSince = time.Time{}
+		case !failing && a.debt >= debtLimit:
+			a.failingSince, a.probation = v.Now, min(max(minProbation, 2*a.probation), maxProbation)
+		case a.clean >= a.probation+maxProbation:
+			a.probation = 0
+		}
+		if record.State == pb.NodeRecord_ACTIVE && n.present() && !v.Failing(record.Name) {
+			takers++
+		}
+	}
+	for _, record := range v.Nodes() {
+		a := &v.nodes[record.Name].account
+		a.excluded = v.Failing(record.Name) && takers >= catalog.Copies
+		if mayLead := v.MayLead(record.Name); mayLead != a.mayLead {
+			a.mayLead = mayLead
+			v.touchAll(record.Name)
+		}
+	}
+}
+
+// Failing reports whether a node has lately not got its orders done. It may be present or not.
+func (v *View) Failing(node string) bool { return !v.nodes[node].account.failingSince.IsZero() }
+
+// FailingFor returns for how long a failing node has held the cluster up, or zero for any other.
+func (v *View) FailingFor(node string) time.Duration {
+	if !v.Failing(node) {
+		return 0
+	}
+	return debtLimit + v.Now.Sub(v.nodes[node].account.failingSince)
+}
+
+// Symptom says what a failing node does not get done. It is empty for any other, and for one that has since stayed away.
+func (v *View) Symptom(node string) string {
+	if !v.Failing(node) || v.Away(node) > schedule.Memory || v.nodes[node].stuck() {
+		return ""
+	}
+	return v.nodes[node].account.symptom
+}
+
+// FailingNotes describes each node that has a Symptom.
+func (v *View) FailingNotes() (notes []string) {
+	for _, n := range v.Nodes() {
+		if symptom := v.Symptom(n.Name); symptom != "" {
+			notes = append(notes, n.Name+" is failing ("+symptom+")")
+		}
+	}
+	return notes
+}
+
+// Overdue reports whether a node is late with an order or a write now. That may be a passing delay, so
+// it only puts off work that can wait.
+func (v *View) Overdue(node string) bool {
+	n := v.nodes[node]
+	return n.writeWaiting() || n.account.firstOverdue() >= 0
+}
+
+// Steady reports whether a node is present, and has lately had no more against it than a single restart.
+func (v *View) Steady(node string) bool {
+	n := v.nodes[node]
+	return n.present() && !v.Failing(node) && (n.account.debt <= lapseCost || n.account.clean >= minProbation)
+}
+
+// HeldUp returns for how long a replica has been of no use to its shard: for its node's absence or, if that is
+// failing and the shard lacks something from it, since its trouble began. Restarts do not reset the latter.
+func (v *View) HeldUp(s *pb.Shard, r *pb.Replica) time.Duration {
+	if v.Failing(r.Node) && (!v.nodes[r.Node].present() || s.State == pb.Shard_LOADING && v.Left(s, r) > 0 || v.waitsFor(s, r)) {
+		return max(v.Away(r.Node), v.FailingFor(r.Node))
+	}
+	return v.Away(r.Node)
+}

@@ -1,0 +1,153 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// This file works out which node each shard is waiting for. A replica owes an order only once the
+// shard's other members have done their part, so a cause that they share is blamed on none of them.
+
+// An orderKind is something that a node can owe.
+type orderKind int
+
+const (
+	orderWrite  orderKind = iota // finish a write to its disk; this one belongs to no shard
+	orderLoad                    // load a replica from the backup
+	orderRun                     // run a replica that it has
+	orderCopy                    // receive a snapshot
+	orderFreeze                  // freeze a replica for a merge
+	orderLead                    // take over as leader
+	orderCommit                  // as leader, measure the shard and commit its fence, split or merge
+	orderKinds
+)
+
+// An order is what one replica owes.
+type order struct {
+	kind    orderKind
+	node    string
+	replica uint64
+	bytes   int64 // that the node may have to read or write before it has anything to report
+}
+
+// waitsFor reports whether a shard is waiting for a replica to carry out an order.
+func (v *View) waitsFor(s *pb.Shard, r *pb.Replica) bool {
+	return slices.ContainsFunc(v.owed[s.Id], func(o order) bool { return o.replica == r.Id })
+}
+
+// trackOrders brings the orders that a shard's replicas owe up to date. The shard may have been deleted.
+func (v *View) trackOrders(shard uint64) {
+	s := v.Shard(shard)
+	before, after := v.owed[shard], v.ordersOf(s)
+	for _, o := range before {
+		if slices.Contains(after, o) {
+			continue
+		}
+		account := &v.nodes[o.node].account
+		account.queues[o.kind].add(o, -1)
+		resized := slices.ContainsFunc(after, func(a order) bool { return a.kind == o.kind && a.replica == o.replica })
+		if !resized {
+			account.close(o, v.carriedOut(s, o), v.Now)
+		}
+	}
+	for _, o := range after {
+		if !slices.Contains(before, o) {
+			v.nodes[o.node].account.queues[o.kind].add(o, 1)
+		}
+	}
+	if delete(v.owed, shard); len(after) > 0 {
+		v.owed[shard] = after
+	}
+}
+
+// retrackOrders is trackOrders for a shard that is waiting for a node. New orders can wait until Touched
+// gets to the shard, but finished ones cannot: the node would be charged for the leader's backlog.
+func (v *View) retrackOrders(shard uint64) {
+	if len(v.owed[shard]) > 0 {
+		v.trackOrders(shard)
+	}
+}
+
+// ordersOf returns what the replicas of s, which may be nil, owe.
+func (v *View) ordersOf(s *pb.Shard) (orders []order) {
+	owes := v.owedWhileLoading
+	if s.GetState() == pb.Shard_SEALED && v.Serves(s) && !v.Absorbing(s) {
+		owes = v.owedWhileServing
+	} else if s.GetState() != pb.Shard_LOADING {
+		return nil
+	}
+	for _, r := range s.GetReplicas() {
+		if kind, bytes, owed := owes(s, r); owed && v.nodes[r.Node].present() && !r.Abandoned && !v.Unrecoverable(s, r) {
+			orders = append(orders, order{kind, r.Node, r.Id, bytes})
+		}
+	}
+	return orders
+}
+
+func (v *View) owedWhileLoading(s *pb.Shard, r *pb.Replica) (kind orderKind, bytes int64, owed bool) {
+	left := v.Left(s, r)
+	if left == 1 { // it is being attached and read back, which reports no progress
+		bytes = s.StoredBytes
+	}
+	return orderLoad, bytes, left > 0 && allOthers(s, r, func(o *pb.Replica) bool { return v.Left(s, o) == 0 })
+}
+
+func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, bytes int64, owed bool) {
+	report := v.Report(s, r)
+	leader, leading := v.Leader(s)
+	switch {
+	case v.Failing(leader.Node) && r != leader:
+		return 0, 0, false // every order needs the leader's help
+	case v.copyWasGivenUp(s):
+		// Either end can hold a copy up. The first receiver has been blamed, so the sender answers for the second.
+		return orderCommit, s.StoredBytes * parallelOrders, r == leader && v.RepairLimit() == 0
+	case v.Unfilled(s, r) || report.GetState() == pb.ReplicaReport_JOINING || slices.Contains(leading.Lagging, r.Node):
+		if _, stuck := leading.StuckCopies[r.Node]; !stuck {
+			bytes = s.StoredBytes
+		}
+		return orderCopy, bytes, !report.GetAwaitsNeighbours() && v.TakesWrites(r.Node) && !v.Unreadable(s, leader)
+	case report.GetState() != pb.ReplicaReport_RUNNING:
+		return orderRun, 0, !slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return !v.Dependable(node) })
+	case s.Freeze != nil:
+		frozen := func(o *pb.Replica) bool { return v.Report(s, o).GetFrozenGen() == s.Gen }
+		return orderFreeze, 0, !frozen(r) && (r == leader || slices.ContainsFunc(s.Replicas, frozen))
+	case r == leader:
+		if report.Measuring || report.Sizes == nil && s.Reshaping() {
+			bytes = s.StoredBytes
+		}
+		return orderCommit, bytes, (!s.Settled || report.Measuring) && len(s.Leaving) == 0 && s.Survivor == nil && !v.Unreadable(s, r) &&
+			allOthers(s, r, func(o *pb.Replica) bool { return v.CaughtUp(s, o) && v.TakesWrites(o.Node) })
+	default:
+		return orderLead, 0, r.Id == s.Leader && len(s.Leaving) == 0 && v.MayLead(r.Node) && !v.Unreadable(s, r)
+	}
+}
+
+// copyWasGivenUp reports whether s is replacing a replica that never arrived on a node that is present and failing.
+func (v *View) copyWasGivenUp(s *pb.Shard) bool {
+	return slices.ContainsFunc(s.Leaving, func(r *pb.Replica) bool {
+		return v.Failing(r.Node) && v.Report(s, r).GetState() == pb.ReplicaReport_JOINING
+	})
+}
+
+func allOthers(s *pb.Shard, r *pb.Replica, test func(*pb.Replica) bool) bool {
+	return !slices.ContainsFunc(s.Replicas, func(o *pb.Replica) bool { return o != r && !test(o) })
+}
+
+// carriedOut reports whether an order that s no longer waits for was done, rather than called off.
+func (v *View) carriedOut(s *pb.Shard, o order) bool {
+	r := s.Member(o.replica)
+	if r == nil {
+		return false
+	}
+	switch report := v.Report(s, r); o.kind {
+	case orderLoad:
+		return report.GetState() == pb.ReplicaReport_LOADED
+	case orderFreeze:
+		return report.GetFrozenGen() == s.Gen
+	case orderLead, orderCommit:
+		return report.GetLeading()
+	default:
+		return v.CaughtUp(s, r)
+	}
+}

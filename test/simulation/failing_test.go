@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/problems"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A flaw keeps a node that is up from carrying out one kind of order. The node does not report it.
+type flaw string
+
+const (
+	neverLoads    flaw = "never loads"
+	neverStarts   flaw = "never starts a replica"
+	neverReceives flaw = "never receives a copy"
+	neverFreezes  flaw = "never freezes"
+	neverLeads    flaw = "never takes the lead"
+	neverCommits  flaw = "never commits an order"
+	crashLoops    flaw = "crashes after each start"
+)
+
+func (n *node) willLead() bool {
+	return !n.expired && n.disk.state != pb.DiskReport_FULL && n.flaw != neverLeads
+}
+
+// stepWithFlaws is step, but each node that crashes does so before it has done any work.
+func (w *world) stepWithFlaws() {
+	for _, name := range w.names {
+		if n := w.nodes[name]; n.flaw == crashLoops && w.now.UnixMilli()%1500 == 0 {
+			w.start(n)
+			w.stop(n)
+		}
+	}
+	w.step()
+}
+
+func (w *world) failing() []string {
+	list := problems.List(problems.Facts{View: w.view})
+	return list[slices.IndexFunc(list, func(p *api.Problem) bool { return p.Kind == "node_failing" })].Subjects
+}
+
+// submitBesideFlaw gives a node a flaw, and submits a job that needs the node to do what it cannot.
+func (w *world) submitBesideFlaw(f flaw) (*node, *pb.JobRecord) {
+	w.finish(w.submit("a", []int64{600 << 20}))
+	w.rest()
+	bad := w.nodes["node-2"]
+	switch f {
+	case neverReceives:
+		bad = w.addNode("zone-0")
+		bad.flaw = f
+		return bad, w.submit("b", []int64{2 << 20})
+	case neverFreezes:
+		w.shrink(slices.DeleteFunc(slices.Collect(w.catalog.ShardsFrom(nil)), func(s *pb.Shard) bool {
+			return s.ReplicaOn(bad.record.Name, bad.record.Disk) == nil || s.Id%3 != 0
+		})...)
+	default:
+	}
+	bad.flaw = f
+	return bad, w.submit("b", w.heavyTail(100, 60<<20))
+}
+
+func TestAJobEndsBesideAFailingNodeAndNamesIt(t *testing.T) {
+	t.Parallel()
+	for _, f := range []flaw{neverLoads, neverStarts, neverReceives, neverFreezes, neverLeads, neverCommits, crashLoops} {
+		for _, size := range []struct{ nodes, zones int }{{4, 1}, {6, 3}} {
+			t.Run(fmt.Sprint(f, " of ", size.nodes), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 1, size.nodes, size.zones)
+				bad, job := w.submitBesideFlaw(f)
+				name := bad.record.Name
+				changed, position := w.now, ""
+				for began := w.now; job.State == pb.JobRecord_RUNNING; w.stepWithFlaws() {
+					if w.now.Sub(began) > 5*time.Minute {
+						t.Fatalf("the job has not ended: %v", w.settling(job))
+					}
+					failing, p := w.failing(), restore.Progress(w.view, job, restore.Notes{})
+					if len(failing) > 0 && (!slices.Equal(failing, []string{name}) || !strings.Contains(p.Reason+p.Bottleneck, name+" is failing")) {
+						t.Fatalf("%s is at fault; status names %v, and the job says %q", name, failing, p.Reason+p.Bottleneck)
+					}
+					if now := fmt.Sprint(p.BytesDone, p.TablesDone, w.catalog.ShardCount()); now != position || len(failing) > 0 {
+						changed, position = w.now, now
+					} else if w.now.Sub(changed) > 30*time.Second {
+						t.Fatalf("the job has stood still for 30 s, and no node is named: %v", w.settling(job))
+					}
+				}
+				if job.State != pb.JobRecord_SUCCEEDED {
+					t.Fatalf("the job ended as %v", job.State)
+				}
+
+				bad.flaw = ""
+				w.start(bad)
+				w.until("the repaired node trusted again", func() bool { return !w.view.Failing(name) })
+				w.rest()
+				w.checkEven()
+			})
+		}
+	}
+}
+
+func TestHandoversToAFailingNodeBecomeRare(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{200 << 20}))
+	w.rest()
+	w.nodes["node-2"].flaw = neverLeads
+	var ordered time.Duration
+	for range 10 * time.Minute / stepTime {
+		if w.step(); w.catalog.Holding("node-2").Leaders > 0 {
+			ordered += stepTime
+		}
+	}
+	if ordered > time.Minute {
+		t.Errorf("leaders were to hand over to it for %v of 10 minutes", ordered)
+	}
+}
+
+func TestAFullNodeIsNotAskedToLead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{400 << 20}))
+	w.nodes["node-2"].disk.state = pb.DiskReport_FULL
+	w.rest()
+	if planned := w.catalog.Holding("node-2").Leaders; planned > 0 || len(w.failing()) > 0 {
+		t.Errorf("it is to lead %d shards, and %v are failing", planned, w.failing())
+	}
+}
+
+func TestNoNodeIsBlamedForASharedOrPassingCause(t *testing.T) {
+	t.Parallel()
+	everyNode := func(change func(*node)) func(*world, int) {
+		return func(w *world, _ int) {
+			for _, n := range w.nodes {
+				change(n)
+			}
+		}
+	}
+	// Each is called before every step.
+	for name, disturb := range map[string]func(w *world, step int){
+		"every node is slow":              everyNode(func(n *node) { n.speed = 64 << 10 }),
+		"every node is too slow to merge": everyNode(func(n *node) { n.flaw = neverFreezes }),
+		"every node crashes":              everyNode(func(n *node) { n.flaw = crashLoops }),
+		"the store holds one node up": func(w *world, _ int) {
+			w.nodes["node-2"].speed, w.nodes["node-2"].limit = 0, pb.JobReport_STORE
+		},
+		"the coordinator keeps pausing": func(w *world, _ int) { w.now = w.now.Add(20 * time.Second) },
+		"the nodes restart in turn": func(w *world, step int) {
+			if n := w.nodes[fmt.Sprint("node-", 1+step/4)]; n != nil && step%4 == 0 {
+				w.stop(n)
+			} else if n != nil {
+				w.start(n)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 4, 1)
+			bad, _ := w.submitBesideFlaw(neverFreezes)
+			bad.flaw = ""
+			for step := range 300 {
+				disturb(w, step)
+				if w.stepWithFlaws(); len(w.view.FailingNotes()) > 0 {
+					t.Fatalf("at step %d, %v", step, w.view.FailingNotes())
+				}
+			}
+		})
+	}
+}
