@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/bench"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 func newLabBenchCommand(env *environment) *cobra.Command {
@@ -56,6 +57,7 @@ Scenarios:` + catalogue.String(),
 	flags.BoolVar(&options.Keep, "keep", false, "leave the data and logs behind")
 	flags.StringVar(&options.Profiles, "profile", "", "save CPU and heap profiles of a node and the leading coordinator in this `folder`")
 	command.RunE = func(command *cobra.Command, args []string) error {
+		version.AcceptOlderServers() // for --program
 		scenarios := bench.Find(args[0])
 		if len(scenarios) == 0 {
 			return usagef("unknown scenario %q: use one of %s", args[0], strings.Join(names, ", "))

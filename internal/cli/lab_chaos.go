@@ -13,6 +13,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/lab/chaos"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 func newLabChaosCommand(env *environment) *cobra.Command {
@@ -63,6 +64,7 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	}
 	command.MarkFlagsMutuallyExclusive("external", "trial")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		version.AcceptOlderServers() // for --program
 		if runs < 1 || parallel < 1 || options.Scale < 1 || options.Duration <= 0 {
 			return usagef("--runs, --parallel, --scale and --duration must be positive")
 		}

@@ -90,7 +90,7 @@ func describeUpgrade(s *api.UpgradeResponse) string {
 	case s.NewestVersion > s.ClusterVersion:
 		text += " Any process can still go back."
 	default:
-		return text
+		return text + " No process that answers supports a later one."
 	}
 	if len(s.WaitingFor) > 0 {
 		return text + fmt.Sprintf(" Once the new release works on %s, run `longshore upgrade finish`.", units.Some(s.WaitingFor))

@@ -81,6 +81,10 @@ func (g *Gate) Encode(command proto.Message) ([]byte, error) {
 	inUse := g.InUse()
 	if len(introduced) > 0 {
 		if what := findLater(command.ProtoReflect(), inUse); what != "" {
+			if findLater(command.ProtoReflect(), g.folder.Format()) == "" {
+				// The upgrade is finishing, or this process has restarted and has yet to hear that it finished.
+				return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: this process does not use cluster version %d yet", g.folder.Format())
+			}
 			return nil, api.Errorf(api.Reason_REASON_REFUSED, "cluster version %d has no %s; run `longshore upgrade finish` first", inUse, what)
 		}
 	}

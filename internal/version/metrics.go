@@ -4,7 +4,7 @@ import "github.com/prometheus/client_golang/prometheus"
 
 var (
 	programDesc = prometheus.NewDesc("longshore_process_version", "The newest cluster version that this process's program supports.", []string{"release"}, nil)
-	inUseDesc   = prometheus.NewDesc("longshore_cluster_version", "The cluster version that this process uses.", nil, nil)
+	inUseDesc   = prometheus.NewDesc("longshore_version_in_use", "The cluster version that this process uses.", nil, nil)
 	formatDesc  = prometheus.NewDesc("longshore_data_format", "The format that this process's data folder is marked with.", nil, nil)
 )
 

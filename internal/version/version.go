@@ -18,6 +18,9 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 )
@@ -62,6 +65,31 @@ func Format(v *api.Versions) string {
 		return fmt.Sprint(v.Oldest)
 	}
 	return fmt.Sprintf("%d-%d", v.Oldest, v.Newest)
+}
+
+// olderServers is set by AcceptOlderServers.
+var olderServers atomic.Bool
+
+// AcceptOlderServers turns CheckServer off for this process. It is for the lab, which
+// measures earlier releases and asks them only for what they have.
+func AcceptOlderServers() { olderServers.Store(true) }
+
+// CheckServer fails if a client must not call a server. One that states no version ignores the
+// fields that it does not know, so it would take a request with a new option for one without.
+func CheckServer(stated *api.Versions) error {
+	if stated != nil || olderServers.Load() {
+		return nil
+	}
+	return fmt.Errorf("incompatible releases: it runs cluster version %d, and this program needs %d or later; "+
+		"use the cluster's own release, or upgrade the cluster first (see docs/upgrade.md)", Unstated, Unstated+1)
+}
+
+// CheckRequest refuses a client's request that uses an option of a later release.
+func CheckRequest(request proto.Message) error {
+	if what := findLater(request.ProtoReflect(), Newest); what != "" {
+		return api.Errorf(api.Reason_REASON_INVALID, "the server's release does not know %s; upgrade the cluster before its clients", what)
+	}
+	return nil
 }
 
 // CheckOverlap fails unless the two ends of a connection have a version in common. Both ends may show the error.

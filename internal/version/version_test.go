@@ -96,3 +96,37 @@ func TestANewCommandWaitsForItsVersion(t *testing.T) {
 		delete(introduced, name)
 	}
 }
+
+func TestANewCommandIsOnlyDelayedOnceTheFolderIsMarked(t *testing.T) {
+	introduced["longshore.internal.Command.register"] = Oldest + 1
+	defer delete(introduced, "longshore.internal.Command.register")
+	restarted := NewGate(&testFolder{format: Oldest + 1})
+	if _, err := restarted.Encode(registering(&pb.NodeRecord{})); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("got %v, want an error that callers retry", err)
+	}
+}
+
+func TestRangesMustOverlap(t *testing.T) {
+	between := func(oldest, newest uint32) *api.Versions { return &api.Versions{Oldest: oldest, Newest: newest} }
+	for _, test := range []struct {
+		a, b *api.Versions
+		want string
+	}{
+		{between(4, 4), between(4, 5), ""},
+		{between(4, 5), between(5, 6), ""},
+		{between(4, 4), between(5, 5), "start the older one"},
+		{nil, between(4, 5), "stop every process"},
+	} {
+		for _, err := range []error{CheckOverlap(test.a, test.b), CheckOverlap(test.b, test.a)} {
+			if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
+				t.Errorf("%s and %s gave %v, want %q", Format(test.a), Format(test.b), err, test.want)
+			}
+		}
+	}
+}
+
+func TestAClientRefusesOnlyAServerThatStatesNoVersion(t *testing.T) {
+	if stated, unstated := CheckServer(&api.Versions{Oldest: Newest + 1, Newest: Newest + 2}), CheckServer(nil); stated != nil || unstated == nil {
+		t.Errorf("a later server gave %v, and one without versions %v", stated, unstated)
+	}
+}

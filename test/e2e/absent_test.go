@@ -2,39 +2,12 @@ package e2e
 
 import (
 	"bytes"
-	"flag"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/process/local"
 )
-
-var previous = flag.String("previous", "", "the longshore program of an earlier release, for TestUpgrade")
-
-// TestUpgrade follows "Upgrading" in docs/deploy.md, on a cluster that an earlier release has filled.
-func TestUpgrade(t *testing.T) {
-	if *previous == "" {
-		t.Skip("it needs -previous")
-	}
-	o := newOperator(t)
-	s := o.generate("b", small)
-	earlier := func(args ...string) {
-		output, err := exec.CommandContext(o.ctx, *previous, append(args, "--cluster", o.dir)...).CombinedOutput()
-		o.must(unless(err == nil, "the earlier release's %v: %v: %s", args, err, output))
-	}
-	earlier("up", "--dir", o.dir, "--nodes", "6")
-	earlier("restore", s.url)
-	earlier("put", s.largest(), "written", "before the upgrade")
-	s.contents[s.largest()]["written"] = "before the upgrade"
-	earlier("down", "--dir", o.dir)
-
-	o.up(6)
-	o.awaitProblems()
-	o.checkData(s.contents)
-	o.serveWithout(s, "node-1")
-}
 
 // TestAPowerCutFromWhichOneDoesNotReturn needs no operator, for a node or a coordinator.
 func TestAPowerCutFromWhichOneDoesNotReturn(t *testing.T) {

@@ -40,6 +40,9 @@ func refusal(what string, have, need trust.Role) string {
 
 func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
 	if err = s.authorize(ctx, info.FullMethod); err == nil {
+		err = checkRequest(info.FullMethod, request)
+	}
+	if err == nil {
 		reply, err = handler(ctx, request)
 	}
 	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()
@@ -48,7 +51,7 @@ func (s *Server) guardCall(ctx context.Context, request any, info *grpc.UnarySer
 
 func (s *Server) guardStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 	if err = s.authorize(stream.Context(), info.FullMethod); err == nil {
-		err = handler(service, stream)
+		err = handler(service, checkedStream{stream, info.FullMethod})
 	}
 	s.calls.WithLabelValues(info.FullMethod, status.Code(err).String()).Inc()
 	return err

@@ -2,9 +2,12 @@ package rpc
 
 import (
 	"context"
+	"strings"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -15,6 +18,9 @@ import (
 // does not connect to a process with which it shares no version, and refuses that process's internal calls.
 // It cannot refuse the connection itself, since that may be from a client program that holds a node's
 // certificate, and the public services are open to programs of any release.
+
+// publicPrefix begins the methods of the services in package api.
+const publicPrefix = "/longshore.v1."
 
 // CheckVersions makes a process's server and pool state the gate's versions and check those of
 // other processes. Call it before the server serves and the pool is used.
@@ -48,10 +54,32 @@ func (s *Server) checkCaller(ctx context.Context, need trust.Role) error {
 	return api.Errorf(api.Reason_REASON_REFUSED, "%v", err)
 }
 
+// checkRequest refuses a request to a public service if it has a field that this release does not know.
+// Internal calls may have such fields, since a newer process sends only those that an older one may ignore.
+func checkRequest(method string, request any) error {
+	if message, ok := request.(proto.Message); ok && strings.HasPrefix(method, publicPrefix) {
+		return version.CheckRequest(message)
+	}
+	return nil
+}
+
+// A checkedStream applies checkRequest to each message that it receives.
+type checkedStream struct {
+	grpc.ServerStream
+	method string
+}
+
+func (s checkedStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	return checkRequest(s.method, request)
+}
+
 // checkServer fails if the pool's process shares no version with a server.
 func (p *Pool) checkServer(stated *api.Versions) error {
 	if p.gate == nil {
-		return nil
+		return version.CheckServer(stated)
 	}
 	return version.CheckOverlap(p.gate.Versions(), stated)
 }

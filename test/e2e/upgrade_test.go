@@ -1,0 +1,264 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/version"
+)
+
+var previous = flag.String("previous", "", "the longshore program of the third release, for TestUpgrade")
+
+// TestARollingUpgrade follows docs/upgrade.md, beside clients and during a restore. The new release is this source tree built
+// with the tag nextversion. Once the upgrade is finished, the ordinary build can read none of its log entries.
+func TestARollingUpgrade(t *testing.T) {
+	const from, to = version.Newest, version.Newest + 1
+	o := newOperator(t)
+	next := filepath.Join(o.work, "longshore-next")
+	output, err := exec.CommandContext(o.ctx, "go", "build", "-buildvcs=false", "-tags", "nextversion", "-o", next, "../../cmd/longshore").CombinedOutput()
+	o.must(unless(err == nil, "build the next release: %v\n%s", err, output))
+	s := o.generate("b", medium)
+	o.up(4)
+	live := o.createTables(4)
+	stop := o.failNoRequest(live)
+	restore := o.startHeld(s)
+	var all []string
+	for _, p := range o.processes().Processes() {
+		all = append(all, p.Name)
+	}
+	last := all[len(all)-1]
+
+	o.roll(next, all[:len(all)-1]...)
+	o.run("upgrade").shows("Any process can still go back. Once the new release works on " + last)
+	o.fail("upgrade", "finish").says(fmt.Sprint("stays at version ", from), last)
+	o.roll(next, last)
+	o.checkVersions(to, from)
+
+	o.roll(binary, all...)
+	o.checkVersions(from, from)
+
+	slices.Reverse(all) // nodes first, this time
+	o.roll(next, all...)
+	o.must(o.processes().Stop(o.ctx, "coordinator-2"))
+	o.leadingCoordinator()
+	o.fail("upgrade", "finish").says(fmt.Sprint("stays at version ", from), "coordinator-2")
+	o.roll(next, "coordinator-2")
+	for range 2 {
+		o.run("upgrade", "finish").shows(fmt.Sprint("is at version ", to))
+	}
+	o.checkVersions(to, to)
+
+	for _, name := range []string{"coordinator-1", "node-1"} {
+		o.restartWith(binary, name)
+		o.awaitLog(name, "a later release of Longshore wrote this data")
+		o.restartWith(next, name)
+		o.awaitRejoined(name)
+	}
+	o.finishHeld()
+	o.succeeds(restore)
+	stop()
+
+	// An empty folder has no mark, so only the handshake keeps the old release out.
+	for _, name := range []string{"coordinator-3", "node-2"} {
+		o.kill(name)
+		o.must(os.RemoveAll(o.processes().DataDir(name)))
+		o.restartWith(binary, name)
+		o.awaitLog(name, "incompatible releases")
+		o.restartWith(next, name)
+		o.awaitRejoined(name)
+	}
+	o.awaitWhole()
+	o.checkData(live.add("", s.contents))
+}
+
+// TestUpgrade makes the step from the third release during a restore, after trying the two releases side by side.
+func TestUpgrade(t *testing.T) {
+	if *previous == "" {
+		t.Skip("it needs -previous")
+	}
+	o := newOperator(t)
+	s := o.generate("b", small)
+	earlier := func(args ...string) string {
+		output, err := exec.CommandContext(o.ctx, *previous, append(args, "--cluster", o.dir)...).CombinedOutput()
+		o.must(unless(err == nil, "the earlier release's %v: %v: %s", args, err, output))
+		return string(output)
+	}
+	earlier("up", "--dir", o.dir, "--nodes", "6")
+	earlier("table", "create", "t")
+	earlier("put", "t", "a", "before")
+	o.store.hold(s.key(s.lastFile()))
+	earlier("restore", s.url, "--id", "j", "--detach")
+	o.eventually(func() error {
+		return unless(strings.Count(earlier("tables", "--json"), `"ready"`) > 1, "no table is restored")
+	})
+	o.fail("put", "t", "a", "by a newer client").says("incompatible releases")
+
+	for _, name := range []string{"coordinator-1", "node-1"} {
+		o.restartWith(binary, name)
+		o.awaitLog(name, "these two releases cannot run side by side")
+		earlier("put", "t", name, "beside the new release")
+		o.must(o.processes().Stop(o.ctx, name))
+		earlier("up", "--dir", o.dir, "--nodes", "6") // a process that never joined can go back
+	}
+
+	// The full stop misses one node.
+	for _, p := range o.processes().Processes() {
+		if p.Name != "node-6" {
+			o.restartWith(binary, p.Name)
+		}
+	}
+	o.awaitLog("node-6", "these two releases cannot run side by side")
+	o.run("upgrade").shows("incompatible releases")
+	o.run("put", "t", "b", "without one node")
+	o.restartWith(binary, "node-6")
+	o.finishHeld()
+	o.wait("j")
+	o.awaitProblems()
+	o.checkVersions(version.Newest, version.Oldest)
+	earlier("put", "t", "c", "by an older client")
+	s.contents["t"] = map[string]string{
+		"a": "before", "b": "without one node", "c": "by an older client", "coordinator-1": "beside the new release", "node-1": "beside the new release",
+	}
+
+	for _, name := range []string{"coordinator-2", "node-2"} {
+		o.restartWith(*previous, name)
+		o.awaitLog(name, "a later release of Longshore wrote this data")
+		o.restartWith(binary, name)
+		o.awaitRejoined(name)
+	}
+	o.checkData(s.contents)
+	o.serveWithout(s, "node-1")
+}
+
+// restartWith stops a process cleanly, if it runs, and starts it with another program.
+func (o *operator) restartWith(program, name string) {
+	o.Helper()
+	cluster, err := local.Open(o.dir, local.Options{Binary: program})
+	o.must(err)
+	o.must(cluster.Stop(o.ctx, name))
+	o.must(cluster.Start(name))
+}
+
+// roll restarts one process after another with a program, as the manual says.
+func (o *operator) roll(program string, names ...string) {
+	o.Helper()
+	for _, name := range names {
+		node := strings.HasPrefix(name, "node")
+		if node {
+			o.run("node", "maintain", name)
+		}
+		o.restartWith(program, name)
+		if node {
+			o.run("node", "maintain", name, "--end")
+		}
+		o.awaitRejoined(name)
+	}
+}
+
+// awaitRejoined waits until a process's present run has joined the cluster, and no shard is short of a copy.
+func (o *operator) awaitRejoined(name string) {
+	o.Helper()
+	o.eventually(func() error {
+		for _, p := range decodeOne[struct {
+			Processes []struct{ Name, Error string } `json:"processes"`
+		}](o.run("upgrade", "--json")).Processes {
+			if p.Name == name && p.Error != "" {
+				return fmt.Errorf("%s: %s", name, p.Error)
+			}
+		}
+		status := o.start("status", "--json")
+		status.status()
+		for _, p := range decodeOne[struct {
+			Problems []struct{ Kind string } `json:"problems"`
+		}](status).Problems {
+			if p.Kind != "job_stalled" { // the tests hold one of the job's files back
+				return fmt.Errorf("%s", status)
+			}
+		}
+		return nil
+	})
+}
+
+func (o *operator) awaitLog(name, text string) {
+	o.Helper()
+	o.eventually(func() error {
+		log, err := os.ReadFile(o.processes().LogFile(name))
+		return unless(strings.Contains(string(log), text), "the log of %s lacks %q (%v)", name, text, err)
+	})
+}
+
+// checkVersions checks what `nodes` and each process's metrics show.
+func (o *operator) checkVersions(program, cluster uint32) {
+	o.Helper()
+	o.eventually(func() error {
+		for _, m := range decode[struct {
+			Name     string                  `json:"name"`
+			Versions struct{ Newest uint32 } `json:"versions"`
+		}](o.run("nodes", "--json")) {
+			if m.Versions.Newest != program {
+				return fmt.Errorf("`nodes` shows %s at version %d, want %d", m.Name, m.Versions.Newest, program)
+			}
+			metrics := o.metricsOf(func(other member) bool { return other.Name == m.Name })
+			for name, want := range map[string]uint32{`process_version{release="(devel)"}`: program, "version_in_use": cluster, "data_format": cluster} {
+				if line := fmt.Sprintf("\nlongshore_%s %d\n", name, want); !strings.Contains(metrics, line) {
+					return fmt.Errorf("the metrics of %s lack %q", m.Name, line)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (o *operator) createTables(n int) contents {
+	o.Helper()
+	created := contents{}
+	for i := range n {
+		name := fmt.Sprint("live-", i)
+		o.run("table", "create", name)
+		created[name] = map[string]string{}
+	}
+	return created
+}
+
+// failNoRequest writes new keys into each table and reads them back, until stop is called, and adds them to want.
+// Unlike keepBusy it repeats nothing and keeps the client's default timeout, so any error fails the test.
+func (o *operator) failNoRequest(want contents) (stop func()) {
+	c, err := client.Open(o.dir)
+	o.must(err)
+	var stopped atomic.Bool
+	var clients sync.WaitGroup
+	for table, pairs := range want {
+		clients.Go(func() {
+			var longest time.Duration
+			for ; len(pairs) == 0 || !stopped.Load(); time.Sleep(5 * time.Millisecond) {
+				key, value, began := fmt.Sprint(len(pairs)), noise(uint64(len(pairs)), 100), time.Now()
+				pairs[key] = value
+				err := c.Put(o.ctx, table, []byte(key), []byte(value))
+				if got, readErr := c.Get(o.ctx, table, []byte(key)); err != nil || readErr != nil || string(got) != value {
+					o.Errorf("%s, key %s, at %s: the put gave %v, and the get %.20q and %v", table, key, began.Format(time.StampMilli), err, got, readErr)
+					return
+				}
+				longest = max(longest, time.Since(began))
+			}
+			o.Logf("%s: %d puts and gets; the longest pair took %s", table, len(pairs), longest)
+		})
+	}
+	stop = sync.OnceFunc(func() {
+		stopped.Store(true)
+		clients.Wait()
+		o.must(c.Close())
+	})
+	o.Cleanup(stop)
+	return stop
+}
