@@ -27,12 +27,12 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 func TestTablesThatHaveGrownAreNotReadFarAhead(t *testing.T) { checkReadAhead(t, 0) }
 
 func TestTablesThatHaveGrownAreNotReadFarAheadAfterTinyOnes(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	checkReadAhead(t, 100)
 }
 
 // checkReadAhead exports so many tiny tables, and then some that are far larger than listed.
 func checkReadAhead(t *testing.T, tiny int) {
+	slowtest.SkipIfShort(t)
 	const size, count = 4 << 20, 80
 	value, tables := strings.Repeat("v", size), map[string]*routetest.Table{}
 	for i := range count {

@@ -13,7 +13,6 @@ import (
 )
 
 func TestAPeerThatCannotReachTheStoreConfirmsNoDamage(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	checkPeersOutage(t, errors.New("connection refused"), 10) // as many as one patient read tries
 }
 
@@ -21,6 +20,7 @@ func TestAPeerWithoutItsShareConfirmsNoDamage(t *testing.T) { checkPeersOutage(t
 
 // checkPeersOutage has one node lack a file, while so many of its peer's reads of that file and the root fail.
 func checkPeersOutage(t *testing.T, outage error, reads int64) {
+	slowtest.SkipIfShort(t)
 	w := newWorld(t)
 	s := w.shard(1, 2, 2, 1)
 	stale, peer := w.node(1), w.node(2)
