@@ -27,8 +27,8 @@ const openingCost = 500 * time.Microsecond
 // A lister makes the snapshots of the table list from which clients are answered. It holds the lock
 // only to learn what has changed. One goroutine uses it.
 type lister struct {
-	spell context.Context // of the leader that the list belongs to
-	feed  uint64
+	leadership context.Context // of the leader that the list belongs to
+	feed       uint64
 	// changed holds the names whose records have changed since the last snapshot. It is guarded by the
 	// coordinator's lock, and is nil if the list must be built afresh.
 	changed map[string]struct{}
@@ -105,14 +105,14 @@ func (ls *lister) changes(l *leader, feed uint64) (*pb.TableChanges, error) {
 
 	unlock := l.lock()
 	if l.ctx.Err() != nil {
-		ls.spell = nil // the stale spans are lost
+		ls.leadership = nil // the stale spans are lost
 		unlock()
 		return nil, errDeposed
 	}
 	changes := &pb.TableChanges{Naming: l.view.Naming(), AbandonedJobs: l.view.AbandonedJobs(), NowUnixMs: now.UnixMilli()}
 	changes.ClaimedPrefixes, changes.ClaimingJobs = l.view.ClaimedPrefixes()
-	if changes.Whole = ls.spell != l.ctx || ls.changed == nil || feed != ls.feed; changes.Whole {
-		ls.spell, ls.feed = l.ctx, rand.Uint64()|1
+	if changes.Whole = ls.leadership != l.ctx || ls.changed == nil || feed != ls.feed; changes.Whole {
+		ls.leadership, ls.feed = l.ctx, rand.Uint64()|1
 		ls.watch(l.view.Catalog)
 	}
 	changes.Feed = ls.feed

@@ -19,7 +19,7 @@ const entryBytes = 1 << 20
 // tick is how often the leader's tasks look at what only time changes.
 const tick = decide.Tick
 
-// loop turns changes into catalog writes until the spell ends. Whatever
+// loop turns changes into catalog writes until the leadership ends. Whatever
 // arrives during one write goes into the next, so writes batch by themselves.
 func (l *leader) loop() {
 	timer := time.NewTimer(0)
@@ -50,7 +50,7 @@ func (l *leader) loop() {
 }
 
 // entries divides commands among log entries of bounded size. One that is too
-// large would end the spell, and the next would decide the same again.
+// large would end the leadership, and the next would decide the same again.
 func entries(commands []*pb.Command) (list [][]*pb.Command) {
 	from, size := 0, 0
 	for i, command := range commands {

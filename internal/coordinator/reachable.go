@@ -35,9 +35,9 @@ const (
 	dismissalMemory = 5 * time.Second
 )
 
-// reachPatience bounds a test of whether a node can be reached. It stays below the time for which
+// reachTimeouts bounds a test of whether a node can be reached. It stays below the time for which
 // a node waits for its session's first answer.
-var reachPatience = parallel.Backoff{First: 8 * time.Second, Most: 16 * time.Second}
+var reachTimeouts = parallel.Backoff{First: 8 * time.Second, Most: 16 * time.Second}
 
 // run names one run of a node's process. A clone has its original's name and disk, but not its incarnation.
 type run struct {
@@ -109,7 +109,7 @@ func (l *leader) checkReachable(ctx context.Context, h *pb.Hello, known bool) er
 	if known && refusals == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, reachPatience.After(refusals))
+	ctx, cancel := context.WithTimeout(ctx, reachTimeouts.After(refusals))
 	defer cancel()
 	if err := l.dialBack(ctx, h); err != nil || refusals == 0 {
 		return err
@@ -119,7 +119,7 @@ func (l *leader) checkReachable(ctx context.Context, h *pb.Hello, known bool) er
 
 // dialBack opens a connection to the address in h, and fails unless the sender of h answers in time.
 func (l *leader) dialBack(ctx context.Context, h *pb.Hello) error {
-	ctx, cancel := context.WithTimeout(ctx, reachPatience.Most)
+	ctx, cancel := context.WithTimeout(ctx, reachTimeouts.Most)
 	defer cancel()
 	switch found, err := l.pool.Identify(ctx, h.Address); {
 	case err != nil:
@@ -213,7 +213,7 @@ func (l *leader) expelIfCutOff(s *session) {
 	began := time.Now()
 	err := l.dialBack(l.ctx, s.hello)
 	if err == nil {
-		ctx, cancel := context.WithTimeout(l.ctx, reachPatience.First+busyFactor*time.Since(began))
+		ctx, cancel := context.WithTimeout(l.ctx, reachTimeouts.First+busyFactor*time.Since(began))
 		defer cancel()
 		err = l.checkAmongNodes(ctx, s.hello)
 	}

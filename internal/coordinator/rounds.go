@@ -38,7 +38,7 @@ func (l *leader) proposeInRound(ctx context.Context, commands func() []*pb.Comma
 	}
 }
 
-// runRounds answers roundRequests, in order of arrival, until the spell ends.
+// runRounds answers roundRequests, in order of arrival, until the leadership ends.
 func (l *leader) runRounds() {
 	for {
 		select {

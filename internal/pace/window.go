@@ -180,8 +180,8 @@ func (w *Window) Piece(left int64) int64 {
 	return clamp(left/streams, least, usual)
 }
 
-// Patience returns how long a request may go without a byte before it counts as stalled.
-func (w *Window) Patience() time.Duration {
+// StallTimeout returns how long a request may go without a byte before it counts as stalled.
+func (w *Window) StallTimeout() time.Duration {
 	if w.latency == 0 || w.rate == 0 {
 		return firstTimeout
 	}

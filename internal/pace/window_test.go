@@ -161,7 +161,7 @@ func TestPiecesShrinkTowardsTheEnd(t *testing.T) {
 func TestPatienceGrowsOnACrowdedLink(t *testing.T) {
 	fast := Window{rate: 50e6, latency: 40 * time.Millisecond, requests: 8}
 	slow := Window{rate: 0.1e6, latency: 40 * time.Millisecond, requests: 8}
-	if fast.Patience() != 400*time.Millisecond || slow.Patience() < 5*time.Second {
-		t.Errorf("patience is %v on a fast link and %v on a slow one", fast.Patience(), slow.Patience())
+	if fast.StallTimeout() != 400*time.Millisecond || slow.StallTimeout() < 5*time.Second {
+		t.Errorf("timeout is %v on a fast link and %v on a slow one", fast.StallTimeout(), slow.StallTimeout())
 	}
 }

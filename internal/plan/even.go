@@ -46,7 +46,7 @@ func CheckEven(shards []Shard, nodes []Node) error {
 		"add disk space or large nodes, drain the small ones, or accept an uneven cluster with --emergency", ErrNoRoom, limit, replicas, units.Some(small), places)
 }
 
-// most returns how many of so many replicas or leaders P5 allows one node.
+// most returns how many of so many replicas or leaders the balance bound allows one node.
 func most(count, nodes int) int { return max(ceilDiv(count, nodes), 5*count/(4*nodes)) }
 
 // Fitting returns how many replicas of a size fit in so many free bytes, which may be Unlimited.
@@ -61,7 +61,7 @@ type Capacity struct {
 	Leads    bool
 }
 
-// ShardsToAdd returns by how much to change the count of shards so that the nodes can hold and lead all within P5's maximum.
+// ShardsToAdd returns by how much to change the count of shards so that the nodes can hold and lead all within the balance bound.
 // That maximum is rounded down, so one count may miss it where the next does not. It prefers the fewest splits, of which
 // there can be up to divisible. Otherwise it returns a negative number of merges, of at most half of the shards.
 func ShardsToAdd(nodes []Capacity, replicas, shards, divisible int) (more int, ok bool) {

@@ -12,7 +12,7 @@ const Version = 4
 const (
 	// DefaultShardSize bounds a shard's stored bytes unless Options say otherwise.
 	DefaultShardSize = 256 << 20
-	// SmallBytes is the size under which a shard counts as small (P4).
+	// SmallBytes is the size under which a shard counts as small.
 	SmallBytes = 1 << 20
 	// Copies is the number of replicas of each shard.
 	Copies = 3
@@ -26,7 +26,7 @@ type Options struct {
 	ShardSize int64
 	// Nodes is the number of nodes that will share the shards.
 	Nodes int
-	// AllowSmall gives up P4, so that benchmarks get many shards from little data.
+	// AllowSmall gives up compactness, so that benchmarks get many shards from little data.
 	AllowSmall bool
 }
 
@@ -84,10 +84,10 @@ type Range struct {
 	First, Count int
 }
 
-// Small reports whether the shard counts against P4.
+// Small reports whether the shard counts against compactness.
 func (s Shard) Small() bool { return Small(s.Stored, s.Logical) }
 
-// Small reports whether a shard of these sizes counts against P4.
+// Small reports whether a shard of these sizes counts against compactness.
 func Small(stored, logical int64) bool { return min(stored, logical) < SmallBytes }
 
 // SmallShards counts the shards that are small.

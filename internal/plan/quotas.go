@@ -7,8 +7,8 @@ import (
 )
 
 // shareOut returns how many of the shards each cell gets: each in turn goes to
-// the cell that it leaves least loaded, among those with disk, within P5, and able to keep zones apart.
-// It also reports whether there always was a cell within P5, and one that kept zones apart too.
+// the cell that it leaves least loaded, among those with disk, within the balance bound, and able to keep zones apart.
+// It also reports whether there always was a cell within the balance bound, and one that kept zones apart too.
 func (c *cluster) shareOut(cells [][]int32, shards int) (counts []int, withinP5, apart bool) {
 	type account struct {
 		held                  int     // replicas before this job
@@ -103,7 +103,7 @@ func (c *cluster) width(cell []int32) float64 {
 
 // quotas returns how many replicas of a cell's shards each of its nodes gets,
 // and how many of them it should lead. Each goes to the node that holds fewest, subject to these, gravest first: the
-// node's disk, P5's limit, no three copies in a zone, no two copies in a zone.
+// node's disk, the balance bound, no three copies in a zone, no two copies in a zone.
 // The first third go to the nodes that lead fewest, so that those can catch up.
 func (c *cluster) quotas(cell []int32, shards int) (quota, leads []int) {
 	lightest := slices.Clone(cell)

@@ -50,7 +50,7 @@ type Placement struct {
 
 	// DoubledUp counts shards with more than one replica in a zone, which uneven
 	// zones force. OneZone counts those of them with every replica in one zone,
-	// which happens only where the other zones cannot hold a copy within P5.
+	// which happens only where the other zones cannot hold a copy within the balance bound.
 	DoubledUp, OneZone int
 }
 

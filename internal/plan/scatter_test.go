@@ -126,8 +126,8 @@ func TestFreshClusterGetsExactCounts(t *testing.T) {
 	})
 }
 
-// checkSeries places jobs one after another, and checks P5 after each. If the nodes that may
-// take a replica may not lead all of a job's shards, no placement keeps P5. Then it must be
+// checkSeries places jobs one after another, and checks the balance bound after each. If the nodes that may
+// take a replica may not lead all of a job's shards, no placement keeps the balance bound. Then it must be
 // enough to hand over the leads of older shards, as the balancer does before the job succeeds.
 func checkSeries(t rapid.TB, nodes []Node, jobs []int) {
 	t.Helper()

@@ -10,7 +10,7 @@ const (
 	// replica more or less is about 3% of a node's work.
 	replicasPerNode = 32
 	// evenLeaders is the number of shards per node from which any count meets
-	// P5's 1.25 for leaders. An explicit size shrinks only that far.
+	// the balance bound of 1.25 for leaders. An explicit size shrinks only that far.
 	evenLeaders = 4
 	// Tables that are wanted first get firstPerNode shards for each node, of leastFirstSize or more.
 	// They are ready when the node with the most of them is, and whole shards do not divide evenly.

@@ -11,7 +11,7 @@ func (c *cluster) teams(shards int, random *rand.Rand) []team {
 	teams := make([]team, 0, shards)
 	cells := c.cells()
 	counts, withinP5, apart := c.shareOut(cells, shards)
-	// Where P5 leaves no slack, the last places may lie one or two to a cell. Nodes
+	// Where the balance bound leaves no slack, the last places may lie one or two to a cell. Nodes
 	// with that few replicas need no cells to keep their partners few.
 	if !withinP5 && c.limit*(Copies-1) < maxCell {
 		cells, counts = c.joinCells(cells, len(cells)), []int{shards}

@@ -26,7 +26,7 @@ import (
 const (
 	// maxReadBatches bounds the rounds of confirmation in flight. Later reads share the next.
 	maxReadBatches = 4
-	// A round asks again after gatePatience, and then at doubling intervals up to confirmRepeat beats.
+	// A round asks again after lastMemberWait, and then at doubling intervals up to confirmRepeat beats.
 	confirmRepeat = 2
 )
 
@@ -117,7 +117,7 @@ func (g *Group) beginConfirmationLocked(queue **read, ready bool) *confirmation 
 func (g *Group) openRoundLocked(queue **read, c *confirmation) *confirmation {
 	q := &g.confirming
 	q.last++
-	c.batch, c.number, c.pause = *queue, q.last, gatePatience
+	c.batch, c.number, c.pause = *queue, q.last, lastMemberWait
 	g.repeatLocked(c)
 	*queue, q.rounds = nil, append(q.rounds, c)
 	return c
@@ -226,7 +226,7 @@ func (g *Group) countConfirmed(l letter) {
 		case c.number != l.Match || l.Run != g.replica.run:
 		case l.Term != c.term && c.tail != nil:
 			c.refused = withID(c.refused, l.From)
-		case l.Term != c.term && c.pause == gatePatience: // the others may do
+		case l.Term != c.term && c.pause == lastMemberWait: // the others may do
 		case l.Term != c.term:
 			// A heartbeat tells a member that it has been promoted, or this replica that it has been deposed.
 			g.mail.heartbeat = true

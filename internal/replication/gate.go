@@ -10,9 +10,9 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
-// gatePatience is how many beats a decision waits for the last member before it turns to the witnesses.
+// lastMemberWait is how many beats a decision waits for the last member before it turns to the witnesses.
 // That costs a dozen syncs, so a follower whose sync is merely slow must not set it off.
-const gatePatience = 0.1
+const lastMemberWait = 0.1
 
 // A gate holds votes and acknowledgements back from the Raft node until the decision that they
 // would make survives any one old disk. To the library that looks like a slow network.
@@ -184,7 +184,7 @@ func (r *replica) certify(g *gate, promised uint64) {
 		// It waits only for a member that has kept up so far.
 		for _, s := range r.roster().Seats {
 			if p := g.of(s.Id); isVoter(s) && r.live(s.Id) && p.index < promised && p.index >= g.decided {
-				return r.host.span(gatePatience)
+				return r.host.span(lastMemberWait)
 			}
 		}
 		return 0

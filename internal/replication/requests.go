@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// orphanPatience is how many beats a former leader's proposals wait for a new leader.
-const orphanPatience = 10
+// orphanTimeout is how many beats a former leader's proposals wait for a new leader.
+const orphanTimeout = 10
 
 type proposal struct {
 	command []byte
@@ -120,7 +120,7 @@ func (r *replica) reviewOrphans() {
 	q := &r.requests
 	if len(q.logged) == 0 || r.leader != raft.None {
 		q.giveUp = alarm{}
-	} else if r.rings(&q.giveUp, func() time.Duration { return r.host.span(orphanPatience) }) {
+	} else if r.rings(&q.giveUp, func() time.Duration { return r.host.span(orphanTimeout) }) {
 		r.abandonProposals(errors.New("the leader lost touch with its group"))
 	}
 }

@@ -23,11 +23,11 @@ import (
 
 // In beats.
 const (
-	stalledAfter   = 8   // a log write that takes longer marks the host as stalled
-	probeAfter     = 2   // an Apply that takes longer has the disk tested
-	probeDataAfter = 40  // and its data too; much later, as a busy store holds writes back for seconds
-	maxPatience    = 120 // the longest that a slow disk's writes are waited for
-	slowMemory     = 240 // how long a slow write is remembered
+	stalledAfter    = 8   // a log write that takes longer marks the host as stalled
+	probeAfter      = 2   // an Apply that takes longer has the disk tested
+	probeDataAfter  = 40  // and its data too; much later, as a busy store holds writes back for seconds
+	maxStallTimeout = 120 // the longest that a slow disk's writes are waited for
+	slowMemory      = 240 // how long a slow write is remembered
 )
 
 // stuckAfter is how long a write may wait before the disk needs an operator.
@@ -113,7 +113,7 @@ func (w *waits) stalled(now int64) bool {
 	for _, c := range w.slow {
 		slowest, second = max(slowest, c.took), max(second, min(slowest, c.took))
 	}
-	return longest > min(max(stalledAfter, 2*second), maxPatience)
+	return longest > min(max(stalledAfter, 2*second), maxStallTimeout)
 }
 
 func (w *waits) add(beat int64, n int) {

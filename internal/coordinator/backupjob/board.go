@@ -20,8 +20,8 @@ const (
 	fileWait = 64 << 10
 	// rest is how long a node gets no work after a failure.
 	rest = time.Second
-	// patience is how long a piece waits for nodes that do not answer or cannot reach the store, before the cut is given up.
-	patience = 20 * time.Second
+	// pieceTimeout is how long a piece waits for nodes that do not answer or cannot reach the store, before the cut is given up.
+	pieceTimeout = 20 * time.Second
 )
 
 // storeSilence is how long a copy may hear nothing from the store before another node may take its piece.
@@ -275,7 +275,7 @@ func (b *Board) NoteBrokenPaths(nodes []string, now time.Time) {
 // Orphan returns a piece that no node can be expected to copy, or nil. A node that cannot reach the store
 // counts as unable only if some replica lacks the piece, since otherwise a new cut would have the same nodes.
 func (b *Board) Orphan(now time.Time) *Held {
-	lasts := func(since time.Time) bool { return !since.IsZero() && now.Sub(since) >= patience }
+	lasts := func(since time.Time) bool { return !since.IsZero() && now.Sub(since) >= pieceTimeout }
 	for _, t := range b.tasks {
 		able := func(w *worker) bool {
 			return !lasts(w.silent) && (!lasts(w.cutOff) || len(t.holders) >= catalog.Copies)

@@ -68,14 +68,14 @@ func TestACutIsGivenUpIfAPiecesLastHolderCannotReachTheStore(t *testing.T) {
 		held, _ := scatter(rand.New(rand.NewPCG(1, 0)), 3, 1)
 		held[0].Nodes = c.holders
 		b, now := NewBoard(held), time.Unix(1, 0)
-		if b.NoteBrokenPaths(c.broken, now); b.Orphan(now.Add(patience/2)) != nil {
+		if b.NoteBrokenPaths(c.broken, now); b.Orphan(now.Add(pieceTimeout/2)) != nil {
 			t.Errorf("%s: the cut is given up at once", name)
 		}
 		if c.mended {
-			b.NoteBrokenPaths(nil, now.Add(patience/2))
+			b.NoteBrokenPaths(nil, now.Add(pieceTimeout/2))
 		}
-		b.NoteBrokenPaths(c.broken, now.Add(patience))
-		if got := b.Orphan(now.Add(patience)) != nil; got != c.want {
+		b.NoteBrokenPaths(c.broken, now.Add(pieceTimeout))
+		if got := b.Orphan(now.Add(pieceTimeout)) != nil; got != c.want {
 			t.Errorf("%s: giving up is %v", name, got)
 		}
 	}
@@ -87,7 +87,7 @@ func TestACutIsKeptWhileItsLastHolderStoresFiles(t *testing.T) {
 	b, now := NewBoard(held), time.Unix(1, 0)
 	b.NoteBrokenPaths(held[0].Nodes, now)
 	b.Sent(b.Start(now, 0)[0], 1)
-	if b.NoteBrokenPaths(held[0].Nodes, now.Add(patience)); b.Orphan(now.Add(patience)) != nil {
+	if b.NoteBrokenPaths(held[0].Nodes, now.Add(pieceTimeout)); b.Orphan(now.Add(pieceTimeout)) != nil {
 		t.Error("the cut is given up")
 	}
 }

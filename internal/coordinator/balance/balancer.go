@@ -24,7 +24,7 @@ const (
 	mergeRest = 15 * time.Second
 	// afterJob is how long the cluster is left as a job has left it.
 	afterJob = 10 * time.Second
-	// handover is how long a job waits for changes of leader that P5 does not need, so that it ends on a still cluster.
+	// handover is how long a job waits for changes of leader that the balance bound does not need, so that it ends on a still cluster.
 	handover = 2 * time.Second
 )
 
@@ -48,7 +48,7 @@ type Balancer struct {
 	postponed map[uint64]struct{} // shards whose splits wait for that
 
 	quietUntil time.Time // no spreading before then, unless a job needs it
-	evenSince  time.Time // when a settling job first found P5 to hold
+	evenSince  time.Time // when a settling job first found the balance bound to hold
 }
 
 // New returns a balancer for a new leader.

@@ -9,14 +9,14 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// holdSpell is how long shards are kept still for a backup that waits for its cut. It may be
+// holdPeriod is how long shards are kept still for a backup that waits for its cut. It may be
 // waiting for something else, so they are then left free for as long, and so on in turn.
-const holdSpell = 20 * time.Second
+const holdPeriod = 20 * time.Second
 
 // Holding reports whether splits, merges and spreading should wait for a backup's cut.
 // Repair does not, nor what a restore needs in order to end.
 func (b *Balancer) Holding(v *health.View) bool {
-	return !b.cutWanted.IsZero() && v.Now.Sub(b.cutWanted)%(2*holdSpell) < holdSpell
+	return !b.cutWanted.IsZero() && v.Now.Sub(b.cutWanted)%(2*holdPeriod) < holdPeriod
 }
 
 // tickHold notes whether a backup waits, and takes up the splits that have waited long enough.

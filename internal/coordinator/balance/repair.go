@@ -101,7 +101,7 @@ func (b *Balancer) joinersWithoutRoom(r *Round) map[uint64]uint64 {
 	return noRoom
 }
 
-// Exempt frees a node from P5's minimum in every running job.
+// Exempt frees a node from the minimum share in every running job.
 func (r *Round) Exempt(node string) {
 	for _, job := range r.View.Running() {
 		if !slices.Contains(job.ExemptNodes, node) {

@@ -9,7 +9,7 @@ import (
 	"github.com/longshore-db/longshore/internal/plan"
 )
 
-// resize changes the count of shards if P5's maximum cannot be met with these, but can with a few more or fewer.
+// resize changes the count of shards if the balance bound cannot be met with these, but can with a few more or fewer.
 // That is so when some nodes can take no more, and rounding the maximum down leaves the others just short.
 // It splits the largest shards or, if too few can be split, marks the smallest for a merge.
 // It reports whether a split or merge is under way.

@@ -92,7 +92,7 @@ func MostReplicas(v *health.View) int {
 	return Most(meanReplicas(v.ShardCount(), len(v.Usable())), MaxSkew)
 }
 
-// exempt reports whether none of the jobs owes a node P5's minimum.
+// exempt reports whether none of the jobs owes a node the minimum share.
 func exempt(jobs []*pb.JobRecord, node string) bool {
 	return !slices.ContainsFunc(jobs, func(job *pb.JobRecord) bool { return !slices.Contains(job.ExemptNodes, node) })
 }
@@ -129,7 +129,7 @@ func (r *Round) mayCopyTo(t *Target, most int) bool {
 	return t.Filling < most && !r.View.Overdue(t.Name)
 }
 
-// Crowded reports whether one more replica would put t past P5.
+// Crowded reports whether one more replica would put t past the balance bound.
 func (r *Round) Crowded(t *Target) bool { return t.Replicas >= r.most }
 
 // AtMinimum reports whether t has no replica to spare above what a healthy node must hold when a job succeeds.
@@ -188,7 +188,7 @@ func (r *Round) Harm(s *pb.Shard, from *pb.Replica, t *Target) int {
 }
 
 // Best returns the target that should replace a replica, or nil if none fits.
-// It keeps P5 first, then zones apart, then cost low. An infinite cost rules a target out.
+// It keeps the balance bound first, then zones apart, then cost low. An infinite cost rules a target out.
 func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) *Target {
 	return r.BestOf(r.Targets, s, from, cost)
 }

@@ -43,8 +43,9 @@ func (v *View) MayRepairBeside(node string) bool {
 	return v.Dependable(node) || v.Maintenance(node) > 0 && n.ToldToStay && n.present() && v.responsive(node)
 }
 
-// AtRiskWithout counts the shards that could stop serving if a node stopped, with the catalog or those to come as one more, and names the
-// other nodes that they cannot count on. A shard needs two other members, and each of those a quorum of its witnesses.
+// AtRiskWithout counts the shards that could stop serving if a node stopped, and names the other nodes that they cannot count on.
+// It adds one if the catalog, or a node with no shards yet, would lack witnesses.
+// A shard needs two other members, and each of those a quorum of its witnesses.
 func (v *View) AtRiskWithout(node string, coordinators map[string]Reliance) (shards int64, others []string) {
 	risked, names := map[uint64]struct{}{}, map[string]bool{}
 	for id := range v.Holding(node).Shards {

@@ -142,7 +142,7 @@ func (l *Loader) copy(c *peerCopy, url string) error {
 
 // judgeSources gives up on dead and slow peers, and on slow requests to the store for files that a peer has.
 func (l *Loader) judgeSources(j *job, now time.Time) {
-	silent := l.grace + l.window.Patience()
+	silent := l.grace + l.window.StallTimeout()
 	for _, d := range j.fetching {
 		for _, p := range d.peers {
 			if p.silence(now) > silent {

@@ -151,7 +151,7 @@ func (l *Loader) Want(shard *pb.Shard, id uint64) {
 		return
 	}
 	if r.shard != nil && r.epoch() != shard.GetContent().GetEpoch() {
-		r.damage, r.doubts = nil, 0
+		r.damage, r.failedChecks = nil, 0
 		r.interrupt()
 	}
 	r.job = l.job(shard.Job)

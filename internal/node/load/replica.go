@@ -36,10 +36,10 @@ type replica struct {
 	record   *record
 
 	damage []*pb.Damage // at the ordered epoch
-	// doubts counts failures to attach or read back at this epoch. With any, the files are
+	// failedChecks counts failures to attach or read back at this epoch. With any, the files are
 	// inspected and this replica reads back too.
-	doubts   int
-	failures streak
+	failedChecks int
+	failures     streak
 
 	stop     context.CancelFunc // set while a worker runs
 	queue    *job               // the job in whose queue the replica is
@@ -70,9 +70,9 @@ func (r *replica) active() bool { return !r.dropped && !r.taken && r.job != nil 
 func (r *replica) readsBack() bool {
 	order := r.job.order
 	if order.GetPolicy().GetVerifyAtEnd() && !order.ReadBack {
-		return r.doubts > 0
+		return r.failedChecks > 0
 	}
-	return r.doubts > 0 || r.leads() || order.GetPolicy().GetVerifyEveryReplica()
+	return r.failedChecks > 0 || r.leads() || order.GetPolicy().GetVerifyEveryReplica()
 }
 
 // pending reports whether the replica has loading left to do.

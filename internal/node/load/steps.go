@@ -161,17 +161,17 @@ func (l *Loader) handleVerifyFailure(ctx context.Context, r *replica, cause erro
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	var doubts int
+	var failedChecks int
 	l.locked(func() {
 		if !errors.Is(cause, engine.ErrDiskFull) {
-			r.doubts++
+			r.failedChecks++
 		}
-		doubts = r.doubts
+		failedChecks = r.failedChecks
 	})
 	if err := l.unload(r); err != nil {
 		return err
 	}
-	if wrong, ok := errors.AsType[mismatch](cause); ok && doubts >= damageConfirmations {
+	if wrong, ok := errors.AsType[mismatch](cause); ok && failedChecks >= damageConfirmations {
 		l.blame(ctx, r, wrong)
 		return nil
 	}
@@ -212,7 +212,7 @@ func (l *Loader) unload(r *replica) error {
 	}
 	l.locked(func() {
 		if r.suspect && r.damage == nil {
-			r.doubts = max(r.doubts, 1)
+			r.failedChecks = max(r.failedChecks, 1)
 		}
 		r.lease, r.suspect = nil, false
 	})

@@ -17,7 +17,7 @@ const (
 	forgetAfter = 5 * time.Second
 	speedMemory = time.Second
 
-	// longestStall is the most patience that a request gets, and all that fixed tokens give.
+	// longestStall is the longest timeout that a request gets, and all that fixed tokens give.
 	longestStall = 2 * time.Minute
 )
 
@@ -122,12 +122,12 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 // connection, with twice the timeout in case the store is just slow. For that extra time a request holds
 // no part of the window, so that files which hang do not keep others waiting.
 func (l *Loader) hedge(now time.Time) {
-	patience := l.window.Patience()
+	timeout := l.window.StallTimeout()
 	for q := range l.requests {
-		limit := parallel.Backoff{First: patience, Most: longestStall}.After(q.file.stalls)
+		limit := parallel.Backoff{First: timeout, Most: longestStall}.After(q.file.stalls)
 		if q.download.job.tokens() > 0 {
 			limit = longestStall
-		} else if limit > patience && q.silence(now) > patience {
+		} else if limit > timeout && q.silence(now) > timeout {
 			l.release(q)
 		}
 		if q.silence(now) > limit {

@@ -124,15 +124,15 @@ func abridge(items []string, separator string) string {
 // findDamage returns all the damage of an ended download, if there is a reason to look for any. It
 // judges only bytes whose hash is right, so it never blames the backup for the local disk. It also sets d.foreign.
 func (l *Loader) findDamage(ctx context.Context, r *replica, o order, d *download) (damage []*pb.Damage, err error) {
-	var doubts int
-	l.locked(func() { doubts = r.doubts })
+	var failedChecks int
+	l.locked(func() { failedChecks = r.failedChecks })
 	suspects := d.tables
 	if !slices.ContainsFunc(d.files, func(f file) bool { return f.damage != "" }) {
 		var foreign []table
 		if !o.rewrites(d.content) { // which leaves nothing of a file but its pairs, in order
 			foreign = slices.DeleteFunc(slices.Clone(suspects), func(t table) bool { return d.plain(ctx, t) })
 		}
-		if d.foreign = len(foreign) > 0; doubts == 0 {
+		if d.foreign = len(foreign) > 0; failedChecks == 0 {
 			suspects = foreign
 		}
 	}

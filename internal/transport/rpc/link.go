@@ -37,9 +37,9 @@ const (
 	provenFor = 5 * time.Second
 )
 
-// dialPatience bounds the making of a connection, name look-up included. A resolver takes 5 s to
+// dialTimeouts bounds the making of a connection, name look-up included. A resolver takes 5 s to
 // pass over each name server that is down.
-var dialPatience = parallel.Backoff{First: 15 * time.Second, Most: 2 * time.Minute}
+var dialTimeouts = parallel.Backoff{First: 15 * time.Second, Most: 2 * time.Minute}
 
 // A link is everything that a pool has for one address: one gRPC channel, any number of HTTP
 // connections, and the route that new connections take.
@@ -87,7 +87,7 @@ func (l *link) newChannel() *grpc.ClientConn {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveTime, Timeout: keepaliveTime}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: leastRedialPause, Multiplier: 1, MaxDelay: leastRedialPause},
-			MinConnectTimeout: dialPatience.Most,
+			MinConnectTimeout: dialTimeouts.Most,
 		}),
 	)
 	if err != nil {
@@ -128,7 +128,7 @@ type dialResult struct {
 func (l *link) connect(ctx context.Context, use rpcpb.Opening_Use) (net.Conn, Member, error) {
 	l.mu.Lock()
 	l.dials++
-	ctx, cancel := context.WithTimeout(ctx, dialPatience.After(l.timeouts))
+	ctx, cancel := context.WithTimeout(ctx, dialTimeouts.After(l.timeouts))
 	l.mu.Unlock()
 	defer cancel()
 	defer context.AfterFunc(l.pool.ctx, cancel)()

@@ -29,7 +29,7 @@ func (l *link) searchRelays(ctx context.Context) {
 		if !l.inDoubt() {
 			searches = 0
 		} else if candidates := l.pool.relayCandidates(l); len(candidates) > 0 && l.pool.congestion.takeTurn(time.Now()) {
-			go l.search(ctx, candidates, checkPatience.After(searches))
+			go l.search(ctx, candidates, checkTimeouts.After(searches))
 			searches++
 		}
 	}
@@ -37,8 +37,8 @@ func (l *link) searchRelays(ctx context.Context) {
 
 // search asks the candidates whether they reach the address, and adopts the first through which a
 // connection can be made.
-func (l *link) search(ctx context.Context, candidates []string, patience time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (l *link) search(ctx context.Context, candidates []string, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	willing := make(chan string, len(candidates))
 	for _, via := range candidates {
@@ -155,7 +155,7 @@ func (l *link) reachDirectly() error {
 	open := !l.inDoubtLocked() && l.via == "" && slices.ContainsFunc(l.openLocked(), func(c *trackedConn) bool { return c.grpc && c.via == "" })
 	l.mu.Unlock()
 	if !open {
-		return l.checkDirect(l.pool.ctx, dialPatience.First)
+		return l.checkDirect(l.pool.ctx, dialTimeouts.First)
 	}
 	ctx, cancel := l.watch(l.pool.ctx, false)
 	defer cancel()

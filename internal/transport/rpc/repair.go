@@ -27,8 +27,8 @@ const (
 var (
 	// checkPauses spaces the tests of a direct path that fail at once.
 	checkPauses = parallel.Backoff{First: 500 * time.Millisecond, Most: 2 * time.Second}
-	// checkPatience bounds each test.
-	checkPatience = parallel.Backoff{First: 3 * time.Second, Most: dialPatience.Most}
+	// checkTimeouts bounds each test.
+	checkTimeouts = parallel.Backoff{First: 3 * time.Second, Most: dialTimeouts.Most}
 	// searchPauses spaces the searches for a relay. Most are in vain, as the member itself is down.
 	searchPauses = parallel.Backoff{First: 500 * time.Millisecond, Most: 8 * time.Second}
 )
@@ -161,13 +161,13 @@ func (l *link) repair(testNow bool) {
 			// Most tests are short, so that a path is found soon after it heals. Every second, fourth or
 			// eighth lasts that much longer and overlaps the next, so that a slow path is found too.
 			go func() {
-				if l.checkDirect(ctx, checkPatience.After(bits.TrailingZeros(uint(try)))) != nil {
+				if l.checkDirect(ctx, checkTimeouts.After(bits.TrailingZeros(uint(try)))) != nil {
 					parallel.Sleep(ctx, checkPauses.After(try-1))
 					close(failed)
 				}
 			}()
 		}
-		next, early := checkPatience.First, failed
+		next, early := checkTimeouts.First, failed
 		if relayed {
 			next, early = recheckRelayed, nil
 		}
@@ -193,11 +193,11 @@ func (l *link) needsRepair() (relayed bool, found <-chan struct{}, needed bool) 
 }
 
 // checkDirect tests the direct path with a new connection, and notes the outcome.
-func (l *link) checkDirect(ctx context.Context, patience time.Duration) error {
+func (l *link) checkDirect(ctx context.Context, timeout time.Duration) error {
 	l.mu.Lock()
 	changes, heard := l.changes, l.heard.Load()
 	l.mu.Unlock()
-	limited, cancel := context.WithTimeout(ctx, patience+2*l.pool.congestion.delay(time.Now()))
+	limited, cancel := context.WithTimeout(ctx, timeout+2*l.pool.congestion.delay(time.Now()))
 	defer cancel()
 	result := l.dial(limited, "", rpcpb.Opening_CHECK)
 	if result.discard(); result.err == nil {

@@ -132,7 +132,7 @@ func (w *Workload) greet(ctx context.Context, t *table) {
 
 // inspect records the states of a reported table's shards, if the catalog answers soon.
 func (w *Workload) inspect(ctx context.Context, t *table) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	e := history.Event{Op: history.Pieces, Call: w.record.Now(), Table: t.name, Diff: map[string]string{}}
 	located, err := w.directory.Locate(ctx, &api.LocateRequest{Table: t.name, Limit: 1000})

@@ -148,7 +148,7 @@ func (w *Workload) layOut(ctx context.Context) error {
 
 // noteLayout records where the shards are, for whoever reads a failed run's history.
 func (w *Workload) noteLayout(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	if e, err := w.Layout(ctx); err == nil {
 		e.Op = history.Note

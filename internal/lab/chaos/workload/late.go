@@ -20,7 +20,7 @@ const (
 	outageTime = 10 * time.Second
 	// slowOutageTime takes its place under Config.SlowFailover. It adds time for a client to give up
 	// a request that began just before the failover.
-	slowOutageTime = outageTime + patience + time.Second
+	slowOutageTime = outageTime + longTimeout + time.Second
 
 	// restartTime is how long a table may take to serve after the last restart, with one machine absent.
 	restartTime = 30 * time.Second

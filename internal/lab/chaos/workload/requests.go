@@ -15,11 +15,11 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 )
 
-// Most requests are impatient, so that clients go on to other shards while some are down. The rest
+// Most requests have a short timeout, so that clients go on to other shards while some are down. The rest
 // outlast an election.
 const (
-	impatience = 400 * time.Millisecond
-	patience   = 4 * time.Second
+	shortTimeout = 400 * time.Millisecond
+	longTimeout  = 4 * time.Second
 )
 
 // kv is a way to reach tables: the client library, or one node.
@@ -81,9 +81,9 @@ func outcome(err error, write bool) history.Outcome {
 
 // request records one request to a table.
 func (w *Workload) request(ctx context.Context, via kv, t *table, e history.Event, do func(context.Context, *history.Event) error) history.Outcome {
-	limit := impatience
+	limit := shortTimeout
 	if rand.N(12) == 0 || w.healed.Load() {
-		limit = patience
+		limit = longTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()

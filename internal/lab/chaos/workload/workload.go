@@ -128,7 +128,7 @@ func Prepare(ctx context.Context, c Config) (_ *Workload, err error) {
 	leader := rpc.NewLeader(w.pool, folder.Coordinators)
 	w.Admin, w.directory = api.NewAdminClient(leader), api.NewDirectoryClient(leader)
 	for range 3 {
-		opened, err := client.Open(c.Cluster, client.WithTimeout(patience))
+		opened, err := client.Open(c.Cluster, client.WithTimeout(longTimeout))
 		if err != nil {
 			return nil, err
 		}
