@@ -2493,7 +2493,9 @@ func (x *ListNodesResponse) GetClusterVersion() uint32 {
 
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It is one of the processes that keep the catalog's log.
+	KeepsCatalog bool   `protobuf:"varint,180,opt,name=keeps_catalog,json=keepsCatalog,proto3" json:"keeps_catalog,omitempty"`
+	Name         string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// node or coordinator.
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -2548,6 +2550,13 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Node) GetKeepsCatalog() bool {
+	if x != nil {
+		return x.KeepsCatalog
+	}
+	return false
 }
 
 func (x *Node) GetName() string {
@@ -3033,6 +3042,246 @@ func (x *LimitRepairResponse) GetRateLimit() int64 {
 	return 0
 }
 
+type PlanCatalogRecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanCatalogRecoveryRequest) Reset() {
+	*x = PlanCatalogRecoveryRequest{}
+	mi := &file_api_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanCatalogRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanCatalogRecoveryRequest) ProtoMessage() {}
+
+func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanCatalogRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*PlanCatalogRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
+}
+
+// CatalogRecovery describes the copy of the catalog that a recovery would go on from.
+type CatalogRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The catalog serves, and needs no recovery.
+	Serving bool `protobuf:"varint,1,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The processes that keep its log.
+	Keepers []string `protobuf:"bytes,2,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	// Why the copy cannot be shown to be complete, or why none was found.
+	Obstacle string `protobuf:"bytes,3,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// What going on in spite of the obstacle may lose, in words.
+	Risks []string `protobuf:"bytes,4,rep,name=risks,proto3" json:"risks,omitempty"`
+	// The coordinators' Raft group, if it has lost its majority and must be founded again.
+	Disband uint64 `protobuf:"fixed64,5,opt,name=disband,proto3" json:"disband,omitempty"`
+	// These two identify the copy. The lineage is zero if none was found.
+	Lineage       uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Index         uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Tables        int64  `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogRecovery) Reset() {
+	*x = CatalogRecovery{}
+	mi := &file_api_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogRecovery) ProtoMessage() {}
+
+func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogRecovery.ProtoReflect.Descriptor instead.
+func (*CatalogRecovery) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *CatalogRecovery) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+func (x *CatalogRecovery) GetKeepers() []string {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+func (x *CatalogRecovery) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *CatalogRecovery) GetRisks() []string {
+	if x != nil {
+		return x.Risks
+	}
+	return nil
+}
+
+func (x *CatalogRecovery) GetDisband() uint64 {
+	if x != nil {
+		return x.Disband
+	}
+	return 0
+}
+
+func (x *CatalogRecovery) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *CatalogRecovery) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CatalogRecovery) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *CatalogRecovery) GetTables() int64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+type RecoverCatalogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  *CatalogRecovery       `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	// Go on in spite of the plan's obstacle.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverCatalogRequest) Reset() {
+	*x = RecoverCatalogRequest{}
+	mi := &file_api_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverCatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverCatalogRequest) ProtoMessage() {}
+
+func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverCatalogRequest.ProtoReflect.Descriptor instead.
+func (*RecoverCatalogRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RecoverCatalogRequest) GetPlan() *CatalogRecovery {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *RecoverCatalogRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RecoverCatalogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverCatalogResponse) Reset() {
+	*x = RecoverCatalogResponse{}
+	mi := &file_api_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverCatalogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverCatalogResponse) ProtoMessage() {}
+
+func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
+func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node or coordinator that will never return.
@@ -3049,7 +3298,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3310,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3323,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -3117,7 +3366,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3378,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3391,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -3168,7 +3417,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3429,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3442,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -3214,7 +3463,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3475,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3488,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -3274,7 +3523,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3535,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3548,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -3364,7 +3613,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3625,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3638,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -3424,7 +3673,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3685,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3698,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -3477,7 +3726,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3738,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3751,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -3555,7 +3804,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3816,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3829,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -3619,7 +3868,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3880,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3893,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type StatusResponse struct {
@@ -3665,7 +3914,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3926,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3939,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -3754,7 +4003,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +4015,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +4028,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Problem) GetKind() string {
@@ -4046,8 +4295,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.longshore.v1.NodeR\x05nodes\x12#\n" +
 	"\rcatalog_bytes\x18\x02 \x01(\x03R\fcatalogBytes\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12(\n" +
-	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\"\xd3\x03\n" +
-	"\x04Node\x12\x12\n" +
+	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\"\xf9\x03\n" +
+	"\x04Node\x12$\n" +
+	"\rkeeps_catalog\x18\xb4\x01 \x01(\bR\fkeepsCatalog\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
@@ -4104,7 +4354,22 @@ const file_api_admin_proto_rawDesc = "" +
 	"\v_rate_limit\"4\n" +
 	"\x13LimitRepairResponse\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x01 \x01(\x03R\trateLimit\"t\n" +
+	"rate_limit\x18\x01 \x01(\x03R\trateLimit\"\x1c\n" +
+	"\x1aPlanCatalogRecoveryRequest\"\xf5\x01\n" +
+	"\x0fCatalogRecovery\x12\x18\n" +
+	"\aserving\x18\x01 \x01(\bR\aserving\x12\x18\n" +
+	"\akeepers\x18\x02 \x03(\tR\akeepers\x12\x1a\n" +
+	"\bobstacle\x18\x03 \x01(\tR\bobstacle\x12\x14\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\x12\x18\n" +
+	"\adisband\x18\x05 \x01(\x06R\adisband\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\x06R\alineage\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\x12\x16\n" +
+	"\x06tables\x18\t \x01(\x03R\x06tables\"`\n" +
+	"\x15RecoverCatalogRequest\x121\n" +
+	"\x04plan\x18\x01 \x01(\v2\x1d.longshore.v1.CatalogRecoveryR\x04plan\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x18\n" +
+	"\x16RecoverCatalogResponse\"t\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\tR\x04gone\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
@@ -4168,7 +4433,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Source\x12\x0f\n" +
 	"\vSOURCE_AUTO\x10\x00\x12\x10\n" +
 	"\fSOURCE_STORE\x10\x01\x12\x10\n" +
-	"\fSOURCE_PEERS\x10\x022\xe2\b\n" +
+	"\fSOURCE_PEERS\x10\x022\x9f\n" +
+	"\n" +
 	"\x05Admin\x12F\n" +
 	"\aRestore\x12\x1c.longshore.v1.RestoreRequest\x1a\x1d.longshore.v1.RestoreResponse\x128\n" +
 	"\x06Backup\x12\x1b.longshore.v1.BackupRequest\x1a\x11.longshore.v1.Job\x128\n" +
@@ -4184,7 +4450,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"ChangeNode\x12\x1f.longshore.v1.ChangeNodeRequest\x1a .longshore.v1.ChangeNodeResponse\x12R\n" +
 	"\vLimitRepair\x12 .longshore.v1.LimitRepairRequest\x1a!.longshore.v1.LimitRepairResponse\x12F\n" +
-	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12E\n" +
+	"\aRecover\x12\x1c.longshore.v1.RecoverRequest\x1a\x1d.longshore.v1.RecoverResponse\x12^\n" +
+	"\x13PlanCatalogRecovery\x12(.longshore.v1.PlanCatalogRecoveryRequest\x1a\x1d.longshore.v1.CatalogRecovery\x12[\n" +
+	"\x0eRecoverCatalog\x12#.longshore.v1.RecoverCatalogRequest\x1a$.longshore.v1.RecoverCatalogResponse\x12E\n" +
 	"\x06Verify\x12\x1b.longshore.v1.VerifyRequest\x1a\x1c.longshore.v1.VerifyResponse0\x01\x12C\n" +
 	"\x06Status\x12\x1b.longshore.v1.StatusRequest\x1a\x1c.longshore.v1.StatusResponse\x12F\n" +
 	"\aUpgrade\x12\x1c.longshore.v1.UpgradeRequest\x1a\x1d.longshore.v1.UpgradeResponseB'Z%github.com/longshore-db/longshore/apib\x06proto3"
@@ -4202,56 +4470,60 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_api_admin_proto_goTypes = []any{
-	(Preference)(0),                // 0: longshore.v1.Preference
-	(Source)(0),                    // 1: longshore.v1.Source
-	(ControlJobRequest_Action)(0),  // 2: longshore.v1.ControlJobRequest.Action
-	(ChangeTableRequest_Action)(0), // 3: longshore.v1.ChangeTableRequest.Action
-	(ChangeNodeRequest_Action)(0),  // 4: longshore.v1.ChangeNodeRequest.Action
-	(*RestoreRequest)(nil),         // 5: longshore.v1.RestoreRequest
-	(*Policy)(nil),                 // 6: longshore.v1.Policy
-	(*RestoreResponse)(nil),        // 7: longshore.v1.RestoreResponse
-	(*Plan)(nil),                   // 8: longshore.v1.Plan
-	(*Balance)(nil),                // 9: longshore.v1.Balance
-	(*BackupRequest)(nil),          // 10: longshore.v1.BackupRequest
-	(*MissingTables)(nil),          // 11: longshore.v1.MissingTables
-	(*Job)(nil),                    // 12: longshore.v1.Job
-	(*Rank)(nil),                   // 13: longshore.v1.Rank
-	(*Selection)(nil),              // 14: longshore.v1.Selection
-	(*ListJobTablesRequest)(nil),   // 15: longshore.v1.ListJobTablesRequest
-	(*ListJobTablesResponse)(nil),  // 16: longshore.v1.ListJobTablesResponse
-	(*JobTable)(nil),               // 17: longshore.v1.JobTable
-	(*Phase)(nil),                  // 18: longshore.v1.Phase
-	(*Traffic)(nil),                // 19: longshore.v1.Traffic
-	(*GetJobRequest)(nil),          // 20: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),        // 21: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 22: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),      // 23: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),      // 24: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),     // 25: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                  // 26: longshore.v1.Shard
-	(*ListNodesRequest)(nil),       // 27: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 28: longshore.v1.ListNodesResponse
-	(*Node)(nil),                   // 29: longshore.v1.Node
-	(*ChangeTableRequest)(nil),     // 30: longshore.v1.ChangeTableRequest
-	(*ChangeTableResponse)(nil),    // 31: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),      // 32: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),     // 33: longshore.v1.ChangeNodeResponse
-	(*LimitRepairRequest)(nil),     // 34: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),    // 35: longshore.v1.LimitRepairResponse
-	(*RecoverRequest)(nil),         // 36: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 37: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),          // 38: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 39: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),          // 40: longshore.v1.VerifiedTable
-	(*Versions)(nil),               // 41: longshore.v1.Versions
-	(*UpgradeRequest)(nil),         // 42: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),        // 43: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),        // 44: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),          // 45: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),         // 46: longshore.v1.StatusResponse
-	(*Problem)(nil),                // 47: longshore.v1.Problem
+	(Preference)(0),                    // 0: longshore.v1.Preference
+	(Source)(0),                        // 1: longshore.v1.Source
+	(ControlJobRequest_Action)(0),      // 2: longshore.v1.ControlJobRequest.Action
+	(ChangeTableRequest_Action)(0),     // 3: longshore.v1.ChangeTableRequest.Action
+	(ChangeNodeRequest_Action)(0),      // 4: longshore.v1.ChangeNodeRequest.Action
+	(*RestoreRequest)(nil),             // 5: longshore.v1.RestoreRequest
+	(*Policy)(nil),                     // 6: longshore.v1.Policy
+	(*RestoreResponse)(nil),            // 7: longshore.v1.RestoreResponse
+	(*Plan)(nil),                       // 8: longshore.v1.Plan
+	(*Balance)(nil),                    // 9: longshore.v1.Balance
+	(*BackupRequest)(nil),              // 10: longshore.v1.BackupRequest
+	(*MissingTables)(nil),              // 11: longshore.v1.MissingTables
+	(*Job)(nil),                        // 12: longshore.v1.Job
+	(*Rank)(nil),                       // 13: longshore.v1.Rank
+	(*Selection)(nil),                  // 14: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),       // 15: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),      // 16: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),                   // 17: longshore.v1.JobTable
+	(*Phase)(nil),                      // 18: longshore.v1.Phase
+	(*Traffic)(nil),                    // 19: longshore.v1.Traffic
+	(*GetJobRequest)(nil),              // 20: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),            // 21: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 22: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),          // 23: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),          // 24: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),         // 25: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                      // 26: longshore.v1.Shard
+	(*ListNodesRequest)(nil),           // 27: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),          // 28: longshore.v1.ListNodesResponse
+	(*Node)(nil),                       // 29: longshore.v1.Node
+	(*ChangeTableRequest)(nil),         // 30: longshore.v1.ChangeTableRequest
+	(*ChangeTableResponse)(nil),        // 31: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 32: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 33: longshore.v1.ChangeNodeResponse
+	(*LimitRepairRequest)(nil),         // 34: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 35: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 36: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 37: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 38: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 39: longshore.v1.RecoverCatalogResponse
+	(*RecoverRequest)(nil),             // 40: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 41: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 42: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 43: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 44: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 45: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 46: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 47: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 48: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 49: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 50: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 51: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -4273,51 +4545,56 @@ var file_api_admin_proto_depIdxs = []int32{
 	0,  // 16: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
 	26, // 17: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
 	29, // 18: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	41, // 19: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	45, // 19: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
 	3,  // 20: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
 	4,  // 21: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	40, // 22: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	44, // 23: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	41, // 24: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	47, // 25: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	29, // 26: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 27: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 28: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	5,  // 29: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 30: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	20, // 31: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	15, // 32: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	21, // 33: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	23, // 34: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	24, // 35: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	27, // 36: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	30, // 37: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	32, // 38: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	34, // 39: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	36, // 40: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	38, // 41: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	45, // 42: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	42, // 43: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	7,  // 44: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 45: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 46: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	16, // 47: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	22, // 48: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 49: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	25, // 50: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	28, // 51: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	31, // 52: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	33, // 53: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	35, // 54: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	37, // 55: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	39, // 56: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	46, // 57: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	43, // 58: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	44, // [44:59] is the sub-list for method output_type
-	29, // [29:44] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	37, // 22: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	44, // 23: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	48, // 24: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	45, // 25: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	51, // 26: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	29, // 27: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 28: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 29: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	5,  // 30: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 31: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	20, // 32: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	15, // 33: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	21, // 34: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	23, // 35: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	24, // 36: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	27, // 37: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	30, // 38: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	32, // 39: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	34, // 40: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	40, // 41: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	36, // 42: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	38, // 43: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	42, // 44: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	49, // 45: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	46, // 46: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	7,  // 47: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 48: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 49: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	16, // 50: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	22, // 51: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 52: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	25, // 53: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	28, // 54: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	31, // 55: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	33, // 56: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	35, // 57: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	41, // 58: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	37, // 59: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	39, // 60: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	43, // 61: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	50, // 62: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	47, // 63: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	47, // [47:64] is the sub-list for method output_type
+	30, // [30:47] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -4332,7 +4609,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

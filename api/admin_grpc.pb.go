@@ -19,21 +19,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Restore_FullMethodName       = "/longshore.v1.Admin/Restore"
-	Admin_Backup_FullMethodName        = "/longshore.v1.Admin/Backup"
-	Admin_GetJob_FullMethodName        = "/longshore.v1.Admin/GetJob"
-	Admin_ListJobTables_FullMethodName = "/longshore.v1.Admin/ListJobTables"
-	Admin_ListJobs_FullMethodName      = "/longshore.v1.Admin/ListJobs"
-	Admin_ControlJob_FullMethodName    = "/longshore.v1.Admin/ControlJob"
-	Admin_ListShards_FullMethodName    = "/longshore.v1.Admin/ListShards"
-	Admin_ListNodes_FullMethodName     = "/longshore.v1.Admin/ListNodes"
-	Admin_ChangeTable_FullMethodName   = "/longshore.v1.Admin/ChangeTable"
-	Admin_ChangeNode_FullMethodName    = "/longshore.v1.Admin/ChangeNode"
-	Admin_LimitRepair_FullMethodName   = "/longshore.v1.Admin/LimitRepair"
-	Admin_Recover_FullMethodName       = "/longshore.v1.Admin/Recover"
-	Admin_Verify_FullMethodName        = "/longshore.v1.Admin/Verify"
-	Admin_Status_FullMethodName        = "/longshore.v1.Admin/Status"
-	Admin_Upgrade_FullMethodName       = "/longshore.v1.Admin/Upgrade"
+	Admin_Restore_FullMethodName             = "/longshore.v1.Admin/Restore"
+	Admin_Backup_FullMethodName              = "/longshore.v1.Admin/Backup"
+	Admin_GetJob_FullMethodName              = "/longshore.v1.Admin/GetJob"
+	Admin_ListJobTables_FullMethodName       = "/longshore.v1.Admin/ListJobTables"
+	Admin_ListJobs_FullMethodName            = "/longshore.v1.Admin/ListJobs"
+	Admin_ControlJob_FullMethodName          = "/longshore.v1.Admin/ControlJob"
+	Admin_ListShards_FullMethodName          = "/longshore.v1.Admin/ListShards"
+	Admin_ListNodes_FullMethodName           = "/longshore.v1.Admin/ListNodes"
+	Admin_ChangeTable_FullMethodName         = "/longshore.v1.Admin/ChangeTable"
+	Admin_ChangeNode_FullMethodName          = "/longshore.v1.Admin/ChangeNode"
+	Admin_LimitRepair_FullMethodName         = "/longshore.v1.Admin/LimitRepair"
+	Admin_Recover_FullMethodName             = "/longshore.v1.Admin/Recover"
+	Admin_PlanCatalogRecovery_FullMethodName = "/longshore.v1.Admin/PlanCatalogRecovery"
+	Admin_RecoverCatalog_FullMethodName      = "/longshore.v1.Admin/RecoverCatalog"
+	Admin_Verify_FullMethodName              = "/longshore.v1.Admin/Verify"
+	Admin_Status_FullMethodName              = "/longshore.v1.Admin/Status"
+	Admin_Upgrade_FullMethodName             = "/longshore.v1.Admin/Upgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -65,6 +67,10 @@ type AdminClient interface {
 	LimitRepair(ctx context.Context, in *LimitRepairRequest, opts ...grpc.CallOption) (*LimitRepairResponse, error)
 	// Recover is served by every coordinator, since it may be needed to get a leader.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// PlanCatalogRecovery looks for the latest copy of the catalog, and changes nothing that is in use.
+	PlanCatalogRecovery(ctx context.Context, in *PlanCatalogRecoveryRequest, opts ...grpc.CallOption) (*CatalogRecovery, error)
+	// RecoverCatalog fails as unavailable until the catalog serves. The caller repeats it.
+	RecoverCatalog(ctx context.Context, in *RecoverCatalogRequest, opts ...grpc.CallOption) (*RecoverCatalogResponse, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyResponse], error)
 	// Status says what is wrong with the cluster, and what to do about it.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
@@ -218,6 +224,26 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) PlanCatalogRecovery(ctx context.Context, in *PlanCatalogRecoveryRequest, opts ...grpc.CallOption) (*CatalogRecovery, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CatalogRecovery)
+	err := c.cc.Invoke(ctx, Admin_PlanCatalogRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RecoverCatalog(ctx context.Context, in *RecoverCatalogRequest, opts ...grpc.CallOption) (*RecoverCatalogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverCatalogResponse)
+	err := c.cc.Invoke(ctx, Admin_RecoverCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerifyResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_Verify_FullMethodName, cOpts...)
@@ -286,6 +312,10 @@ type AdminServer interface {
 	LimitRepair(context.Context, *LimitRepairRequest) (*LimitRepairResponse, error)
 	// Recover is served by every coordinator, since it may be needed to get a leader.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// PlanCatalogRecovery looks for the latest copy of the catalog, and changes nothing that is in use.
+	PlanCatalogRecovery(context.Context, *PlanCatalogRecoveryRequest) (*CatalogRecovery, error)
+	// RecoverCatalog fails as unavailable until the catalog serves. The caller repeats it.
+	RecoverCatalog(context.Context, *RecoverCatalogRequest) (*RecoverCatalogResponse, error)
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[VerifyResponse]) error
 	// Status says what is wrong with the cluster, and what to do about it.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
@@ -336,6 +366,12 @@ func (UnimplementedAdminServer) LimitRepair(context.Context, *LimitRepairRequest
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedAdminServer) PlanCatalogRecovery(context.Context, *PlanCatalogRecoveryRequest) (*CatalogRecovery, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlanCatalogRecovery not implemented")
+}
+func (UnimplementedAdminServer) RecoverCatalog(context.Context, *RecoverCatalogRequest) (*RecoverCatalogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverCatalog not implemented")
 }
 func (UnimplementedAdminServer) Verify(*VerifyRequest, grpc.ServerStreamingServer[VerifyResponse]) error {
 	return status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -569,6 +605,42 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_PlanCatalogRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlanCatalogRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PlanCatalogRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PlanCatalogRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PlanCatalogRecovery(ctx, req.(*PlanCatalogRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RecoverCatalog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverCatalogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecoverCatalog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecoverCatalog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecoverCatalog(ctx, req.(*RecoverCatalogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Verify_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(VerifyRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -662,6 +734,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Admin_Recover_Handler,
+		},
+		{
+			MethodName: "PlanCatalogRecovery",
+			Handler:    _Admin_PlanCatalogRecovery_Handler,
+		},
+		{
+			MethodName: "RecoverCatalog",
+			Handler:    _Admin_RecoverCatalog_Handler,
 		},
 		{
 			MethodName: "Status",

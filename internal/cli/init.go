@@ -34,6 +34,9 @@ their own from "longshore cert issue".`,
 			if err := trust.CheckCoordinators(coordinators); err != nil {
 				return usagef("--coordinators: %w", err)
 			}
+			if len(coordinators) != 3 {
+				return usagef("--coordinators needs three addresses, and has %d; on one machine, give them different ports", len(coordinators))
+			}
 			if err := trust.Init(dir, coordinators); err != nil {
 				return err
 			}

@@ -17,30 +17,45 @@ import (
 
 func newRecoverCommand(env *environment) *cobra.Command {
 	var (
-		gone        string
-		shards      []string
-		dryRun, yes bool
+		gone                        string
+		shards                      []string
+		catalog, force, dryRun, yes bool
 	)
 	command := &cobra.Command{
-		Use:   "recover (--gone NAME | --shard ID)",
+		Use:   "recover (--gone NAME | --shard ID | --catalog)",
 		Short: "Go on without machines or disks that will never return",
 		Long: `Declare that a node or coordinator will never return, so that nothing waits for it any longer.
 Make sure that the process is stopped for good. To retire one that still works, use "longshore node remove".
 
 If two of a shard's three disks are lost, --shard rebuilds it from the copy that is left.
 
-The command first says what may be lost, and asks before it acts. Without a terminal it needs --yes.`,
-		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --shard all",
-		Args:    cobra.NoArgs,
+If two or all three coordinators' disks are lost, start all three, with empty data folders where needed, and pass --catalog.
+It brings the catalog back from the six processes that keep its log. While four of those answer, it loses nothing and does not ask,
+and it is harmless if it was not needed. With fewer it refuses, unless you add --force.
+
+Otherwise the command first says what may be lost, and asks before it acts. Without a terminal it needs --yes.`,
+		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --shard all\n  longshore recover --catalog",
+		Args: func(command *cobra.Command, args []string) error {
+			if catalog && len(args) > 0 {
+				return usagef("--catalog takes no folder; start all three coordinators, and run `longshore recover --catalog` from anywhere")
+			}
+			return cobra.NoArgs(command, args)
+		},
 		PreRunE: func(*cobra.Command, []string) error {
-			if (gone == "") == (strings.Join(shards, ",") == "") {
-				return usagef("pass one of --gone NAME and --shard ID")
+			given := slices.DeleteFunc([]bool{gone != "", strings.Join(shards, ",") != "", catalog}, func(set bool) bool { return !set })
+			if len(given) != 1 {
+				return usagef("pass one of --gone NAME, --shard ID and --catalog")
+			}
+			if force && !catalog {
+				return usagef("--force goes with --catalog")
 			}
 			return nil
 		},
 	}
 	command.Flags().StringVar(&gone, "gone", "", "`name` of the node or coordinator")
 	command.Flags().StringSliceVar(&shards, "shard", nil, "rebuild the shard with this `id` from its last copy (repeatable), or all that need it")
+	command.Flags().BoolVar(&catalog, "catalog", false, "bring the catalog back from the processes that keep its log")
+	command.Flags().BoolVar(&force, "force", false, "with --catalog, go on from the latest copy even if too few of those processes answer")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only say what may be lost")
 	command.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	giveUp := env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
@@ -71,6 +86,11 @@ The command first says what may be lost, and asks before it acts. Without a term
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if gone != "" {
 			return giveUp(command, args)
+		}
+		if catalog {
+			return env.withAdmin(func(ctx context.Context, a *admin, _ []string) error {
+				return env.recoverCatalog(ctx, a, force, dryRun, yes)
+			})(command, args)
 		}
 		request, err := shardsToRecover(shards)
 		if err != nil {

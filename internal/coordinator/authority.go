@@ -1,6 +1,182 @@
 package coordinator
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 
-// authoritative is confirmed, for a call that reads or changes tables or acts on a job.
-func (c *coordinator) authoritative(ctx context.Context) (*leader, error) { return c.confirmed(ctx) }
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Leading the coordinators is not enough to speak for the cluster, since their disks may be empty, old or cloned.
+// A catalog is in one of three states:
+//
+//   - Kept. Its keepers approve each leader, store each change and confirm each read: see package keptlog.
+//   - Blank. It has never had a table or a job, so it has nothing to lose, and has no keepers and no cluster id.
+//     Its first table or job founds it. Coordinators whose disks were all lost start with one, so it stops as soon as
+//     a node shows that it has followed a founded catalog, and denies a table only while two nodes show that they have not.
+//   - From a release without keepers. It serves nothing until it has appointed them, which it does once most of its
+//     nodes have shown that they have followed nothing later.
+
+const recoverAdvice = "run `longshore recover --catalog`"
+
+var errFewNodes = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the coordinators have no tables, and fewer than two nodes "+
+	"are there to confirm that the cluster is new; start the nodes")
+
+// authoritative is confirmed, for a call that may deny that a table exists.
+func (c *coordinator) authoritative(ctx context.Context) (*leader, error) {
+	l, err := c.confirmed(ctx)
+	if err != nil || c.kept.State.Head() != nil {
+		return l, err
+	}
+	if err := l.informed(ctx); err != nil {
+		return nil, err
+	}
+	defer l.rlock()()
+	if len(l.sessions) < 2 {
+		return nil, errFewNodes
+	}
+	return l, nil
+}
+
+// openLog makes this coordinator, which leads the others, the leader of the catalog. Its errors are for operators.
+func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error) {
+	r := c.recovery.Swap(nil)
+	if r != nil {
+		defer func() { r.done <- err }()
+	}
+	if err := c.kept.Settle(ctx); err != nil {
+		return nil, err
+	}
+	if r != nil {
+		err = r.prepare(ctx)
+	} else if c.kept.State.Head() == nil {
+		err = c.checkUnkept(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	writer, err := c.kept.Open(ctx, r != nil)
+	return writer, advise(err)
+}
+
+// A wait is a reason why the catalog does not serve that an operator may have to remove.
+type wait struct{ error }
+
+// advise adds the next step to an error of package keptlog.
+func advise(err error) error {
+	if _, lacking := errors.AsType[*keptlog.Shortfall](err); lacking {
+		return wait{fmt.Errorf("%w; start them, or if their disks are lost, %s", err, recoverAdvice)}
+	}
+	if errors.Is(err, keptlog.ErrOtherGroup) || errors.Is(err, keptlog.ErrClosed) {
+		return wait{fmt.Errorf("%w; to go on with these coordinators, %s", err, recoverAdvice)}
+	}
+	return err
+}
+
+// outdates reports whether a node has followed a later catalog than one that has no keepers.
+func outdates(h *pb.Hello, c *catalog.Catalog) bool {
+	return h.Cluster != 0 && (c.Cluster() == 0 || h.Cluster == c.Cluster() && (h.Lineage != 0 || h.SeenGen > c.Revision()))
+}
+
+// heardFrom takes in a node's hello, whether or not this coordinator leads.
+func (c *coordinator) heardFrom(h *pb.Hello) {
+	c.quorum.Relocate(h.GetName(), h.GetAddress())
+	c.contacts.note(h)
+	if l := c.leader.Load(); l != nil && h.GetCluster() != 0 && c.kept.State.Head() == nil {
+		l.resign()
+	}
+}
+
+// checkUnkept fails unless a catalog without keepers may lead, and appoints them if it is not blank.
+func (c *coordinator) checkUnkept(ctx context.Context) error {
+	var later []string
+	heard, nodes := 0, 0
+	hellos := c.contacts.all()
+	c.mu.RLock()
+	blank := c.catalog.Cluster() == 0
+	for _, h := range hellos {
+		if outdates(h, c.catalog) {
+			later = append(later, h.Name)
+		}
+	}
+	for _, n := range c.catalog.Nodes() {
+		if n.State != pb.NodeRecord_GONE {
+			if nodes++; hellos[n.Name].GetDisk() == n.Disk {
+				heard++
+			}
+		}
+	}
+	c.mu.RUnlock()
+	switch slices.Sort(later); {
+	case len(later) > 0:
+		return wait{fmt.Errorf("the coordinators' disks do not hold the catalog that nodes have followed (%s); leave the nodes' data as it is, and %s", units.Some(later), recoverAdvice)}
+	case blank:
+		return nil
+	case nodes > 0 && 2*heard <= nodes:
+		return wait{fmt.Errorf("the first start after an upgrade needs most of the nodes, and has %d of %d; start them, or if their disks are lost, %s", heard, nodes, recoverAdvice)}
+	}
+	holders := c.findHolders(ctx)
+	c.mu.RLock()
+	keepers := c.keepersAmong(holders, c.catalog)
+	c.mu.RUnlock()
+	return c.kept.Begin(ctx, keepers)
+}
+
+// keepersAmong chooses a catalog's first keepers among those of the holders that belong to it.
+func (c *coordinator) keepersAmong(holders []keptlog.Holder, of *catalog.Catalog) []*keeperpb.Keeper {
+	candidates, hellos := []keptlog.Candidate{{Keeper: coordinatorKeeper(c.quorum.Self())}}, c.contacts.all()
+	for _, h := range holders {
+		if n := of.Node(h.Name); h.Coordinator || n.GetDisk() == h.Disk && n.State != pb.NodeRecord_GONE && !ahead(hellos[h.Name], of) {
+			candidates = append(candidates, keptlog.Candidate{Keeper: h.Keeper})
+		}
+	}
+	return keptlog.Choose(nil, candidates)
+}
+
+// founds reports whether a command would give a blank catalog something to lose.
+func founds(command *pb.Command) bool {
+	switch command.Kind.(type) {
+	case *pb.Command_ChangeTable, *pb.Command_StageClaims, *pb.Command_OpenJob, *pb.Command_OpenBackup:
+		return true
+	}
+	return false
+}
+
+// found gives a blank catalog its keepers and its identity.
+func (l *leader) found() error {
+	l.founding.Lock()
+	defer l.founding.Unlock()
+	if l.kept.State.Head() != nil {
+		return nil
+	}
+	if err := l.informed(l.ctx); err != nil {
+		return err
+	}
+	keepers := keptlog.Choose(nil, append(l.keeperCandidates(nil), keptlog.Candidate{Keeper: coordinatorKeeper(l.quorum.Self())}))
+	if l.writer.Begin(keepers) != nil {
+		return l.notLeader()
+	}
+	return l.recordLineage()
+}
+
+// recordLineage tells the catalog, and through it the nodes, which lineage its log has.
+// It is the first command of a new lineage, so the revision is still that of the copy which a forced recovery began from.
+func (l *leader) recordLineage() error {
+	head := l.kept.State.Head()
+	unlock := l.rlock()
+	recorded, revision := l.catalog.Lineage(), l.catalog.Revision()
+	unlock()
+	if head == nil || head.Lineage == recorded {
+		return nil
+	}
+	begin := &pb.BeginLineage{Id: head.Lineage, Forced: len(head.Ancestors) > 0, CopyRevision: revision}
+	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
+}

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -22,10 +23,13 @@ type leader struct {
 	*coordinator
 	ctx    context.Context
 	resign context.CancelFunc
+	writer *keptlog.Writer
 	began  time.Time
 	tasks  sync.WaitGroup
 	wake   parallel.Signal // of the loop
 
+	// founding is held while a blank catalog gets its keepers.
+	founding sync.Mutex
 	// stepping is held by the loop from a decision until its commands are applied. It is taken before the leader's lock.
 	stepping sync.Mutex
 	// planning is held while a job is placed and its plan written, so that the next sees it whole.
@@ -65,24 +69,41 @@ var errDeposed = api.NotLeader("")
 func (c *coordinator) lead(ctx context.Context) {
 	for ctx.Err() == nil {
 		if c.quorum.Read(ctx) == nil {
-			c.leadOnce(ctx)
+			c.tryToLead(ctx)
 		}
 		parallel.Sleep(ctx, 100*time.Millisecond)
 	}
 }
 
-func (c *coordinator) leadOnce(ctx context.Context) {
+// tryToLead leads the catalog for one spell, if its keepers and nodes allow that.
+func (c *coordinator) tryToLead(ctx context.Context) {
+	ctx, resign := context.WithCancel(ctx)
+	defer resign()
+	c.resignAttempt.Store(&resign)
+	writer, err := c.openLog(ctx)
+	var obstacle *string
+	if _, waits := errors.AsType[wait](err); waits {
+		obstacle = new(err.Error())
+	}
+	if old := c.obstacle.Swap(obstacle); obstacle != nil && (old == nil || *old != *obstacle) {
+		c.Log.Warn("the catalog cannot serve yet", "reason", *obstacle)
+	}
+	if err == nil {
+		c.leadOnce(writer)
+	}
+}
+
+func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l := &leader{
-		coordinator: c, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
+		coordinator: c, writer: writer, wake: parallel.NewSignal(), listing: make(chan struct{}, listers), balancer: balance.New(),
 		sessions: map[string]*session{}, runs: map[uint64]*restoreRun{}, probes: map[uint64]*survey{},
 		backups: map[uint64]*backupRun{}, roundRequests: make(chan roundRequest), roundEnded: parallel.NewSignal(),
 	}
 	l.balancer.Yield = l.yield
 	l.absentCandidates = c.quorum.AbsentNodes() // so that a change of leader takes no substitute away
-	l.ctx, l.resign = context.WithCancel(ctx)
+	l.ctx, l.resign = context.WithCancel(writer.Context())
 	defer l.resign()
-	// This entry also settles the fate of every proposal from an earlier spell.
-	if l.setFirstVersion() != nil || l.propose(openingCommands()...) != nil {
+	if l.recordLineage() != nil || l.setFirstVersion() != nil {
 		return
 	}
 	l.clearSpools()
@@ -96,9 +117,11 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	l.startBackups()
 	c.mu.Unlock()
 	l.began = time.Now()
+	c.stalled.Store(nil)
 	c.leader.Store(l)
 	c.Log.Info("leading the cluster")
 
+	l.tasks.Go(l.tendKeepers)
 	l.tasks.Go(l.watchNetwork)
 	l.tasks.Go(l.watchStorePaths)
 	l.tasks.Go(l.watchJobs)
@@ -111,11 +134,6 @@ func (c *coordinator) leadOnce(ctx context.Context) {
 	c.mu.Unlock()
 	l.tasks.Wait()
 	c.Log.Info("no longer leading the cluster")
-}
-
-// openingCommands returns a spell's first commands. Repeating them does no harm.
-func openingCommands() []*pb.Command {
-	return []*pb.Command{{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}}
 }
 
 // lock takes the lock for a change to the view, and returns the function that releases it.
@@ -169,12 +187,17 @@ func (l *leader) commit(commands []*pb.Command) ([]error, error) {
 }
 
 func (l *leader) commitBatch(batch *pb.Batch) ([]error, error) {
+	if slices.ContainsFunc(batch.Commands, founds) {
+		if err := l.found(); err != nil {
+			return nil, err
+		}
+	}
 	batch.UnixMs = time.Now().UnixMilli()
 	entry, err := l.versions.Encode(batch)
 	if err != nil {
 		return nil, err
 	}
-	result, err := l.quorum.Propose(l.ctx, entry)
+	result, err := l.writer.Propose(entry)
 	if err != nil {
 		if l.ctx.Err() == nil {
 			l.Log.Warn("a catalog write did not complete", "error", err)

@@ -17,7 +17,7 @@ import (
 
 // ListNodes implements api.AdminServer.
 func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*api.ListNodesResponse, error) {
-	l, err := c.confirmed(ctx)
+	l, err := c.observing(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +50,9 @@ func (c *coordinator) ListNodes(ctx context.Context, _ *api.ListNodesRequest) (*
 			node.Note = "failing: " + symptom
 		}
 		response.Nodes = append(response.Nodes, node)
+	}
+	for _, n := range response.Nodes {
+		n.KeepsCatalog = c.keeps(n.Name, n.Role == api.RoleCoordinator)
 	}
 	response.Nodes = l.withNetworkNotes(response.Nodes)
 	return response, nil
@@ -108,7 +111,7 @@ func (l *leader) removeCoordinator(ctx context.Context, r *api.ChangeNodeRequest
 		return unknownName(r.Name, err)
 	}
 	err := l.changeOnce(r, func() ([]*pb.Command, error) {
-		// Founding a catalog that exists changes nothing, so this records only the token.
+		// Founding a catalog with no id changes nothing, so this records only the token.
 		return []*pb.Command{{Kind: &pb.Command_Found{}}}, explain(l.quorum.CheckRemove(ctx, r.Name))
 	})
 	if err != nil {
@@ -155,11 +158,11 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 		if m.Live {
 			return nil, api.Errorf(api.Reason_REASON_REFUSED, "%s is live; to retire it, run `longshore node remove %s`", m.Name, m.Name)
 		}
-		risks := []string{fmt.Sprintf("If another coordinator's disk was rolled back or emptied, catalog changes that only it and %s held are lost.", m.Name)}
+		// Nothing is at risk, since the keepers hold every change to the catalog.
 		if r.DryRun {
-			return &api.RecoverResponse{Risks: risks}, nil
+			return &api.RecoverResponse{}, nil
 		}
-		return &api.RecoverResponse{Risks: risks}, refusal(c.quorum.Gone(r.Gone))
+		return &api.RecoverResponse{}, refusal(c.quorum.Gone(r.Gone))
 	}
 	l, err := c.confirmed(ctx)
 	if err != nil {

@@ -29,7 +29,7 @@ func (c *coordinator) Session(stream sessionStream) error {
 	if err != nil {
 		return err
 	}
-	c.quorum.Relocate(first.Hello.GetName(), first.Hello.GetAddress())
+	c.heardFrom(first.Hello)
 	l, err := c.confirmed(stream.Context())
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 
 // Status implements api.AdminServer.
 func (c *coordinator) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
-	l, err := c.confirmed(ctx)
+	l, err := c.observing(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 		return nil, errDeposed
 	}
 	status := &api.StatusResponse{Nodes: members.Nodes, Tables: int64(l.view.TableCount()), Shards: int64(l.view.ShardCount())}
-	facts := problems.Facts{View: l.view, Network: l.networkFacts(), MissingWitnesses: l.missingWitnesses()}
+	facts := problems.Facts{View: l.view, Network: l.networkFacts(), Keepers: l.keeperFacts(), MissingWitnesses: l.missingWitnesses()}
 	facts.Coordinators = slices.DeleteFunc(slices.Clone(members.Nodes), func(n *api.Node) bool { return n.Role != api.RoleCoordinator })
 	facts.ListedCoordinators, facts.Unwitnessed, facts.Progress = len(l.Folder.Coordinators), unwitnessed(l.view, facts.Coordinators), l.progress
 	facts.CoordinatorWitnesses = l.coordinatorsReliance()

@@ -140,9 +140,9 @@ func (l *leader) replaceWitness(ctx context.Context, name string) (relying []str
 	defer cancel()
 	err = l.await(limited, func() bool {
 		relying = l.stillRelyingOn(name, l.coordinatorsReliance())
-		return len(relying) == 0
+		return len(relying) == 0 && !l.keeps(name, false) // it stays a keeper only if no other process can be one
 	})
-	if errors.Is(err, context.DeadlineExceeded) && len(relying) > 0 {
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return relying, nil
 	}
 	return nil, err

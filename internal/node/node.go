@@ -17,6 +17,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/node/load"
 	"github.com/longshore-db/longshore/internal/node/session"
 	"github.com/longshore-db/longshore/internal/node/shard"
@@ -143,6 +144,11 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		r.start(g)
 	}
 
+	copies, err := keeper.Open(n.engine)
+	if err != nil {
+		return nil, err
+	}
+	keeper.Register(n.server, copies)
 	n.server.Handle(load.PeerPattern, trust.Node, n.loader)
 	n.server.Handle("POST /debug/compact", trust.Operator, http.HandlerFunc(n.compact))
 	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, tables.locator)})

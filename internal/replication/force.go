@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,36 +12,6 @@ import (
 
 // forcedTerms puts the survivor's term past any that the lost members are likely to have reached.
 const forcedTerms = 1 << 20
-
-// ForceSoleMember is an operator's last resort for a group that has lost most of its
-// members. It makes the replica in a stopped host's DB the only member, at the given
-// Gen, which must be above any that the group or its owner has used. Every entry in
-// its log becomes committed, and writes that it never received are lost. The other
-// members must never return: together they would be a second group.
-// The change is added to b, so that the owner can commit it at once with its own record of it.
-func ForceSoleMember(db *pebble.DB, b *pebble.Batch, group, gen uint64) (Member, error) {
-	logs, err := readLogs(pebbleDisk{db: db}, new(budget))
-	if err != nil {
-		return Member{}, fmt.Errorf("read the Raft logs: %w", err)
-	}
-	var best *raftLog
-	for _, l := range logs {
-		if l.group == group && l.whole() && (best == nil || best.last().before(l.last())) {
-			best = l
-		}
-	}
-	if best == nil {
-		return Member{}, fmt.Errorf("this disk has no whole replica of group %d; try another member's", group)
-	}
-	if gen <= best.record.Roster.Gen {
-		return Member{}, fmt.Errorf("group %d is already at gen %d; give a higher one", group, best.record.Roster.Gen)
-	}
-	self := best.makeSoleMember(gen)
-	return self, catch(func() {
-		best.putRecord(b)
-		must(b.Delete([]byte(stampKey), nil)) // its witnesses may be lost too, so it chooses afresh
-	})
-}
 
 // ForgetWitnesses gives up the disk's witnesses without their consent, and returns once that is durable. The host then
 // chooses afresh, as on an empty disk. It must have no replica, and later ones must have new ids: a copy of the disk
@@ -74,18 +43,18 @@ func (l *raftLog) whole() bool {
 }
 
 // makeSoleMember rewrites a whole log's record, which the caller stores.
-func (l *raftLog) makeSoleMember(gen uint64) Member {
+func (l *raftLog) makeSoleMember(gen uint64) {
 	self := []Member{memberOf(findSeat(l.record.Roster.Seats, l.replica))}
 	l.record.Roster = &wire.Roster{Seats: seatsFor(self, asFounder), Gen: gen, Wanted: seatsFor(self, asLearner), Settled: gen}
 	l.record.RosterIndex, l.record.Broken = l.last().index, ""
 	l.record.FloorTerm, l.record.FloorIndex = 0, 0
 	l.hard = hardState{term: l.hard.term + forcedTerms, commit: l.last().index}
-	return self[0]
 }
 
-// ForceSoleMember does for a running replica what the function of that name does for a stopped
-// host, without blocking. It does nothing to a replica that is empty or broken, or that has already
-// reached gen, so it may be repeated.
+// ForceSoleMember is an operator's last resort for a group that has lost most of its members. It makes the replica the only
+// member at gen, which must be above any that the group or its owner has used. Every entry in its log becomes committed, and
+// writes that it never received are lost. The other members must never return: together they would be a second group.
+// It does not block, and does nothing to a replica that is empty or broken, or that has already reached gen, so it may be repeated.
 func (g *Group) ForceSoleMember(gen uint64) {
 	g.post(func() { g.replica.forceSoleMember(gen) })
 }

@@ -329,19 +329,10 @@ func TestForceSoleMember(t *testing.T) {
 	c := three(t, 4)
 	c.powerOff("a")
 	c.powerOff("b")
-	p := &process{cluster: c, fs: c.powerOff("c")}
-	db := p.openDB("logs")
-	b := db.NewBatch()
-	if _, err := ForceSoleMember(db, b, 7, 5); err == nil {
-		t.Error("forced a group that is not there")
-	}
-	if _, err := ForceSoleMember(db, b, 1, 1); err == nil {
-		t.Error("forced a group at an old gen")
-	}
-	self, err := ForceSoleMember(db, b, 1, 5)
-	c.check(errors.Join(err, b.Commit(nil), b.Close(), db.Close()))
-	c.edit(1, func(w *Want) { *w = Want{Gen: 6, Members: []Member{self, {50, "d"}}} })
-	c.boot("c", p.fs)
+	survivor := c.replica("c", 1)
+	survivor.handle.ForceSoleMember(5)
+	c.eventually("it leads alone", func() bool { return c.status("c", 1).Settled == 5 })
+	c.edit(1, func(w *Want) { *w = Want{Gen: 6, Members: []Member{{survivor.replica, "c"}, {50, "d"}}} })
 	c.expect(1, "first")
 	c.eventually("the group grows again", c.whole)
 }

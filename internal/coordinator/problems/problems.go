@@ -27,6 +27,7 @@ type Facts struct {
 	Jobs     []*api.Job
 	Progress Progress
 	Network  Network
+	Keepers  Keepers
 	// MissingWitnesses lists, for each process that has too few witnesses left, those that are silent.
 	MissingWitnesses map[string][]string
 	// CoordinatorWitnesses holds the witnesses of each coordinator. The view has those of the nodes.
@@ -60,7 +61,7 @@ type check struct {
 func List(f Facts) []*api.Problem {
 	f.unhealthy = f.Unhealthy()
 	var urgent, automatic []*api.Problem
-	for _, c := range slices.Concat(nodeChecks, networkChecks, shardChecks, waitingChecks, jobChecks) {
+	for _, c := range slices.Concat(keeperChecks, nodeChecks, networkChecks, shardChecks, waitingChecks, jobChecks) {
 		if problem := c.run(f); c.automatic {
 			automatic = append(automatic, problem)
 		} else {

@@ -26,16 +26,24 @@ import (
 
 const dataDir = "/coordinator"
 
+var quiet = slog.New(slog.DiscardHandler)
+
 // history is a State that lists its commands.
 type history struct {
-	mu       sync.Mutex
-	commands []string
-	captures int
-	size     atomic.Int64 // what it says of itself
-	tooOld   atomic.Bool  // it knows no further command
+	mu        sync.Mutex
+	commands  []string
+	captures  int
+	preserved atomic.Pointer[[]string]
+	size      atomic.Int64 // what it says of itself
+	tooOld    atomic.Bool  // it knows no further command
 }
 
 func (*history) UseGate(*version.Gate) {}
+
+func (h *history) Preserve(context.Context) error {
+	h.preserved.Store(new(h.list()))
+	return nil
+}
 
 func (h *history) Size() int64 { return h.size.Load() }
 
@@ -52,7 +60,9 @@ func (h *history) Apply(_ uint64, command []byte) (any, error) {
 func (h *history) Capture() func(io.Writer) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.captures++
+	if len(h.commands) > 0 { // Open captures the empty state, which is no checkpoint
+		h.captures++
+	}
 	commands := slices.Clone(h.commands)
 	return func(w io.Writer) error { return json.NewEncoder(w).Encode(commands) }
 }

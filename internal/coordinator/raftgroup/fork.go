@@ -2,6 +2,7 @@ package raftgroup
 
 import "github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 
+// Earlier releases let a group shrink to one member, and a disk from such a time can still turn up.
 // A group's only member needs nobody's consent, so the rule for old disks cannot catch a copy of its folder. Such a copy writes
 // a log of its own, under the replica id and in the terms that the original has used. Raft would not tell the two logs apart.
 

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,8 +19,8 @@ const (
 	greetSteps = 4
 )
 
-// addressOf returns where a coordinator is, or "". A disk may come back at a new address.
-func (q *Quorum) addressOf(name string) string {
+// AddressOf returns where a coordinator is, or "". A disk may come back at a new address.
+func (q *Quorum) AddressOf(name string) string {
 	if name == q.self.Name {
 		return q.self.Address
 	}
@@ -34,7 +35,7 @@ func (q *Quorum) addressOf(name string) string {
 func (q *Quorum) addresses() []string {
 	addresses := slices.Clone(q.listed)
 	for _, seat := range seated(q.store.Roster()) {
-		addresses = append(addresses, q.addressOf(seat.Name))
+		addresses = append(addresses, q.AddressOf(seat.Name))
 	}
 	return slices.Compact(slices.Sorted(slices.Values(addresses)))
 }
@@ -83,7 +84,7 @@ func (q *Quorum) greet(ctx context.Context, address string) *quorumpb.Greeting {
 
 // hear takes in a greeting. The sender counts as met only once its roster is stored.
 func (q *Quorum) hear(greeting *quorumpb.Greeting) error {
-	if err := q.store.hear(greeting.Roster, greeting.Gone); err != nil {
+	if err := errors.Join(q.store.disband(greeting.Disbanded), q.store.hear(greeting.Roster, greeting.Gone)); err != nil {
 		return err
 	}
 	if !greeting.Waiting {
@@ -95,7 +96,7 @@ func (q *Quorum) hear(greeting *quorumpb.Greeting) error {
 func (q *Quorum) greeting() *quorumpb.Greeting {
 	status, known := q.status(), q.store.known.Load()
 	greeting := &quorumpb.Greeting{
-		Self: q.self, Roster: known.Roster, Gone: known.Gone,
+		Self: q.self, Roster: known.Roster, Gone: known.Gone, Disbanded: known.Disbanded,
 		Leading: status.Leading, Running: status.Phase == replication.Running, WaitingFor: status.WaitingFor,
 		MissingWitnesses: q.host.MissingWitnesses(), Witnesses: q.host.Witnesses(), Waiting: !q.host.Admitted() || q.retired(known.Roster), DiskTrouble: q.diskTrouble(),
 	}

@@ -35,10 +35,9 @@ type machine struct {
 	state          State
 	group, replica uint64
 
-	applying sync.Mutex  // held to change the State or begin a checkpoint; guards the next two
-	applied  uint64      // the index of the last command applied in this run
-	logSize  int64       // since the last checkpoint began
-	used     atomic.Bool // the State may no longer be empty
+	applying sync.Mutex // held to change the State or begin a checkpoint; guards the next two
+	applied  uint64     // the index of the last command applied in this run
+	logSize  int64      // since the last checkpoint began
 
 	mu      sync.Mutex // held to replace saved
 	saved   atomic.Pointer[quorumpb.Checkpoint]
@@ -74,7 +73,6 @@ func (m *machine) restore() error {
 }
 
 func (m *machine) load(file string) error {
-	m.used.Store(true)
 	roster, err := m.store.readFile(file, m.state.Load)
 	if err != nil {
 		return fmt.Errorf("load checkpoint %s: %w", file, err)
@@ -98,7 +96,6 @@ func (m *machine) Apply(index uint64, command []byte) (result any, _ *replicatio
 	m.applied = index
 	switch kind, body := command[0], command[1:]; kind {
 	case stateCommand:
-		m.used.Store(true)
 		result, err = m.state.Apply(index, body)
 	case rosterCommand:
 		roster := &quorumpb.Roster{}

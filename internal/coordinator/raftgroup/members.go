@@ -36,7 +36,7 @@ func (q *Quorum) Members(ctx context.Context) []Member {
 	members := make([]Member, len(seats))
 	var greetings sync.WaitGroup
 	for i, seat := range seats {
-		members[i] = Member{Name: seat.Name, Address: q.addressOf(seat.Name), Zone: seat.Zone}
+		members[i] = Member{Name: seat.Name, Address: q.AddressOf(seat.Name), Zone: seat.Zone}
 		greetings.Go(func() {
 			m := &members[i]
 			if answer := q.checkOn(ctx, seat); answer != nil {
@@ -58,7 +58,7 @@ func (q *Quorum) checkOn(ctx context.Context, seat *quorumpb.Seat) *quorumpb.Gre
 	if seat.Name == q.self.Name {
 		return q.greeting()
 	}
-	address := q.addressOf(seat.Name)
+	address := q.AddressOf(seat.Name)
 	if q.peers.outcome(address).timedOut {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (q *Quorum) Remove(ctx context.Context, name string, token uint64) error {
 }
 
 // CheckRemove, on the leader, says whether Remove would be allowed, and changes nothing. It fails
-// with ErrNotMember, with ErrRefused if those left would have no working majority, or as Read does.
+// with ErrNotMember, with ErrRefused if those left would be too few or have no working majority, or as Read does.
 func (q *Quorum) CheckRemove(ctx context.Context, name string) error {
 	_, err := q.rosterForRemoval(ctx, name, 0)
 	return err
@@ -102,6 +102,10 @@ func (q *Quorum) rosterForRemoval(ctx context.Context, name string, token uint64
 			return nil, fmt.Errorf("remove %q: %w", name, ErrNotMember)
 		}
 		return roster, nil
+	}
+	if len(roster.Members) <= fewestMembers {
+		return nil, fmt.Errorf("%w: that would leave fewer than %d coordinators; first start a new one in the vacant place, or to replace %s, start it with an empty data folder",
+			ErrRefused, fewestMembers, name)
 	}
 	running := 0
 	for _, member := range q.Members(ctx) {
@@ -127,7 +131,7 @@ func (q *Quorum) Gone(name string) error {
 			continue
 		}
 		// This cannot be undone, so an earlier timeout is not enough.
-		if name == q.self.Name || q.greet(q.ctx, q.addressOf(name)).GetSelf().GetName() == name {
+		if name == q.self.Name || q.greet(q.ctx, q.AddressOf(name)).GetSelf().GetName() == name {
 			return fmt.Errorf("%w: %s is running; to retire it, use `longshore node remove`", ErrRefused, name)
 		}
 		gone = append(gone, seat.Replica)

@@ -18,12 +18,11 @@
 // everyone on the newest roster known has been greeted or declared gone, or the nodes that witness
 // the disk have proven it. Package replication's old-disk rule takes over from there.
 //
-// # Rebuilds
+// # Lost majorities
 //
-// A rebuild makes one coordinator a group of its own, and the others give way when they meet its roster: see rebuild.go.
-// Until then both groups can have a leader, so the owner must not rely on one alone unless it is Unanimous.
-// A rebuild that no node has followed does not displace one that nodes have: see rivals.go.
-// Copies of the survivor's folder share its replica id, and only one may keep it: see fork.go.
+// No change of the roster leaves fewer than two members. A group that has lost its majority is disbanded, and the
+// coordinators found a new, empty one: see disband.go. Old or cloned disks can make a second group, so the owner
+// must not take leading one as proof that its State is current. Package keptlog gives that proof.
 //
 // # Twins
 //
@@ -31,6 +30,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +67,8 @@ type State interface {
 	Size() int64
 	// Load replaces the whole state with one that was captured.
 	Load(io.Reader) error
+	// Preserve durably stores the state outside the group, which is about to be disbanded. It may be called beside the other methods.
+	Preserve(context.Context) error
 }
 
 // Quorum is one coordinator's part in the group. It is safe for concurrent use.
@@ -78,6 +80,7 @@ type Quorum struct {
 	self   *quorumpb.Seat
 	listed []string // the coordinators' addresses in the cluster folder
 	state  State
+	empty  []byte // a capture of state, from before anything was applied
 	pool   *rpc.Pool
 	disk   *engine.Disk
 	store  *store
@@ -87,8 +90,7 @@ type Quorum struct {
 	replica atomic.Pointer[replica] // nil if there is none; set only by Open and tend
 	changes signal                  // of the roster, the replica or its status
 	editing sync.Mutex              // held by a leader that is changing the roster
-
-	firstAsked atomic.Pointer[time.Time] // when a node first asked to follow the rebuild; nil until then
+	working sync.Mutex              // held while Lead's work runs
 
 	absentNodes atomic.Pointer[[]string] // see ShareAbsentNodes
 
@@ -121,11 +123,7 @@ func Open(cfg process.Config, server *rpc.Server, pool *rpc.Pool, state State) (
 	q.close = sync.OnceValue(q.shutDown)
 	q.self = &quorumpb.Seat{Name: cfg.Name, Address: cfg.Advertise, Zone: cfg.Zone, Disk: disk.DiskID()}
 	if err := q.start(cfg, server); err != nil {
-		err = errors.Join(fmt.Errorf("start the coordinator in %s: %w", cfg.Data, err), q.Close())
-		if errors.Is(err, errRebuildVoid) {
-			err = errors.Join(err, engine.GiveUp(engine.Config{FS: cfg.FS, Dir: cfg.Data, Log: cfg.Log}))
-		}
-		return nil, err
+		return nil, errors.Join(fmt.Errorf("start the coordinator in %s: %w", cfg.Data, err), q.Close())
 	}
 	quorumpb.RegisterQuorumServer(server, service{q: q})
 	q.workers.Go(q.greetForever)
@@ -141,13 +139,15 @@ func (q *Quorum) start(cfg process.Config, server *rpc.Server) (err error) {
 	if q.store, err = openStore(q.disk.LogDB(), cfg.FS, cfg.Data, q.changes.raise); err != nil {
 		return err
 	}
-	if err := q.confirmRebuild(); err != nil {
+	var empty bytes.Buffer
+	if err := q.state.Capture()(&empty); err != nil {
 		return err
 	}
+	q.empty = empty.Bytes()
 	q.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DiskName: "coordinator/" + cfg.Name, DB: q.disk.LogDB(), Server: server, Pool: q.pool, Log: cfg.Log, Beat: beat,
 		LockID:       q.disk.LockID(),
-		Resolve:      q.addressOf,
+		Resolve:      q.AddressOf,
 		Full:         q.refusesFiles,
 		OnTooOld:     q.Versions.Stop,
 		OnFailedRead: q.disk.ReadFailed,
@@ -250,7 +250,9 @@ func (q *Quorum) Lead(ctx context.Context, work func(context.Context)) {
 		}()
 		for leading.Err() == nil {
 			if q.Read(leading) == nil {
+				q.working.Lock()
 				work(leading)
+				q.working.Unlock()
 				<-leading.Done()
 			}
 			parallel.Sleep(leading, retryDelay)
@@ -288,7 +290,7 @@ func (q *Quorum) status() replication.Status {
 func (q *Quorum) Leader() string {
 	switch status := q.status(); {
 	case status.Leader.ID != 0:
-		return q.addressOf(status.Leader.Node)
+		return q.AddressOf(status.Leader.Node)
 	case status.Phase == replication.Running:
 		return "" // it has given up on the leader that last answered a greeting
 	default:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -335,6 +334,9 @@ func TestRemoveAndReplace(t *testing.T) {
 	}
 	check(t, leader.Remove(t.Context(), down.name, 2))
 	c.settle()
+	if err := c.leader().Remove(t.Context(), up.name, 5); !errors.Is(err, ErrRefused) {
+		t.Errorf("removing one of two coordinators: %v", err)
+	}
 }
 
 func TestDiskMovesToANewAddress(t *testing.T) {
@@ -345,37 +347,6 @@ func TestDiskMovesToANewAddress(t *testing.T) {
 	c.start(moved)
 	c.write(1, 10)
 	c.settle()
-}
-
-func TestRebuild(t *testing.T) {
-	c := startedCluster(t)
-	c.write(30, 50_000)
-	c.settle()
-	survivor, log := c.all[1], slog.New(slog.DiscardHandler)
-	if Rebuild(survivor.disk, dataDir, log) == nil {
-		t.Fatal("a running coordinator was rebuilt")
-	}
-	c.crash(c.all...)
-	c.all[0].disk = vfs.NewCrashableMem()
-	c.start(c.all[:2]...)
-	c.staysSilent()
-	c.crash(c.all[:2]...)
-	if Rebuild(c.all[0].disk, dataDir, log) == nil {
-		t.Fatal("an empty coordinator was rebuilt")
-	}
-	for range 2 {
-		check(t, Rebuild(survivor.disk, dataDir, log))
-	}
-	c.start(survivor)
-	c.write(1, 10)
-	c.start(c.all[0], c.all[2]) // one is empty, and one still has the old group
-	c.settle()
-	c.crash(survivor)
-	c.write(1, 10)
-	// Either may be the first to lead the rebuilt group for long enough to act on that.
-	if a, b := c.all[0].LastRebuild(), c.all[2].LastRebuild(); a == 0 || a != b {
-		t.Errorf("the other two know of the rebuilds %d and %d", a, b)
-	}
 }
 
 func TestRandomFaults(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -36,18 +37,12 @@ func (q *Quorum) tendForever() {
 // reconcile takes the next step towards having a sound replica in the newest roster, and returns
 // what stands in the way, if anything does.
 func (q *Quorum) reconcile() error {
-	if err := q.yieldToRival(); err != nil {
+	if err := q.leaveIfDue(); err != nil {
 		return err
 	}
 	roster, r := q.store.Roster(), q.replica.Load()
 	if roster == nil {
 		return q.found()
-	}
-	if leader := q.peers.leading(); leader != nil && leader.Roster.GetGroup() != roster.Group {
-		if err := q.leaveStillborn(leader.Roster); err != nil {
-			return err
-		}
-		roster, r = q.store.Roster(), nil
 	}
 	seat := withDisk(roster.Members, q.self.Disk)
 	sound := r != nil && r.ID() == roster.Group && r.Status().Phase != replication.Broken
@@ -95,31 +90,22 @@ func (q *Quorum) found() error {
 	for _, address := range q.listed {
 		answer := q.peers.outcome(address).answer
 		if answer == nil {
-			return fmt.Errorf("a new cluster needs all of its coordinators, and %s does not answer", address)
+			return fmt.Errorf("a new group needs all of the coordinators, and %s does not answer", address)
 		}
-		founders = append(founders, answer.Self) // one with a roster would have passed it on
+		if answer.Roster != nil {
+			return fmt.Errorf("it waits for %s to leave the former group", address)
+		}
+		founders = append(founders, answer.Self)
 	}
 	if founders[0].Incarnation != q.self.Incarnation {
-		return fmt.Errorf("it waits for %s to found the cluster", q.listed[0])
+		return fmt.Errorf("it waits for %s to found the group", q.listed[0])
 	}
-	roster, err := founding(q.self.Incarnation, founders)
+	roster, err := founding(rand.Uint64()|1, founders)
 	if err != nil {
 		return err
 	}
-	q.log.Info("founding a new cluster", "coordinators", q.listed)
+	q.log.Info("founding a group of coordinators", "coordinators", q.listed)
 	return q.store.learn(roster, nil)
-}
-
-// leaveStillborn handles a founder that lost its disk and founded again, while news of the first
-// founding was still on its way here. A disk follows one founding, so only one can get a leader.
-func (q *Quorum) leaveStillborn(winner *quorumpb.Roster) error {
-	if r := q.replica.Load(); withDisk(winner.GetFounders(), q.self.Disk) == nil || r != nil && r.machine.used.Load() {
-		return errors.New("its data folder belongs to another cluster than the leader's; check the folder and the addresses")
-	}
-	if err := q.dropReplica(); err != nil {
-		return err
-	}
-	return q.store.changeGroup(winner)
 }
 
 // takeSeat starts the replica for a seat. A founder can do so in any run: the founding state is
@@ -127,13 +113,6 @@ func (q *Quorum) leaveStillborn(winner *quorumpb.Roster) error {
 func (q *Quorum) takeSeat(roster *quorumpb.Roster, seat *quorumpb.Seat) error {
 	if err := q.dropReplica(); err != nil {
 		return err
-	}
-	// A rebuilt group grows through two members, which commit only with the witnesses of both. This disk's
-	// may be lost, and giving them up takes a commit.
-	if roster.Rebuilt != 0 {
-		if err := q.host.ForgetWitnesses(q.ctx); err != nil {
-			return err
-		}
 	}
 	r := &replica{machine: q.newMachine(roster.Group, seat.Replica)}
 	var err error
@@ -188,7 +167,7 @@ func (q *Quorum) othersCanSpare(roster *quorumpb.Roster) bool {
 func (q *Quorum) askForSeat(roster *quorumpb.Roster) error {
 	leader := q.peers.leader()
 	if leader == "" {
-		return errors.Join(errors.New("it needs to be added again, and no coordinator leads; if most of their disks are lost, rebuild from a survivor"), q.status().Err)
+		return errors.Join(errors.New("it needs to be added again, and no coordinator leads; if most of their disks are lost, run `longshore recover --catalog`"), q.status().Err)
 	}
 	ctx, cancel := context.WithTimeout(q.ctx, rosterTimeout)
 	defer cancel()
@@ -228,7 +207,7 @@ func (q *Quorum) follow(r *replica, roster *quorumpb.Roster) error {
 	}
 	lost := find(roster.Members, func(s *quorumpb.Seat) bool { return slices.Contains(gone, s.Replica) })
 	switch {
-	case lost != nil && len(roster.Members) > 1:
+	case lost != nil && len(roster.Members) > fewestMembers:
 		return q.replaceRoster(q.ctx, roster, removing(roster, lost, 0))
 	case len(roster.Leaving) > 0 && status.Settled >= roster.Gen:
 		return q.replaceRoster(q.ctx, roster, settling(roster))

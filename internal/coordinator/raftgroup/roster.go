@@ -14,6 +14,9 @@ import (
 // This file holds the rules for rosters, which are never changed once made. A seat's replica id
 // is at most the gen of the roster that adds it and above all earlier gens, so it is never reused.
 
+// fewestMembers is the size below which no removal takes the group. A sole member needs nobody's vote, so any old copy of its disk could lead.
+const fewestMembers = 2
+
 // ErrNotMember marks a name that is not a coordinator's.
 var ErrNotMember = errors.New("no coordinator has that name")
 

@@ -18,9 +18,9 @@ import (
 
 // This package's keys in the log database begin with 'q'.
 const (
-	knowledgeKey  = "q/knowledge" // a Greeting with only the roster, the gone replicas and the forked one
+	knowledgeKey  = "q/knowledge" // a Greeting with only the roster, the gone and forked replicas, and the disbanded groups
 	checkpointKey = "q/checkpoint"
-	displacedKey  = "q/displaced" // the Roster from before a rebuild, until the coordinator has started
+	displacedKey  = "q/displaced" // a Roster that an earlier release's `recover --catalog DIR` left for its next start
 )
 
 // store is what a coordinator keeps besides its Raft log. Nothing is visible before it is durable.
@@ -39,7 +39,14 @@ type store struct {
 func openStore(db *pebble.DB, fs vfs.FS, data string, onChange func()) (*store, error) {
 	s := &store{db: db, fs: fs, dir: fs.PathJoin(data, engine.CheckpointDir), onChange: onChange}
 	s.known.Store(&quorumpb.Greeting{})
-	return s, s.get(knowledgeKey, s.known.Load())
+	displaced := &quorumpb.Roster{}
+	if err := errors.Join(s.get(knowledgeKey, s.known.Load()), s.get(displacedKey, displaced)); err != nil {
+		return s, err
+	}
+	if displaced.Gen != 0 {
+		return s, errors.New("an earlier release began `recover --catalog` on this folder; start the cluster with that release until it serves, and then upgrade")
+	}
+	return s, nil
 }
 
 // close makes later writes, from calls that are still being served, fail.
@@ -58,7 +65,7 @@ func (s *store) Gone() []uint64 { return s.known.Load().Gone }
 // Forked returns the replica that this disk must not run although it is on the roster, or zero: see forkedSeat.
 func (s *store) Forked() uint64 { return s.known.Load().Forked }
 
-// learn takes in a committed roster and its group's gone replicas, and ignores another group's or a rival's.
+// learn takes in a committed roster and its group's gone replicas, and ignores another group's or a disbanded one's.
 // Of two rosters with one gen, the later rebuild's is kept, or else the first: on every replica that is the first in the log.
 func (s *store) learn(roster *quorumpb.Roster, gone []uint64) error {
 	return s.take(roster, gone, false)
@@ -71,7 +78,7 @@ func (s *store) take(roster *quorumpb.Roster, gone []uint64, heard bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.known.Load()
-	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group || prevails(old.Roster, roster) || prevails(roster, old.Roster) {
+	if roster == nil || old.Roster != nil && old.Roster.Group != roster.Group || s.Disbanded(roster.Group) {
 		return nil
 	}
 	gone = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Gone, gone))))
@@ -80,49 +87,12 @@ func (s *store) take(roster *quorumpb.Roster, gone []uint64, heard bool) error {
 			return nil
 		}
 	}
-	known := &quorumpb.Greeting{Roster: roster, Gone: gone, Forked: old.Forked}
+	known := &quorumpb.Greeting{Roster: roster, Gone: gone, Forked: old.Forked, Disbanded: old.Disbanded}
 	if heard {
 		known.Forked = cmp.Or(forkedSeat(old.Roster, roster), old.Forked)
 	}
 	return s.setKnown(known)
 }
-
-// giveWay takes a rival's roster, if that prevails over the present one, and reports whether it does.
-func (s *store) giveWay(rival *quorumpb.Roster) (bool, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !prevails(rival, s.Roster()) {
-		return false, nil
-	}
-	return true, s.setKnown(&quorumpb.Greeting{Roster: rival, Forked: forkedSeat(s.Roster(), rival)})
-}
-
-// changeGroup forgets all about the present group.
-func (s *store) changeGroup(roster *quorumpb.Roster) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.setKnown(&quorumpb.Greeting{Roster: roster})
-}
-
-// commitRebuild adds a rebuilt roster and the one that it displaces to b, and commits that. The store is not used afterwards.
-func (s *store) commitRebuild(b *pebble.Batch, roster, displaced *quorumpb.Roster) error {
-	known := &quorumpb.Greeting{Roster: roster, Gone: s.Gone()}
-	if err := errors.Join(putIn(b, knowledgeKey, known), putIn(b, displacedKey, displaced)); err != nil {
-		return err
-	}
-	return b.Commit(pebble.Sync)
-}
-
-// displaced returns the roster from before a rebuild of which no other process has heard yet, or nil.
-func (s *store) displaced() (*quorumpb.Roster, error) {
-	roster := &quorumpb.Roster{}
-	if err := s.get(displacedKey, roster); err != nil || roster.Gen == 0 {
-		return nil, err
-	}
-	return roster, nil
-}
-
-func (s *store) forgetDisplaced() error { return s.db.Delete([]byte(displacedKey), pebble.Sync) }
 
 // setKnown needs mu.
 func (s *store) setKnown(known *quorumpb.Greeting) error {
@@ -149,12 +119,10 @@ func (s *store) get(key string, message proto.Message) error {
 	return errors.Join(proto.Unmarshal(value, message), closer.Close())
 }
 
-func (s *store) put(key string, message proto.Message) error { return putIn(s.db, key, message) }
-
-func putIn(w pebble.Writer, key string, message proto.Message) error {
+func (s *store) put(key string, message proto.Message) error {
 	value, err := proto.Marshal(message)
 	if err != nil {
 		return err
 	}
-	return w.Set([]byte(key), value, pebble.Sync)
+	return s.db.Set([]byte(key), value, pebble.Sync)
 }

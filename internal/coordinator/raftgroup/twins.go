@@ -46,7 +46,7 @@ func (q *Quorum) Superseded() <-chan struct{} { return q.host.Superseded() }
 func (q *Quorum) holderBeside(greeting *quorumpb.Greeting) (address string) {
 	sender, holder := greeting.GetSelf(), q.greeting()
 	if sender.GetName() != q.self.Name {
-		holder = q.peers.outcome(q.addressOf(sender.GetName())).answer
+		holder = q.peers.outcome(q.AddressOf(sender.GetName())).answer
 	}
 	// An answer from the sender's own address may be from before it restarted.
 	seated := named(seated(q.store.Roster()), sender.GetName()) != nil

@@ -53,7 +53,7 @@ func (q *Quorum) MissingWitnesses() map[string][]string {
 func (q *Quorum) LastGreetings() map[string]*quorumpb.Greeting {
 	answers := map[string]*quorumpb.Greeting{}
 	for _, seat := range q.store.Roster().GetMembers() {
-		answers[seat.Name] = q.peers.outcome(q.addressOf(seat.Name)).answer
+		answers[seat.Name] = q.peers.outcome(q.AddressOf(seat.Name)).answer
 	}
 	answers[q.self.Name] = q.greeting()
 	return answers

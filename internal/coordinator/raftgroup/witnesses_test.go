@@ -37,7 +37,7 @@ func (c *cluster) startWitness(n int) (witness replication.Candidate, stop func(
 	return witness, stop
 }
 
-func TestACoordinatorWhoseWitnessesAreLostDoesNotStopTheRebuiltGroup(t *testing.T) {
+func TestACoordinatorWhoseWitnessesAreLostDoesNotStopTheNextGroup(t *testing.T) {
 	c := startedCluster(t)
 	survivor, other := c.all[0], c.all[1]
 	var witnesses []replication.Candidate
@@ -56,8 +56,9 @@ func TestACoordinatorWhoseWitnessesAreLostDoesNotStopTheRebuiltGroup(t *testing.
 	for _, stop := range stops {
 		stop()
 	}
-	check(t, Rebuild(survivor.disk, dataDir, quiet))
-	c.start(survivor, other)
+	c.all[2].disk = vfs.NewCrashableMem()
+	c.start(c.all...)
+	c.disband(survivor)
 	c.settle()
 	c.write(1, 10)
 }

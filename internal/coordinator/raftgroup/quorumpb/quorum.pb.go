@@ -131,11 +131,10 @@ type Roster struct {
 	Founders []*Seat `protobuf:"bytes,5,rep,name=founders,proto3" json:"founders,omitempty"`
 	// Members that an operator removed. Their disks are not admitted again.
 	Removed []*Seat `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"`
-	// The gen of the last roster that was made by a rebuild, or zero.
+	// The gen of the last roster that an earlier release's `recover --catalog DIR` made, or zero.
 	Rebuilt uint64 `protobuf:"varint,7,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
-	// Set before the first node follows that rebuild.
-	Followed bool `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
-	// The gen and the last rebuild of the roster that it displaced. The gen is zero if that is not known.
+	// Unused. The logs of earlier releases have them.
+	Followed         bool   `protobuf:"varint,8,opt,name=followed,proto3" json:"followed,omitempty"`
 	DisplacedGen     uint64 `protobuf:"varint,9,opt,name=displaced_gen,json=displacedGen,proto3" json:"displaced_gen,omitempty"`
 	DisplacedRebuilt uint64 `protobuf:"varint,10,opt,name=displaced_rebuilt,json=displacedRebuilt,proto3" json:"displaced_rebuilt,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -268,7 +267,9 @@ type Greeting struct {
 	// In the answer to one that is waiting: the address of such a process.
 	Holder string `protobuf:"bytes,31,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Only stored, never sent: a replica on the roster whose copy on this disk, if any, has another history than the group's.
-	Forked        uint64 `protobuf:"varint,32,opt,name=forked,proto3" json:"forked,omitempty"`
+	Forked uint64 `protobuf:"varint,32,opt,name=forked,proto3" json:"forked,omitempty"`
+	// The groups that have been disbanded.
+	Disbanded     []uint64 `protobuf:"fixed64,40,rep,packed,name=disbanded,proto3" json:"disbanded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +402,13 @@ func (x *Greeting) GetForked() uint64 {
 	return 0
 }
 
+func (x *Greeting) GetDisbanded() []uint64 {
+	if x != nil {
+		return x.Disbanded
+	}
+	return nil
+}
+
 type AdmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seat  *Seat                  `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
@@ -462,6 +470,78 @@ func (x *AdmitRequest) GetGen() uint64 {
 	return 0
 }
 
+type PreserveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreserveRequest) Reset() {
+	*x = PreserveRequest{}
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreserveRequest) ProtoMessage() {}
+
+func (x *PreserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreserveRequest.ProtoReflect.Descriptor instead.
+func (*PreserveRequest) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{4}
+}
+
+type PreserveReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreserveReply) Reset() {
+	*x = PreserveReply{}
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreserveReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreserveReply) ProtoMessage() {}
+
+func (x *PreserveReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreserveReply.ProtoReflect.Descriptor instead.
+func (*PreserveReply) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{5}
+}
+
 // Checkpoint says which file holds a replica's state.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -477,7 +557,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +569,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[4]
+	mi := &file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +582,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetGroup() uint64 {
@@ -565,7 +645,7 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\bfollowed\x18\b \x01(\bR\bfollowed\x12#\n" +
 	"\rdisplaced_gen\x18\t \x01(\x04R\fdisplacedGen\x12+\n" +
 	"\x11displaced_rebuilt\x18\n" +
-	" \x01(\x04R\x10displacedRebuilt\"\xd9\x03\n" +
+	" \x01(\x04R\x10displacedRebuilt\"\xf7\x03\n" +
 	"\bGreeting\x123\n" +
 	"\x04self\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04self\x129\n" +
 	"\x06roster\x18\x02 \x01(\v2!.longshore.internal.quorum.RosterR\x06roster\x12\x12\n" +
@@ -582,21 +662,25 @@ const file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc = "" +
 	"\fabsent_nodes\x18- \x03(\tR\vabsentNodes\x12\x18\n" +
 	"\awaiting\x18\x1e \x01(\bR\awaiting\x12\x16\n" +
 	"\x06holder\x18\x1f \x01(\tR\x06holder\x12\x16\n" +
-	"\x06forked\x18  \x01(\x04R\x06forked\"k\n" +
+	"\x06forked\x18  \x01(\x04R\x06forked\x12\x1c\n" +
+	"\tdisbanded\x18( \x03(\x06R\tdisbanded\"k\n" +
 	"\fAdmitRequest\x123\n" +
 	"\x04seat\x18\x01 \x01(\v2\x1f.longshore.internal.quorum.SeatR\x04seat\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
-	"\x03gen\x18\x03 \x01(\x04R\x03gen\"z\n" +
+	"\x03gen\x18\x03 \x01(\x04R\x03gen\"\x11\n" +
+	"\x0fPreserveRequest\"\x0f\n" +
+	"\rPreserveReply\"z\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04file\x18\x04 \x01(\tR\x04file\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size2\xb0\x01\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size2\x92\x02\n" +
 	"\x06Quorum\x12Q\n" +
 	"\x05Greet\x12#.longshore.internal.quorum.Greeting\x1a#.longshore.internal.quorum.Greeting\x12S\n" +
-	"\x05Admit\x12'.longshore.internal.quorum.AdmitRequest\x1a!.longshore.internal.quorum.RosterBKZIgithub.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpbb\x06proto3"
+	"\x05Admit\x12'.longshore.internal.quorum.AdmitRequest\x1a!.longshore.internal.quorum.Roster\x12`\n" +
+	"\bPreserve\x12*.longshore.internal.quorum.PreserveRequest\x1a(.longshore.internal.quorum.PreserveReplyBKZIgithub.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpbb\x06proto3"
 
 var (
 	file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescOnce sync.Once
@@ -610,31 +694,35 @@ func file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescGZIP() []b
 	return file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDescData
 }
 
-var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_goTypes = []any{
-	(*Seat)(nil),         // 0: longshore.internal.quorum.Seat
-	(*Roster)(nil),       // 1: longshore.internal.quorum.Roster
-	(*Greeting)(nil),     // 2: longshore.internal.quorum.Greeting
-	(*AdmitRequest)(nil), // 3: longshore.internal.quorum.AdmitRequest
-	(*Checkpoint)(nil),   // 4: longshore.internal.quorum.Checkpoint
+	(*Seat)(nil),            // 0: longshore.internal.quorum.Seat
+	(*Roster)(nil),          // 1: longshore.internal.quorum.Roster
+	(*Greeting)(nil),        // 2: longshore.internal.quorum.Greeting
+	(*AdmitRequest)(nil),    // 3: longshore.internal.quorum.AdmitRequest
+	(*PreserveRequest)(nil), // 4: longshore.internal.quorum.PreserveRequest
+	(*PreserveReply)(nil),   // 5: longshore.internal.quorum.PreserveReply
+	(*Checkpoint)(nil),      // 6: longshore.internal.quorum.Checkpoint
 }
 var file_internal_coordinator_raftgroup_quorumpb_quorum_proto_depIdxs = []int32{
-	0, // 0: longshore.internal.quorum.Roster.members:type_name -> longshore.internal.quorum.Seat
-	0, // 1: longshore.internal.quorum.Roster.leaving:type_name -> longshore.internal.quorum.Seat
-	0, // 2: longshore.internal.quorum.Roster.founders:type_name -> longshore.internal.quorum.Seat
-	0, // 3: longshore.internal.quorum.Roster.removed:type_name -> longshore.internal.quorum.Seat
-	0, // 4: longshore.internal.quorum.Greeting.self:type_name -> longshore.internal.quorum.Seat
-	1, // 5: longshore.internal.quorum.Greeting.roster:type_name -> longshore.internal.quorum.Roster
-	0, // 6: longshore.internal.quorum.AdmitRequest.seat:type_name -> longshore.internal.quorum.Seat
-	2, // 7: longshore.internal.quorum.Quorum.Greet:input_type -> longshore.internal.quorum.Greeting
-	3, // 8: longshore.internal.quorum.Quorum.Admit:input_type -> longshore.internal.quorum.AdmitRequest
-	2, // 9: longshore.internal.quorum.Quorum.Greet:output_type -> longshore.internal.quorum.Greeting
-	1, // 10: longshore.internal.quorum.Quorum.Admit:output_type -> longshore.internal.quorum.Roster
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: longshore.internal.quorum.Roster.members:type_name -> longshore.internal.quorum.Seat
+	0,  // 1: longshore.internal.quorum.Roster.leaving:type_name -> longshore.internal.quorum.Seat
+	0,  // 2: longshore.internal.quorum.Roster.founders:type_name -> longshore.internal.quorum.Seat
+	0,  // 3: longshore.internal.quorum.Roster.removed:type_name -> longshore.internal.quorum.Seat
+	0,  // 4: longshore.internal.quorum.Greeting.self:type_name -> longshore.internal.quorum.Seat
+	1,  // 5: longshore.internal.quorum.Greeting.roster:type_name -> longshore.internal.quorum.Roster
+	0,  // 6: longshore.internal.quorum.AdmitRequest.seat:type_name -> longshore.internal.quorum.Seat
+	2,  // 7: longshore.internal.quorum.Quorum.Greet:input_type -> longshore.internal.quorum.Greeting
+	3,  // 8: longshore.internal.quorum.Quorum.Admit:input_type -> longshore.internal.quorum.AdmitRequest
+	4,  // 9: longshore.internal.quorum.Quorum.Preserve:input_type -> longshore.internal.quorum.PreserveRequest
+	2,  // 10: longshore.internal.quorum.Quorum.Greet:output_type -> longshore.internal.quorum.Greeting
+	1,  // 11: longshore.internal.quorum.Quorum.Admit:output_type -> longshore.internal.quorum.Roster
+	5,  // 12: longshore.internal.quorum.Quorum.Preserve:output_type -> longshore.internal.quorum.PreserveReply
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_raftgroup_quorumpb_quorum_proto_init() }
@@ -648,7 +736,7 @@ func file_internal_coordinator_raftgroup_quorumpb_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc), len(file_internal_coordinator_raftgroup_quorumpb_quorum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

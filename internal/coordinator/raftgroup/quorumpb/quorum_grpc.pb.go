@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Quorum_Greet_FullMethodName = "/longshore.internal.quorum.Quorum/Greet"
-	Quorum_Admit_FullMethodName = "/longshore.internal.quorum.Quorum/Admit"
+	Quorum_Greet_FullMethodName    = "/longshore.internal.quorum.Quorum/Greet"
+	Quorum_Admit_FullMethodName    = "/longshore.internal.quorum.Quorum/Admit"
+	Quorum_Preserve_FullMethodName = "/longshore.internal.quorum.Quorum/Preserve"
 )
 
 // QuorumClient is the client API for Quorum service.
@@ -33,6 +34,8 @@ type QuorumClient interface {
 	Greet(ctx context.Context, in *Greeting, opts ...grpc.CallOption) (*Greeting, error)
 	// Admit asks the leader for a seat under a new replica id.
 	Admit(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*Roster, error)
+	// Preserve has a coordinator store its state outside the group.
+	Preserve(ctx context.Context, in *PreserveRequest, opts ...grpc.CallOption) (*PreserveReply, error)
 }
 
 type quorumClient struct {
@@ -63,6 +66,16 @@ func (c *quorumClient) Admit(ctx context.Context, in *AdmitRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *quorumClient) Preserve(ctx context.Context, in *PreserveRequest, opts ...grpc.CallOption) (*PreserveReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PreserveReply)
+	err := c.cc.Invoke(ctx, Quorum_Preserve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QuorumServer is the server API for Quorum service.
 // All implementations must embed UnimplementedQuorumServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type QuorumServer interface {
 	Greet(context.Context, *Greeting) (*Greeting, error)
 	// Admit asks the leader for a seat under a new replica id.
 	Admit(context.Context, *AdmitRequest) (*Roster, error)
+	// Preserve has a coordinator store its state outside the group.
+	Preserve(context.Context, *PreserveRequest) (*PreserveReply, error)
 	mustEmbedUnimplementedQuorumServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedQuorumServer) Greet(context.Context, *Greeting) (*Greeting, e
 }
 func (UnimplementedQuorumServer) Admit(context.Context, *AdmitRequest) (*Roster, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
+}
+func (UnimplementedQuorumServer) Preserve(context.Context, *PreserveRequest) (*PreserveReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Preserve not implemented")
 }
 func (UnimplementedQuorumServer) mustEmbedUnimplementedQuorumServer() {}
 func (UnimplementedQuorumServer) testEmbeddedByValue()                {}
@@ -146,6 +164,24 @@ func _Quorum_Admit_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Quorum_Preserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PreserveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QuorumServer).Preserve(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Quorum_Preserve_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QuorumServer).Preserve(ctx, req.(*PreserveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Quorum_ServiceDesc is the grpc.ServiceDesc for Quorum service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Admit",
 			Handler:    _Quorum_Admit_Handler,
+		},
+		{
+			MethodName: "Preserve",
+			Handler:    _Quorum_Preserve_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+)
+
+const (
+	// keepersWait is how long a recovery waits for processes that have only just been started, before it names them.
+	keepersWait = 8 * time.Second
+	// recoveryTimeout bounds the reading of a copy of the catalog, and then its loading.
+	recoveryTimeout = 5 * time.Minute
+)
+
+// recoverCatalog brings the catalog back from the processes that keep its log.
+func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dryRun, yes bool) error {
+	plan, err := a.planRecovery(ctx)
+	if err != nil {
+		return err
+	}
+	forced := plan.Obstacle != ""
+	result := object{
+		{"needed", !plan.Serving}, {"dry_run", dryRun}, {"forced", forced}, {"keepers", append([]string{}, plan.Keepers...)},
+		{"revision", plan.Revision}, {"tables", plan.Tables}, {"risks", append([]string{}, plan.Risks...)},
+	}
+	report := fmt.Sprintf("The latest copy of the catalog has revision %d and %d tables.", plan.Revision, plan.Tables)
+	switch {
+	case plan.Serving:
+		return env.result(result, "The catalog is serving, so there is nothing to recover.")
+	case plan.Lineage == 0:
+		return fmt.Errorf("nothing was changed: %s", plan.Obstacle)
+	case forced && !force:
+		return fmt.Errorf("nothing was changed: %s. Only if they will never return, add --force, which first says what may be lost", plan.Obstacle)
+	case forced:
+		report += fmt.Sprintf(" It may be incomplete: %s.\nGoing on from it may lose data:", printable(plan.Obstacle))
+		for _, risk := range plan.Risks {
+			report += "\n  " + printable(risk)
+		}
+	default:
+		report += fmt.Sprintf(" Enough of its keepers answer (%s), so nothing is lost.", printable(strings.Join(plan.Keepers, ", ")))
+	}
+	if dryRun {
+		return env.result(result, "%s", report)
+	}
+	if forced {
+		if err := env.agree(ctx, report, yes); err != nil {
+			return err
+		}
+		report = "`longshore status` names any node that it refuses."
+	}
+	if _, err := ask(ctx, recoveryTimeout, a.RecoverCatalog, &api.RecoverCatalogRequest{Plan: plan, Force: forced}); err != nil {
+		return fmt.Errorf("outcome unknown: %w; it is safe to run the command again", err)
+	}
+	return env.result(result, "The catalog is recovered. %s", report)
+}
+
+func (a *admin) planRecovery(ctx context.Context) (*api.CatalogRecovery, error) {
+	if err := a.anyCoordinator(ctx); err != nil {
+		return nil, err
+	}
+	for began := time.Now(); ; {
+		plan, err := ask(ctx, recoveryTimeout, a.PlanCatalogRecovery, &api.PlanCatalogRecoveryRequest{})
+		if err != nil || plan.Obstacle == "" || time.Since(began) > keepersWait {
+			return plan, err
+		}
+		parallel.Sleep(ctx, time.Second)
+	}
+}
+
+// anyCoordinator fails unless a coordinator answers within reachTimeout, whether or not it leads.
+func (a *admin) anyCoordinator(ctx context.Context) (err error) {
+	for i, began := 0, time.Now(); time.Since(began) < reachTimeout && ctx.Err() == nil; i++ {
+		limited, cancel := context.WithTimeout(ctx, pollTimeout)
+		_, err = a.pool.Identify(limited, a.coordinators[i%len(a.coordinators)])
+		if cancel(); err == nil {
+			return nil
+		}
+		parallel.Sleep(ctx, retryPause)
+	}
+	return fmt.Errorf("nothing was changed: no coordinator answers; start all three, with empty data folders where the disks are lost: %w", err)
+}

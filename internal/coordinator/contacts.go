@@ -1,0 +1,116 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
+	"github.com/longshore-db/longshore/internal/keeper"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// contacts is what a coordinator knows of the nodes without a catalog. It needs that to find the catalog's keepers.
+type contacts struct {
+	mu      sync.Mutex
+	hellos  map[string]*pb.Hello // the last from each name in this run, admitted or not
+	keepers map[uint64]string    // by disk: the address to try next
+}
+
+func newContacts() *contacts {
+	return &contacts{hellos: map[string]*pb.Hello{}, keepers: map[uint64]string{}}
+}
+
+func (k *contacts) note(h *pb.Hello) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if h.GetAddress() != "" {
+		k.hellos[h.Name] = h
+	}
+}
+
+func (k *contacts) all() map[string]*pb.Hello {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return maps.Clone(k.hellos)
+}
+
+// reach returns a keeper's service. It stays with one address until a call fails there, so that a clone
+// of the keeper is not used while the original answers.
+func (c *coordinator) reach(k *keeperpb.Keeper) keeper.Service {
+	if k.Disk == c.quorum.Disk().DiskID() {
+		return c.copies
+	}
+	return keeper.Client(func(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
+		c.contacts.mu.Lock()
+		address, known := c.contacts.keepers[k.Disk]
+		c.contacts.mu.Unlock()
+		if !known {
+			address = k.Address
+		}
+		err := c.keeperAt(address)(ctx, call)
+		if err != nil && ctx.Err() == nil {
+			c.tryElsewhere(k, address)
+		}
+		return err
+	})
+}
+
+// tryElsewhere turns from an address that has failed to the one that the keeper last gave, or back to the one that it was appointed at.
+func (c *coordinator) tryElsewhere(k *keeperpb.Keeper, failed string) {
+	c.contacts.mu.Lock()
+	defer c.contacts.mu.Unlock()
+	next := k.Address
+	if k.Coordinator {
+		next = c.quorum.AddressOf(k.Name)
+	} else if h := c.contacts.hellos[k.Name]; h.GetDisk() == k.Disk {
+		next = h.Address
+	}
+	if next == "" || next == failed {
+		next = k.Address
+	}
+	c.contacts.keepers[k.Disk] = next
+}
+
+func (c *coordinator) keeperAt(address string) keeper.Client {
+	return func(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
+		ctx, cancel := c.pool.Watch(ctx, address)
+		defer cancel()
+		return call(ctx, c.pool.Conn(address))
+	}
+}
+
+func coordinatorKeeper(seat *quorumpb.Seat) *keeperpb.Keeper {
+	return &keeperpb.Keeper{Disk: seat.Disk, Name: seat.Name, Address: seat.Address, Zone: seat.Zone, Coordinator: true}
+}
+
+// findHolders asks every process that this one has heard from which copies of the catalog it has.
+func (c *coordinator) findHolders(ctx context.Context) []keptlog.Holder {
+	var holders []keptlog.Holder
+	for _, seat := range c.quorum.Answering() {
+		holders = append(holders, keptlog.Holder{Keeper: coordinatorKeeper(seat)})
+	}
+	hellos := c.contacts.all()
+	for _, name := range slices.Sorted(maps.Keys(hellos)) {
+		h := hellos[name]
+		holders = append(holders, keptlog.Holder{Keeper: &keeperpb.Keeper{Disk: h.Disk, Name: h.Name, Address: h.Address, Zone: h.Zone}, Follows: h.Lineage})
+	}
+	var calls sync.WaitGroup
+	for i := range holders {
+		calls.Go(func() {
+			h := &holders[i]
+			if list, err := c.keeperAt(h.Address).List(ctx); err == nil && list.Disk == h.Disk {
+				h.Copies = list.Copies
+			} else {
+				h.Keeper = nil
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(holders, func(h keptlog.Holder) bool { return h.Keeper == nil })
+}

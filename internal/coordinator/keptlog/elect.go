@@ -1,0 +1,180 @@
+package keptlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/keeper"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+)
+
+// pollTimeout is how long an election waits for keepers that are reachable but slow, before it names them and starts again.
+const pollTimeout = 10 * time.Second
+
+var (
+	// ErrOtherGroup means that the keepers last followed other coordinators. Taking over would be safe, but two
+	// groups that did so unasked would depose each other for ever.
+	ErrOtherGroup = errors.New("the catalog's keepers last followed other coordinators")
+	// ErrClosed means that a forced recovery has left this lineage.
+	ErrClosed = errors.New("a forced recovery has replaced the catalog that these coordinators hold")
+
+	errDeposed = errors.New("the catalog's keepers follow a later leader")
+)
+
+// Shortfall is the error of a leader that hears from too few keepers.
+type Shortfall struct{ Keepers, Missing []*keeperpb.Keeper }
+
+func (s *Shortfall) Error() string {
+	return fmt.Sprintf("the catalog needs %d of the %d processes that keep its log, and lacks %s",
+		keeper.Quorum(len(s.Keepers)), len(s.Keepers), strings.Join(Names(s.Missing), ", "))
+}
+
+// shortfall returns nil if present holds for a quorum of the keepers.
+func shortfall(keepers []*keeperpb.Keeper, present func(*keeperpb.Keeper) bool) *Shortfall {
+	missing := slices.DeleteFunc(slices.Clone(keepers), present)
+	if len(keepers)-len(missing) >= keeper.Quorum(len(keepers)) {
+		return nil
+	}
+	return &Shortfall{keepers, missing}
+}
+
+// Names returns the keepers' names, sorted.
+func Names(keepers []*keeperpb.Keeper) (names []string) {
+	for _, k := range keepers {
+		names = append(names, k.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// poll asks all the keepers at once, and returns as soon as a quorum has answered. If none does, it returns
+// the answers that there are, and a *Shortfall.
+func poll[T any](ctx context.Context, keepers []*keeperpb.Keeper, ask func(context.Context, *keeperpb.Keeper) (*T, error)) (map[*keeperpb.Keeper]*T, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	type result struct {
+		from   *keeperpb.Keeper
+		answer *T
+		err    error
+	}
+	results := make(chan result, len(keepers))
+	for _, k := range keepers {
+		go func() {
+			answer, err := ask(ctx, k)
+			results <- result{k, answer, err}
+		}()
+	}
+	answers := map[*keeperpb.Keeper]*T{}
+	for range keepers {
+		if r := <-results; r.err == nil {
+			answers[r.from] = r.answer
+		}
+		if len(answers) == keeper.Quorum(len(keepers)) {
+			return answers, nil
+		}
+	}
+	return answers, shortfall(keepers, func(k *keeperpb.Keeper) bool { return answers[k] != nil })
+}
+
+// elect returns a term in which the state holds the whole log, and no earlier leader's record can still be chosen.
+func (l *Log) elect(ctx context.Context, takeOver bool) (*term, error) {
+	for {
+		head := l.State.Head()
+		epoch, proposed, err := l.campaign(ctx, head, takeOver)
+		if err != nil {
+			return nil, err
+		}
+		if epoch == 0 {
+			continue
+		}
+		t := l.newTerm(ctx, epoch)
+		if proposed != nil {
+			_, err = t.write(proposed)
+		}
+		if err == nil && len(proposed.GetKeepers()) > 0 {
+			// Its first proposer may have written on with the new keepers, so they must be asked too.
+			t.end(nil)
+			continue
+		}
+		if err == nil {
+			_, err = t.write(t.next())
+		}
+		if err != nil {
+			t.end(err)
+			return nil, err
+		}
+		return t, nil
+	}
+}
+
+// campaign has a quorum promise a new epoch for the record after head. It returns that epoch, and the record
+// that an earlier leader may have had chosen there. The epoch is zero if head was out of date, and the state has advanced.
+func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) (epoch uint64, proposed *keeperpb.Record, _ error) {
+	// Looking first keeps a leader that cannot win from deposing one that has.
+	copies, lacking := poll(ctx, head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.Copy, error) {
+		return l.Reach(k).Describe(ctx, target(k, head.Lineage))
+	})
+	latest := &keeperpb.Copy{Group: l.Raft.Group()}
+	for _, c := range copies {
+		if c.Promised > latest.Promised || c.Promised == latest.Promised && c.Group == l.Raft.Group() {
+			latest = c
+		}
+	}
+	switch ahead := furthest(copies, head); {
+	case latest.Promised == keeper.Closed:
+		return 0, nil, ErrClosed
+	case latest.Group != l.Raft.Group() && !takeOver:
+		return 0, nil, ErrOtherGroup
+	case ahead != nil:
+		return 0, nil, l.Fetch(ctx, ahead, head.Lineage)
+	case lacking != nil:
+		return 0, nil, lacking
+	}
+
+	epoch = max(latest.Promised, head.Epoch, l.outbid.Load()) + 1
+	promises, err := poll(ctx, head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.PromiseReply, error) {
+		reply, err := l.Reach(k).Promise(ctx, &keeperpb.PromiseRequest{Target: target(k, head.Lineage), Epoch: epoch, Group: l.Raft.Group(), Next: head.Index + 1})
+		if err == nil && !reply.Granted {
+			err = l.deposedBy(reply.Copy)
+		}
+		return reply, err
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	var accepted uint64
+	clear(copies)
+	for k, reply := range promises {
+		if copies[k] = reply.Copy; reply.Proposed != nil && keeper.Follows(head, reply.Proposed) && reply.Copy.Accepted > accepted {
+			proposed, accepted = reply.Proposed, reply.Copy.Accepted
+		}
+	}
+	if ahead := furthest(copies, head); ahead != nil {
+		return 0, nil, l.Fetch(ctx, ahead, head.Lineage)
+	}
+	return epoch, proposed, nil
+}
+
+// furthest returns the keeper that knows the most chosen records past head, or nil if none knows any.
+func furthest(copies map[*keeperpb.Keeper]*keeperpb.Copy, head *keeperpb.Head) (best *keeperpb.Keeper) {
+	index := head.Index
+	for k, c := range copies {
+		if c.Chosen.GetIndex() > index {
+			best, index = k, c.Chosen.Index
+		}
+	}
+	return best
+}
+
+// deposedBy notes a copy that shows a later leader, and returns the error for it.
+func (l *Log) deposedBy(c *keeperpb.Copy) error {
+	if c.Promised == keeper.Closed {
+		return ErrClosed
+	}
+	l.outbid.Store(max(l.outbid.Load(), c.Promised))
+	return errDeposed
+}

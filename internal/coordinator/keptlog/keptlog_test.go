@@ -1,0 +1,192 @@
+package keptlog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+)
+
+// scenario runs a test on six keepers and two spare nodes, with a first group that has written "a".
+func scenario(t *testing.T, run func(*testing.T, *world, *group, *Writer)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 8)
+		g := w.newGroup(1)
+		must(t, g.Begin(t.Context(), w.keepers[:6]))
+		writer := g.open()
+		propose(t, writer, "a")
+		time.Sleep(time.Second)
+		run(t, w, g, writer)
+	})
+}
+
+func propose(t *testing.T, writer *Writer, entry string) {
+	t.Helper()
+	_, err := writer.Propose([]byte(entry))
+	must(t, err)
+}
+
+func (g *group) expect(entries ...string) {
+	g.w.t.Helper()
+	if got := g.entries(); !slices.Equal(got, entries) {
+		g.w.t.Fatalf("group %d has %.20q, not %.20q", g.id, got, entries)
+	}
+}
+
+// expectSilence checks that a leader can neither answer nor write.
+func (g *group) expectSilence(writer *Writer) {
+	g.w.t.Helper()
+	before := g.entries()
+	go func() { _, _ = writer.Propose([]byte("stale")) }()
+	ctx, cancel := context.WithTimeout(g.w.t.Context(), time.Minute)
+	defer cancel()
+	if writer.Confirm(ctx) == nil {
+		g.w.t.Error("a read was confirmed")
+	}
+	time.Sleep(time.Second)
+	g.expect(before...)
+}
+
+func TestOldDisksCatchUpBeforeTheyLead(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *world, g *group, writer *Writer) {
+		old := g.clone(g.id)
+		propose(t, writer, "b")
+		propose(t, writer, "c")
+		_, err := old.Open(t.Context(), false)
+		must(t, err)
+		old.expect("a", "b", "c")
+	})
+}
+
+func TestAReplacedLeaderIsSilentEvenBesideARolledBackKeeper(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
+		var oldDisk map[uint64]stored
+		w.change(func() { oldDisk = maps.Clone(w.disks[3]) })
+		w.cutOff(1, w.keepers[2:])
+		w.cutOff(2, w.keepers[:2])
+		propose(t, g.clone(2).open(), "b")
+		w.cutOff(2, w.keepers)
+		w.change(func() { w.disks[3] = oldDisk })
+		w.cutOff(1, w.keepers[3:])
+		g.expectSilence(writer)
+	})
+}
+
+func TestAnotherGroupWaitsForTheOperator(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *world, g *group, writer *Writer) {
+		if _, err := g.clone(2).Open(t.Context(), false); !errors.Is(err, ErrOtherGroup) {
+			t.Fatal(err)
+		}
+		propose(t, writer, "b")
+	})
+}
+
+func TestTooFewKeepersAreNamed(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
+		w.cutOff(0, w.keepers[:3])
+		g.expectSilence(writer)
+		_, lacking := writer.Overdue(time.Second)
+		_, err := g.clone(1).Open(t.Context(), false)
+		for _, err := range []error{lacking, err} {
+			if want := "needs 4 of the 6 processes that keep its log, and lacks n1, n2, n3"; !strings.Contains(err.Error(), want) {
+				t.Errorf("%q lacks %q", err, want)
+			}
+		}
+	})
+}
+
+func TestALongLogBecomesACheckpointThatRecoversWhole(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
+		for range 12 {
+			var entry strings.Builder
+			for entry.Len() < 300<<10 {
+				entry.WriteString(rand.Text())
+			}
+			propose(t, writer, entry.String())
+		}
+		for _, k := range w.keepers { // each write begins at most one checkpoint
+			time.Sleep(time.Second)
+			propose(t, writer, k.Name)
+		}
+		w.cutOff(1, w.keepers)
+		w.cutOff(2, w.keepers[:2])
+		fresh, r := w.newGroup(2), PlanRecovery(nil, w.holders(2))
+		if !r.Complete() || r.Copy.Checkpoint.Bytes < messageBytes/2 {
+			t.Fatalf("the plan is %v", r)
+		}
+		must(t, fresh.Fetch(t.Context(), r.Source, r.Copy.Last.Lineage))
+		fresh.open()
+		fresh.expect(g.entries()...)
+	})
+}
+
+func TestNewKeepersSufficeOnceTheyAreAppointed(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
+		w.cutOff(0, w.keepers[7:])
+		if failed, err := writer.Appoint(w.keepers[2:], time.Second); err != nil || !Same(failed, w.keepers[7:]) || !Same(g.Log.State.Head().Keepers, w.keepers[:6]) {
+			t.Fatalf("appointing an absent keeper: %v, %v", failed, err)
+		}
+		w.cutOff(0, nil)
+		_, err := writer.Appoint(w.keepers[2:], time.Second)
+		must(t, err)
+		w.cutOff(0, w.keepers[:4])
+		propose(t, writer, "b")
+		next := g.clone(2)
+		next.open()
+		next.expect("a", "b")
+	})
+}
+
+func TestForcingKeepsTheLastRecordAndClosesTheOldLineage(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
+		w.cutOff(2, w.keepers[:4])
+		fresh, holders := w.newGroup(2), w.holders(2)
+		r := PlanRecovery(nil, holders)
+		if r.Complete() {
+			t.Fatal("two keepers vouch for a copy")
+		}
+		must(t, fresh.Force(t.Context(), r, holders, w.keepers[4:]))
+		propose(t, fresh.open(), "b")
+		fresh.expect("a", "b")
+
+		time.Sleep(time.Second)
+		g.expectSilence(writer)
+		if again := PlanRecovery(g.Log.State.Head(), w.holders(1)); !again.Complete() || again.Copy.Last.Lineage != fresh.Log.State.Head().Lineage {
+			t.Errorf("the old coordinators would recover %v", again)
+		}
+	})
+}
+
+func TestChoose(t *testing.T) {
+	// A name is a zone's letter and a number. A capital letter is a coordinator; ! marks one that is absent, and ? one that is leaving.
+	for _, c := range []struct{ why, current, candidates, want string }{
+		{"two a zone", "", "a1 a2 a3 a4 b1 b2 b3 c1 c2 A1", "a1 a2 b1 b2 c1 c2"},
+		{"coordinators fill up", "", "a1 a2 a3 a4 B1 B2 B3", "B1 B2 a1 a2 a3 a4"},
+		{"no needless change", "a3 a4 b2 b3 c1 c2", "a1 a2 a3 a4 b1 b2 b3 c1 c2", "a3 a4 b2 b3 c1 c2"},
+		{"a zone is away", "a1 a2 b1 b2 c1 c2", "a1 a2 a3 a4 b1 b2 b3 c1! c2!", "a1 a2 a3 b1 b2 b3"},
+		{"and back", "a1 a2 a3 b1 b2 b3", "a1 a2 a3 b1 b2 b3 c1 c2", "a1 a2 b1 b2 c1 c2"},
+		{"small zones", "", "a1 a2 a3 a4 b1 c1 A1 B1 C1", "B1 C1 a1 a2 b1 c1"},
+		{"the absent stay for want of others", "a1 a2 a3 A1 A2 A3", "a1 a2! a3 a4! A1 A2 A3", "A1 A2 A3 a1 a2 a3"},
+		{"a draining node", "a1 a2 a3 a4 a5 a6", "a1? a2 a3 a4 a5 a6 A1", "A1 a2 a3 a4 a5 a6"},
+	} {
+		parse := func(names string) (keepers []*keeperpb.Keeper, candidates []Candidate) {
+			for name := range strings.FieldsSeq(names) {
+				k := &keeperpb.Keeper{Disk: uint64(name[0])<<8 | uint64(name[1]), Name: name[:2], Zone: strings.ToLower(name[:1]), Coordinator: name[0] < 'a'}
+				keepers, candidates = append(keepers, k), append(candidates, Candidate{k, map[string]Fitness{"!": Absent, "?": Leaving}[name[2:]]})
+			}
+			return keepers, candidates
+		}
+		current, _ := parse(c.current)
+		_, candidates := parse(c.candidates)
+		if got := strings.Join(Names(Choose(current, candidates)), " "); got != c.want {
+			t.Errorf("%s: chose %s, not %s", c.why, got, c.want)
+		}
+	}
+}

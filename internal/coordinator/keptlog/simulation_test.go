@@ -1,0 +1,143 @@
+package keptlog
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 150, "how many histories to simulate")
+	firstSeed = flag.Uint64("first-seed", 1, "the first one's seed")
+)
+
+// The real leader's code meets the worst that coordinators' disks allow. A new group may start at any time from a copy of
+// any earlier one, however old, and no group stops. One keeper is rolled back again and again, and messages are lost and delayed.
+func TestSimulation(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds && !t.Failed(); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { simulate(newWorld(t, seed, 8)) }) })
+	}
+}
+
+func (w *world) some(n int) []*keeperpb.Keeper {
+	list := slices.Clone(w.keepers)
+	w.change(func() { w.rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] }) })
+	return list[:n]
+}
+
+func simulate(w *world) {
+	t := w.t
+	running := []*group{w.newGroup(1)}
+	must(t, running[0].Begin(t.Context(), w.keepers[:6]))
+	w.change(func() { w.lossy = true })
+	ctx, stop := context.WithCancel(t.Context())
+	var leaders sync.WaitGroup
+	first := running[0]
+	leaders.Go(func() { first.leadForever(ctx) })
+
+	const faulty = 1
+	saved, oldDisks := []*group{first.clone(0)}, []map[uint64]stored{{}}
+	for range 40 {
+		time.Sleep(time.Duration(w.intn(int(time.Second))))
+		switch g := running[w.intn(len(running))]; w.intn(6) {
+		case 0:
+			saved = append(saved, g.clone(0))
+		case 1:
+			if len(running) < 4 {
+				from := []*group{g, saved[w.intn(len(saved))]}[w.intn(2)]
+				rival := from.clone(uint64(len(running) + 1))
+				running = append(running, rival)
+				leaders.Go(func() { rival.leadForever(ctx) })
+			}
+		case 2, 3:
+			w.cutOff(g.id, w.some(w.intn(4)))
+		default:
+			w.change(func() {
+				oldDisks = append(oldDisks, w.disks[faulty])
+				w.disks[faulty] = maps.Clone(oldDisks[w.rand.IntN(len(oldDisks))])
+			})
+		}
+	}
+	stop()
+	leaders.Wait()
+	time.Sleep(time.Minute)
+	w.change(func() { w.lossy = false })
+
+	// Every coordinator is now lost.
+	last := w.newGroup(99)
+	if r := PlanRecovery(nil, w.holders(99)); r != nil {
+		must(t, last.Fetch(t.Context(), r.Source, r.Copy.Last.Lineage))
+		last.open()
+	}
+	if got := last.entries(); w.forked || !slices.Equal(got, w.applied) {
+		t.Errorf("forked: %v; recovered %v of %v", w.forked, got, w.applied)
+	}
+}
+
+// open retries, since a keeper's stale promise may depose a leader once.
+func (g *group) open() *Writer {
+	g.w.t.Helper()
+	for tries := 1; ; tries++ {
+		writer, err := g.Open(g.w.t.Context(), true)
+		if err == nil {
+			return writer
+		} else if tries == 10 {
+			g.w.t.Fatal(err)
+		}
+	}
+}
+
+func (g *group) leadForever(ctx context.Context) {
+	for w := g.w; parallel.Sleep(ctx, time.Duration(w.intn(int(2*time.Second)))); {
+		ctx, crash := context.WithTimeout(ctx, time.Duration(w.intn(int(6*time.Second))))
+		if writer, err := g.Open(ctx, true); err == nil {
+			var users sync.WaitGroup
+			for _, use := range []func(*Writer){g.write, g.write, g.read, g.appoint} {
+				users.Go(func() {
+					for parallel.Sleep(writer.Context(), time.Duration(w.intn(int(300*time.Millisecond)))) {
+						use(writer)
+					}
+				})
+			}
+			users.Wait()
+		}
+		crash()
+	}
+}
+
+func (g *group) write(writer *Writer) {
+	entry := fmt.Sprint(g.w.intn(1 << 30))
+	if result, err := writer.Propose([]byte(entry)); err == nil && result != entry {
+		g.w.t.Errorf("%s got the result of %v", entry, result)
+	}
+}
+
+func (g *group) read(writer *Writer) {
+	var before int
+	g.w.change(func() { before = len(g.w.applied) })
+	if writer.Confirm(writer.Context()) == nil && len(g.entries()) < before {
+		g.w.t.Errorf("group %d confirmed %d entries after %d had been applied", g.id, len(g.entries()), before)
+	}
+}
+
+func (g *group) appoint(writer *Writer) {
+	if g.w.intn(3) == 0 {
+		_, _ = writer.Appoint(g.w.some(4+g.w.intn(3)), time.Second)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

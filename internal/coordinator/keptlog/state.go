@@ -1,0 +1,178 @@
+package keptlog
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
+	"github.com/longshore-db/longshore/internal/keeper"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/version"
+)
+
+// marker begins this package's Raft commands and checkpoints. The inner state's never begin with it:
+// zero is neither a protobuf tag nor the length of a first record.
+const marker = 0
+
+var errOutOfOrder = errors.New("the catalog's log has moved on")
+
+// State wraps the catalog for the coordinators' Raft group, and tracks its place in the keepers' log.
+type State struct {
+	inner  raftgroup.State
+	head   atomic.Pointer[keeperpb.Head]
+	recent recent
+
+	mu      sync.Mutex        // held while inner and head may disagree; taken before the inner state's locks
+	transit *keeperpb.Transit // replaced, never changed
+}
+
+// NewState wraps an empty state.
+func NewState(inner raftgroup.State) *State { return &State{inner: inner} }
+
+// Head returns the state's place in the log, or nil if it has no keepers yet.
+func (s *State) Head() *keeperpb.Head { return s.head.Load() }
+
+// outcome is what Apply returns to the proposer.
+type outcome struct {
+	results []any // of the entries applied
+	err     error
+}
+
+// Apply implements raftgroup.State.
+func (s *State) Apply(index uint64, command []byte) (any, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(command) == 0 || command[0] != marker {
+		if s.Head() != nil {
+			return outcome{err: errOutOfOrder}, nil
+		}
+		result, err := s.inner.Apply(index, command)
+		return outcome{results: []any{result}}, err
+	}
+	step := &keeperpb.Step{}
+	if err := version.Decode(command[1:], step); err != nil {
+		return nil, fmt.Errorf("catalog entry %d: %w", index, err)
+	}
+	switch {
+	case step.Begin != nil:
+		return outcome{err: s.begin(index, step.Begin)}, nil
+	case step.Transit != nil:
+		return outcome{err: s.receive(step.Transit, step.Load)}, nil
+	}
+	return s.applyRecords(step.Records)
+}
+
+// applyRecords skips a record that does not follow the head, so a repeated or misplaced one does no harm.
+func (s *State) applyRecords(records []*keeperpb.Record) (o outcome, _ error) {
+	for _, record := range records {
+		head := s.Head()
+		if !keeper.Follows(head, record) {
+			o.err = errOutOfOrder
+			continue
+		}
+		for i, entry := range record.Entries {
+			result, err := s.inner.Apply(head.LastEntry+1+uint64(i), entry)
+			if err != nil {
+				return o, err
+			}
+			o.results = append(o.results, result)
+		}
+		s.recent.add(record)
+		s.head.Store(keeper.Advance(head, record))
+	}
+	return o, nil
+}
+
+func (s *State) begin(index uint64, b *keeperpb.Beginning) error {
+	old := s.Head()
+	if old.GetId() != b.PreviousId {
+		return errOutOfOrder
+	}
+	head := &keeperpb.Head{Lineage: b.Lineage, Index: 1, Id: b.Lineage, Keepers: b.Keepers, LastEntry: index}
+	if old != nil {
+		head.Ancestors, head.LastEntry = append(slices.Clip(old.Ancestors), old.Lineage), old.LastEntry
+	}
+	s.recent.clear()
+	s.head.Store(head)
+	return nil
+}
+
+// receive adds chunks to the checkpoint in transit. With a head, it then loads that checkpoint.
+func (s *State) receive(more *keeperpb.Transit, head *keeperpb.Head) error {
+	if s.transit.GetId() == more.Id {
+		more.Chunks = slices.Concat(s.transit.Chunks, more.Chunks)
+	}
+	if s.transit = more; head == nil {
+		return nil
+	}
+	s.transit = nil
+	if old := s.Head(); old.GetLineage() == head.Lineage && old.Index >= head.Index {
+		return nil
+	}
+	if err := readCheckpoint(more.Chunks, s.inner.Load); err != nil {
+		return fmt.Errorf("load a keeper's checkpoint: %w", err)
+	}
+	s.recent.clear()
+	s.head.Store(head)
+	return nil
+}
+
+// Capture implements raftgroup.State.
+func (s *State) Capture() func(io.Writer) error {
+	preamble, inner := s.capture()
+	if preamble.Head == nil && preamble.Transit == nil {
+		return inner
+	}
+	return func(w io.Writer) error {
+		if _, err := w.Write([]byte{marker}); err != nil {
+			return err
+		}
+		if _, err := protodelim.MarshalTo(w, preamble); err != nil {
+			return err
+		}
+		return inner(w)
+	}
+}
+
+func (s *State) capture() (*keeperpb.Preamble, func(io.Writer) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &keeperpb.Preamble{Head: s.Head(), Transit: s.transit}, s.inner.Capture()
+}
+
+// UseGate implements raftgroup.State.
+func (s *State) UseGate(gate *version.Gate) { s.inner.UseGate(gate) }
+
+// Preserve implements raftgroup.State.
+func (s *State) Preserve(ctx context.Context) error { return s.inner.Preserve(ctx) }
+
+// Size implements raftgroup.State.
+func (s *State) Size() int64 { return s.inner.Size() }
+
+// Load implements raftgroup.State.
+func (s *State) Load(from io.Reader) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, preamble := bufio.NewReader(from), &keeperpb.Preamble{}
+	if first, err := r.Peek(1); err == nil && first[0] == marker {
+		_, _ = r.Discard(1) // which Peek has buffered
+		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(r, preamble); err != nil {
+			return err
+		}
+	}
+	if err := s.inner.Load(r); err != nil {
+		return err
+	}
+	s.transit = preamble.Transit
+	s.recent.clear()
+	s.head.Store(preamble.Head)
+	return nil
+}

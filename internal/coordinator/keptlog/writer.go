@@ -1,0 +1,200 @@
+package keptlog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+)
+
+// A Writer is a leader's right to extend the log. Any failure ends it. It is safe for concurrent use.
+type Writer struct {
+	log  *Log
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	term atomic.Pointer[term] // nil while the state has no keepers
+
+	writing chan struct{} // holds a token from the making of a record until it is applied
+	wake    parallel.Signal
+
+	mu      sync.Mutex
+	waiting []*proposal
+}
+
+type proposal struct {
+	entry  []byte
+	result chan any
+}
+
+// Open makes this coordinator the leader of the keepers, if the state has any, and brings the state up to their log.
+// The Writer lasts until ctx ends at most. Open fails with a *Shortfall, with ErrClosed, or, unless takeOver is set, with ErrOtherGroup.
+func (l *Log) Open(ctx context.Context, takeOver bool) (*Writer, error) {
+	w := &Writer{log: l, wake: parallel.NewSignal(), writing: make(chan struct{}, 1)}
+	w.ctx, w.end = context.WithCancelCause(ctx)
+	if l.State.Head() != nil {
+		if err := w.elect(takeOver); err != nil {
+			return nil, err
+		}
+	}
+	go w.run()
+	return w, nil
+}
+
+func (w *Writer) elect(takeOver bool) error {
+	t, err := w.log.elect(w.ctx, takeOver)
+	if err != nil {
+		w.end(err)
+		return err
+	}
+	context.AfterFunc(t.ctx, func() { w.end(context.Cause(t.ctx)) })
+	w.term.Store(t)
+	return nil
+}
+
+func (w *Writer) lock() (unlock func()) {
+	w.writing <- struct{}{}
+	return func() { <-w.writing }
+}
+
+// Context ends with the Writer, and its cause says why.
+func (w *Writer) Context() context.Context { return w.ctx }
+
+// Begin is Log.Begin for a Writer whose state has no keepers yet.
+func (w *Writer) Begin(keepers []*keeperpb.Keeper) error {
+	defer w.lock()()
+	if err := w.log.Begin(w.ctx, keepers); err != nil {
+		w.end(err)
+		return err
+	}
+	return w.elect(false)
+}
+
+// Propose adds an entry to the log, and returns the result of applying it. After an error the entry may yet be applied.
+func (w *Writer) Propose(entry []byte) (any, error) {
+	p := &proposal{entry, make(chan any, 1)}
+	w.mu.Lock()
+	w.waiting = append(w.waiting, p)
+	w.mu.Unlock()
+	w.wake.Send()
+	select {
+	case result := <-p.result:
+		return result, nil
+	case <-w.ctx.Done():
+		return nil, context.Cause(w.ctx)
+	}
+}
+
+func (w *Writer) run() {
+	for w.ctx.Err() == nil {
+		batch := w.take()
+		if len(batch) == 0 {
+			select {
+			case <-w.wake:
+			case <-w.ctx.Done():
+			}
+			continue
+		}
+		results, err := w.write(batch)
+		if err != nil {
+			w.end(err)
+			return
+		}
+		for i, p := range batch {
+			p.result <- results[i]
+		}
+	}
+}
+
+// take returns one record's worth of the waiting proposals.
+func (w *Writer) take() []*proposal {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	count, size := 0, 0
+	for _, p := range w.waiting {
+		if size += len(p.entry); size > messageBytes && count > 0 {
+			break
+		}
+		count++
+	}
+	batch := slices.Clone(w.waiting[:count])
+	w.waiting = slices.Delete(w.waiting, 0, count)
+	return batch
+}
+
+func (w *Writer) write(batch []*proposal) (results []any, err error) {
+	defer w.lock()()
+	t := w.term.Load()
+	if t == nil {
+		for _, p := range batch {
+			result, err := w.log.replicate(w.ctx, p.entry)
+			if err != nil {
+				return nil, err
+			}
+			results = append(results, result...)
+		}
+		return results, nil
+	}
+	record := t.next()
+	for _, p := range batch {
+		record.Entries = append(record.Entries, p.entry)
+	}
+	return t.write(record)
+}
+
+// Confirm returns once it is certain that no other leader had written to the log at the time of the call.
+// Calls share their questions to the keepers, and wait for no disk.
+func (w *Writer) Confirm(ctx context.Context) error {
+	if t := w.term.Load(); t != nil {
+		return t.confirm(ctx)
+	}
+	return context.Cause(w.ctx)
+}
+
+// Overdue returns the keepers that have owed an answer for longer than limit, and a Shortfall if too few others are left.
+func (w *Writer) Overdue(limit time.Duration) ([]*keeperpb.Keeper, *Shortfall) {
+	t := w.term.Load()
+	if t == nil {
+		return nil, nil
+	}
+	keepers := w.log.State.Head().GetKeepers()
+	late := t.overdue(keepers, limit)
+	return late, shortfall(keepers, func(k *keeperpb.Keeper) bool { return !Has(late, k.Disk) })
+}
+
+// Appoint changes the keepers, once the new ones have been filled. If some of those owe an answer for
+// longer than limit, it changes nothing and returns them. Calls must not overlap.
+func (w *Writer) Appoint(keepers []*keeperpb.Keeper, limit time.Duration) (failed []*keeperpb.Keeper, err error) {
+	t, start := w.term.Load(), w.log.State.Head()
+	newcomers := slices.DeleteFunc(slices.Clone(keepers), func(k *keeperpb.Keeper) bool { return Has(start.Keepers, k.Disk) })
+	t.follow(newcomers)
+	defer t.follow(nil)
+	filled := func() bool {
+		return !slices.ContainsFunc(newcomers, func(k *keeperpb.Keeper) bool { return t.followers[k.Disk].held.GetLast().GetIndex() < start.Index })
+	}
+	for {
+		ctx, cancel := context.WithTimeout(w.ctx, heartbeat)
+		err := t.await(ctx, filled)
+		if cancel(); err == nil {
+			break
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || w.ctx.Err() != nil {
+			return nil, err
+		}
+		if failed := t.overdue(newcomers, limit); len(failed) > 0 {
+			return failed, nil
+		}
+	}
+	defer w.lock()()
+	change := t.next()
+	change.Keepers = keepers
+	if _, err = t.write(change); err == nil {
+		// This tells the new keepers that the change was chosen, so that the next leader need not ask the old ones.
+		_, err = t.write(t.next())
+	}
+	return nil, err
+}

@@ -1,0 +1,123 @@
+package raftgroup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
+)
+
+// A group that has lost its majority is not repaired. It is disbanded: each coordinator preserves its State, empties
+// it and forgets the roster, and all of them then found a new group. The owner fills that from the preserved copies.
+// Greetings spread the list of disbanded groups, so a disk that returns later leaves its group too.
+
+// electionTime is how long a group whose members answer is given to find a leader, before it counts as stuck.
+const electionTime = 8 * time.Second
+
+// Stuck reports whether the group can commit nothing with the coordinators that are running.
+func (q *Quorum) Stuck(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, electionTime)
+	defer cancel()
+	for ctx.Err() == nil {
+		members := q.Members(ctx)
+		if leader := q.peers.leader(); leader != "" && leader != q.self.Address || q.Read(ctx) == nil {
+			return false
+		}
+		seats, present := q.Seated(), 0
+		for _, answer := range q.Answering() {
+			if withDisk(seats, answer.Disk) != nil {
+				present++
+			}
+		}
+		if len(members) > 0 && 2*present <= len(members) {
+			break
+		}
+		parallel.Sleep(ctx, beat)
+	}
+	return true
+}
+
+// PreserveAll has every listed coordinator preserve its State. It fails unless all answer, since a new group needs them all.
+func (q *Quorum) PreserveAll(ctx context.Context) error {
+	errs := make([]error, len(q.listed))
+	var calls sync.WaitGroup
+	for i, address := range q.listed {
+		calls.Go(func() {
+			ctx, cancel := q.pool.Watch(ctx, address)
+			defer cancel()
+			if _, err := quorumpb.NewQuorumClient(q.pool.Conn(address)).Preserve(ctx, &quorumpb.PreserveRequest{}); err != nil {
+				errs[i] = fmt.Errorf("a recovery needs a coordinator at %s; start it, with an empty data folder if its disk is lost (%s)", address, status.Convert(err).Message())
+			}
+		})
+	}
+	calls.Wait()
+	return errors.Join(errs...)
+}
+
+func (s service) Preserve(ctx context.Context, _ *quorumpb.PreserveRequest) (*quorumpb.PreserveReply, error) {
+	return &quorumpb.PreserveReply{}, s.q.state.Preserve(ctx)
+}
+
+// Disband ends this coordinator's group, and any other that a listed coordinator belongs to.
+func (q *Quorum) Disband() error {
+	groups := []uint64{q.Group()}
+	for _, address := range q.listed {
+		groups = append(groups, q.peers.outcome(address).answer.GetRoster().GetGroup())
+	}
+	return q.store.disband(groups)
+}
+
+// leaveIfDue takes this coordinator out of a group that was disbanded, or that has no leader while another has one.
+func (q *Quorum) leaveIfDue() error {
+	group := q.Group()
+	if other := q.peers.leading().GetRoster().GetGroup(); group != 0 && other != 0 && other != group && !q.store.Disbanded(other) && q.status().Leader.ID == 0 {
+		if err := q.store.disband([]uint64{group}); err != nil {
+			return err
+		}
+	}
+	if !q.store.Disbanded(group) {
+		return nil
+	}
+	q.log.Warn("leaving the former group of coordinators, to join a new one")
+	if err := q.state.Preserve(q.ctx); err != nil {
+		return fmt.Errorf("it cannot save its copy of the catalog: %w", err)
+	}
+	if err := q.dropReplica(); err != nil {
+		return err
+	}
+	q.working.Lock()
+	defer q.working.Unlock()
+	// The disk's witnesses may be lost, and giving them up would take a commit.
+	if err := errors.Join(q.state.Load(bytes.NewReader(q.empty)), q.host.ForgetWitnesses(q.ctx)); err != nil {
+		return err
+	}
+	return q.store.forgetGroup()
+}
+
+// Disbanded reports whether a group is known to have been disbanded.
+func (s *store) Disbanded(group uint64) bool { return slices.Contains(s.known.Load().Disbanded, group) }
+
+func (s *store) disband(groups []uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.known.Load()
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Disbanded, groups, []uint64{0}))))[1:]
+	if len(all) == len(old.Disbanded) {
+		return nil
+	}
+	return s.setKnown(&quorumpb.Greeting{Roster: old.Roster, Gone: old.Gone, Forked: old.Forked, Disbanded: all})
+}
+
+func (s *store) forgetGroup() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.setKnown(&quorumpb.Greeting{Disbanded: s.known.Load().Disbanded})
+}

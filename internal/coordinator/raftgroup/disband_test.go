@@ -1,0 +1,59 @@
+package raftgroup
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// disband ends co's group, and waits until all who run have left it. The next group starts empty.
+func (c *cluster) disband(co *coordinator) {
+	c.Helper()
+	old := co.Group()
+	check(c, co.Disband())
+	c.eventually("all have left the group", func() bool {
+		return !slices.ContainsFunc(c.running(), func(co *coordinator) bool { return co.Group() == old })
+	})
+	c.saved = nil
+}
+
+func TestAGroupThatLostItsMajorityIsPreservedAndFoundedAgain(t *testing.T) {
+	c := startedCluster(t)
+	survivor, held := c.all[1], c.leader().history.list()
+	if survivor.Stuck(t.Context()) {
+		t.Fatal("a working group is called stuck")
+	}
+	c.crash(c.all[0], c.all[2])
+	c.all[0].disk, c.all[2].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	c.start(c.all[0])
+	if survivor.PreserveAll(t.Context()) == nil {
+		t.Fatal("a coordinator that is down is not missed")
+	}
+	c.start(c.all[2])
+	c.staysSilent()
+	c.eventually("the group is stuck", func() bool { return survivor.Stuck(t.Context()) })
+	survivor.history.preserved.Store(nil)
+	c.disband(survivor)
+	c.write(1, 10)
+	c.settle()
+	if got := survivor.history.preserved.Load(); got == nil || !slices.Equal(*got, held) {
+		t.Errorf("the survivor preserved %v of %v", got, held)
+	}
+	if got := survivor.history.list(); slices.Contains(got, held[0]) {
+		t.Errorf("the new group has the old one's commands: %v", got)
+	}
+}
+
+func TestADiskOfADisbandedGroupJoinsTheNextOne(t *testing.T) {
+	c := startedCluster(t)
+	old := copyOf(c.all[0].disk)
+	c.disband(c.all[2])
+	c.write(2, 10)
+	c.settle()
+	c.restartOn(c.all[0], old)
+	c.write(1, 10)
+	c.settle()
+	c.crash(c.all[1])
+	c.write(1, 10)
+}

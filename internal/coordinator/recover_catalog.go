@@ -1,0 +1,207 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/version"
+)
+
+// A recovery is an operator's request, which the next call of openLog carries out.
+type recovery struct {
+	prepare func(context.Context) error // gives the coordinators the catalog to go on from
+	done    chan error
+}
+
+// PlanCatalogRecovery implements api.AdminServer. The leader of the coordinators answers, or any one if they cannot have a leader.
+func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalogRecoveryRequest) (*api.CatalogRecovery, error) {
+	if _, err := c.authoritative(ctx); err == nil {
+		return &api.CatalogRecovery{Serving: true, Keepers: keptlog.Names(c.kept.State.Head().GetKeepers())}, nil
+	}
+	plan := &api.CatalogRecovery{}
+	switch {
+	case c.quorum.Stuck(ctx):
+		if err := c.quorum.PreserveAll(ctx); err != nil {
+			return &api.CatalogRecovery{Obstacle: err.Error()}, nil
+		}
+		plan.Disband = c.quorum.Group()
+	case !c.quorum.Leading():
+		return nil, c.notLeader()
+	case c.kept.State.Head() == nil:
+		if err := c.Preserve(ctx); err != nil {
+			return nil, refusal(err)
+		}
+	}
+	holders := c.findHolders(ctx)
+	r := keptlog.PlanRecovery(c.kept.State.Head(), holders)
+	if r == nil {
+		return &api.CatalogRecovery{Obstacle: "no running process has a copy of the catalog; start the nodes, and leave their data as it is"}, nil
+	}
+	copied, err := c.readCopy(ctx, r)
+	if err != nil {
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: cannot read the latest copy of the catalog: %v", err)
+	}
+	plan.Lineage, plan.Index, plan.Keepers = r.Copy.Last.Lineage, r.Copy.Last.Index, keptlog.Names(r.Copy.Last.Keepers)
+	plan.Revision, plan.Tables = copied.Revision(), int64(copied.TableCount())
+	if !r.Complete() {
+		plan.Obstacle, plan.Risks = obstacle(r), c.forcingRisks(copied, holders)
+	}
+	return plan, nil
+}
+
+func obstacle(r *keptlog.Recovery) string {
+	switch {
+	case r.Replaced:
+		return "a forced recovery has replaced the latest copy that was found, and no running process has the catalog that came of it; start the nodes that are down"
+	case len(r.Shortfall.Keepers) == 0:
+		return "the latest copy is from a release whose nodes did not keep the catalog's log, so nothing shows that it is complete; start the processes that are down"
+	}
+	return r.Shortfall.Error() + "; start them with their disks"
+}
+
+// readCopy returns the catalog that a recovery would go on from.
+func (c *coordinator) readCopy(ctx context.Context, r *keptlog.Recovery) (*catalog.Catalog, error) {
+	if r.Source == nil {
+		if err := c.Preserve(ctx); err != nil {
+			return nil, err
+		}
+		r = &keptlog.Recovery{Source: coordinatorKeeper(c.quorum.Self()), Copy: r.Copy}
+	}
+	scratch := &coordinator{catalog: catalog.New(), applied: make(chan struct{}), versions: version.NewGate(noFolder{})}
+	state := keptlog.NewState(scratch)
+	err := (&keptlog.Log{State: state, Raft: keptlog.Unreplicated{State: state}, Reach: c.reach}).FetchAll(ctx, r)
+	return scratch.catalog, err
+}
+
+// noFolder is the data folder of a catalog that is only looked at.
+type noFolder struct{}
+
+func (noFolder) Format() uint32          { return 0 }
+func (noFolder) MarkFormat(uint32) error { return nil }
+
+// ahead reports whether a node has acted on changes that a copy of the catalog lacks.
+func ahead(h *pb.Hello, c *catalog.Catalog) bool {
+	return h.GetCluster() != 0 && h.SeenGen > c.Revision()
+}
+
+// forcingRisks says what going on from a copy may lose.
+func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Holder) []string {
+	var refused, silent []string
+	hellos, answered := c.contacts.all(), map[uint64]bool{}
+	for _, h := range holders {
+		if answered[h.Disk] = true; !h.Coordinator && ahead(hellos[h.Name], copied) {
+			refused = append(refused, h.Name)
+		}
+	}
+	for _, n := range copied.Nodes() {
+		if n.State != pb.NodeRecord_GONE && !answered[n.Disk] {
+			silent = append(silent, n.Name)
+		}
+	}
+	risks := []string{fmt.Sprintf("If tables, jobs or nodes were changed after revision %d, those changes are lost. Writes to the tables of that revision are kept.", copied.Revision())}
+	if len(refused) > 0 {
+		risks = append(risks, fmt.Sprintf("These nodes have acted on later changes, and will be refused: %s. They keep their data, which `longshore export --from-disk` reads. "+
+			"Shards that need them stay unavailable.", units.Some(refused)))
+	} else {
+		risks = append(risks, "No node that answers has acted on a later change.")
+	}
+	if len(silent) > 0 {
+		risks = append(risks, fmt.Sprintf("These nodes do not answer, or have lost their disks: %s. One that returns is refused if it has acted on a later change, and keeps its data.", units.Some(silent)))
+	}
+	return append(risks, "If the keepers that are given up still run, together with other coordinators, two catalogs will accept changes. Make sure that they are stopped.")
+}
+
+// RecoverCatalog implements api.AdminServer. Each call takes the next step, and the caller repeats it until the catalog serves.
+func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCatalogRequest) (*api.RecoverCatalogResponse, error) {
+	if _, err := c.confirmed(ctx); err == nil && c.kept.State.Head() != nil {
+		return &api.RecoverCatalogResponse{}, nil
+	}
+	err := errors.New("the catalog is being recovered")
+	switch plan := request.GetPlan(); {
+	case plan.GetLineage() == 0:
+		return nil, invalid(errors.New("a recovery needs a plan that has found a copy"))
+	case plan.Disband != 0 && plan.Disband == c.quorum.Group():
+		err = errors.Join(err, c.quorum.Disband())
+	case !c.quorum.Leading():
+		return nil, c.notLeader()
+	default:
+		err = errors.Join(err, c.recoverAsLeader(ctx, request))
+	}
+	return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
+}
+
+func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverCatalogRequest) error {
+	r := &recovery{done: make(chan error, 1), prepare: func(ctx context.Context) error { return c.adoptCopy(ctx, request) }}
+	if !c.recovery.CompareAndSwap(nil, r) {
+		return nil
+	}
+	defer c.recovery.CompareAndSwap(r, nil)
+	if resign := c.resignAttempt.Load(); resign != nil {
+		(*resign)()
+	}
+	for {
+		select {
+		case err := <-r.done:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(stallCheck):
+			if !c.quorum.Leading() {
+				return nil
+			}
+		}
+	}
+}
+
+// adoptCopy gives the coordinators the latest copy, which must be no older than the one that the operator has agreed to.
+func (c *coordinator) adoptCopy(ctx context.Context, request *api.RecoverCatalogRequest) error {
+	holders := c.findHolders(ctx)
+	r, plan := keptlog.PlanRecovery(c.kept.State.Head(), holders), request.Plan
+	switch {
+	case r != nil && r.Complete() && r.Source == nil:
+		return nil
+	case r != nil && r.Complete():
+		return c.kept.Fetch(ctx, r.Source, r.Copy.Last.Lineage)
+	case r == nil || r.Copy.Last.Lineage != plan.Lineage || r.Copy.Last.Index < plan.Index:
+		return errors.New("the process with the latest copy no longer answers")
+	case !request.Force:
+		return errors.New(obstacle(r))
+	}
+	copied, err := c.readCopy(ctx, r)
+	if err != nil {
+		return err
+	}
+	c.Log.Warn("going on from a copy of the catalog without its keepers, on an operator's order", "revision", copied.Revision())
+	return c.kept.Force(ctx, r, holders, c.keepersAmong(holders, copied))
+}
+
+// Preserve implements raftgroup.State. It stores the catalog among this disk's copies, where a recovery can find it.
+func (c *coordinator) Preserve(ctx context.Context) (err error) {
+	select {
+	case <-c.opened:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	disk := c.quorum.Disk().DiskID()
+	if c.kept.State.Head() != nil {
+		_, err = c.kept.State.CopyTo(ctx, c.copies, disk)
+		return err
+	}
+	// A catalog from a release without keepers becomes a log that has none, from which only a forced recovery goes on.
+	c.mu.Lock()
+	cluster, revision, write := c.catalog.Cluster(), c.catalog.Revision(), c.catalog.Capture()
+	head := &keeperpb.Head{Lineage: cluster, Id: cluster, Index: revision, LastEntry: revision - c.catalog.Leap()}
+	c.mu.Unlock()
+	if cluster != 0 {
+		_, err = keptlog.Install(ctx, c.copies, disk, head, write)
+	}
+	return err
+}

@@ -1,0 +1,127 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup"
+)
+
+// This file confirms that a coordinator leads the catalog, and explains to callers why none does.
+
+// stallCheck is how often a coordinator looks for a reason why the catalog does not serve.
+const stallCheck = time.Second
+
+// leading returns the present leader, without proof that it still leads.
+func (c *coordinator) leading() (*leader, error) {
+	l := c.leader.Load()
+	if l == nil {
+		return nil, c.notLeader()
+	}
+	return l, nil
+}
+
+// confirmed returns the leader, once its catalog has every change made before the call.
+func (c *coordinator) confirmed(ctx context.Context) (*leader, error) {
+	l, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	if c.unlessStalled(ctx, c.quorum.Read) != nil || c.unlessStalled(ctx, l.writer.Confirm) != nil || l.ctx.Err() != nil {
+		return nil, c.notLeader()
+	}
+	return l, nil
+}
+
+// observing is confirmed for a call that describes the cluster's processes. It also returns a leader that too few
+// keepers answer, since an operator needs the description most then. The status says so.
+func (c *coordinator) observing(ctx context.Context) (*leader, error) {
+	l, err := c.confirmed(ctx)
+	if err == nil {
+		return l, nil
+	}
+	if l = c.leader.Load(); l == nil || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// unlessStalled waits for a confirmation. It gives up once that is late and the reason is known.
+func (c *coordinator) unlessStalled(ctx context.Context, confirm func(context.Context) error) error {
+	for {
+		limited, cancel := context.WithTimeout(ctx, stallCheck)
+		err := confirm(limited)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || c.stalled.Load() != nil {
+			return err
+		}
+	}
+}
+
+// notLeader sends a caller on to the leader, if there is one, and says why the catalog does not serve, if that is known.
+func (c *coordinator) notLeader() error {
+	leader := c.quorum.Leader()
+	if note := c.stalled.Load(); note != nil {
+		return (&api.Failure{Reason: api.Reason_REASON_NOT_LEADER, Leader: leader}).Errorf("unavailable: %s", *note)
+	}
+	return api.NotLeader(leader)
+}
+
+// explainStalls keeps a note of why no coordinator leads, or why the one that does can confirm nothing, for as long as that lasts.
+func (c *coordinator) explainStalls(ctx context.Context) {
+	for ; ctx.Err() == nil; parallel.Sleep(ctx, stallCheck) {
+		var note *string
+		if c.quorum.Leader() == "" {
+			note = stallNote(c.quorum.Members(ctx))
+		} else if len(c.quorum.MissingWitnesses()) > 0 {
+			note = witnessNote(c.quorum.Members(ctx))
+		}
+		if l := c.leader.Load(); l != nil {
+			note = cmp.Or(l.keepersNote(), note)
+		} else if c.quorum.Leading() {
+			note = cmp.Or(note, c.obstacle.Load())
+		}
+		c.stalled.Store(note)
+	}
+}
+
+// stallNote says why these coordinators elect no leader, if it is plain.
+func stallNote(members []raftgroup.Member) *string {
+	var empty []string
+	for _, m := range members {
+		if len(m.WaitingFor) > 0 {
+			return new(waitNote(m))
+		}
+		if m.Live && !m.Running {
+			empty = append(empty, m.Name)
+		}
+	}
+	if len(empty) == 0 || 2*len(empty) < len(members) {
+		return witnessNote(members)
+	}
+	return new(fmt.Sprintf("too many coordinators have no working copy of the catalog (%s); if their disks are lost, %s", strings.Join(empty, " and "), recoverAdvice))
+}
+
+// witnessNote names the processes that the catalog waits for, if a coordinator is out and another has too few witnesses.
+// It advises a restart, since a coordinator then forgets the runs of witnesses that it waits for in vain.
+func witnessNote(members []raftgroup.Member) *string {
+	var out, needs []string
+	for _, m := range members {
+		if !m.Running {
+			out = append(out, m.Name)
+		} else if len(m.MissingWitnesses) > 0 {
+			needs = append(needs, fmt.Sprintf("%s cannot reach %s", m.Name, strings.Join(m.MissingWitnesses, ", ")))
+		}
+	}
+	if len(out) == 0 || len(needs) == 0 {
+		return nil
+	}
+	return new(fmt.Sprintf("the catalog needs %s, or more of the nodes that are its disks' witnesses (%s); start them. "+
+		"If none will return, restart the coordinators that are left and ask again; only if this answer stays, see `longshore recover --help`",
+		strings.Join(out, " and "), strings.Join(needs, "; ")))
+}

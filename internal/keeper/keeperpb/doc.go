@@ -1,0 +1,2 @@
+// Package keeperpb holds the messages that the catalog's keepers store and exchange.
+package keeperpb
