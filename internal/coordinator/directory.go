@@ -59,7 +59,7 @@ func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being dropped or renamed", r.Table)
 	}
 	response := &api.LocateResponse{TableId: t.Id, Version: t.Version, MinRevision: t.MinRevision}
-	response.SignedTable = names.Key{Cluster: l.view.Cluster(), Leap: l.view.Leap()}.Sign(r.Table,
+	response.SignedTable = names.Key{Cluster: l.view.Cluster(), Lineage: l.view.Lineage()}.Sign(r.Table,
 		names.Table{ID: t.Id, Version: t.Version, MinRevision: t.MinRevision, AsOf: l.view.Revision()})
 	size := 0
 	for s := range l.view.ShardsIn(keys.Span{Start: keys.Encode(t.Id, r.Key), End: keys.TableSpan(t.Id).End}) {

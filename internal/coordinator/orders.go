@@ -63,7 +63,7 @@ func (s *session) peerChanged(name string) {
 // collect returns all that has changed for the node, and counts it as sent.
 func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 	orders := &pb.Orders{Revision: v.Revision(), Cluster: v.Cluster(), Probes: s.probes, Cuts: v.Cuts(), RepairLimit: v.RepairLimitFor(s.node)}
-	orders.Leap = v.Leap()
+	orders.Leap, orders.Lineage, orders.Forks = v.Leap(), v.Lineage(), v.Forks()
 	orders.DiskDoubted = len(v.Node(s.node).GetEpochs()) > 1
 	orders.Version, orders.RequiredVersion = v.Version(), v.RequiredVersion()
 	tell := func(name string) {

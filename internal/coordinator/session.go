@@ -98,8 +98,8 @@ func (l *leader) checkHello(h *pb.Hello) (*pb.NodeRecord, error) {
 		return fmt.Errorf("the process at %s calls itself %s, but its data was removed from this cluster or never part of it; "+
 			"stop that process, and leave the present %[2]s, at %s, as it is", h.Address, h.Name, old.Address)
 	}
-	if h.Cluster != 0 && h.Cluster != l.view.Cluster() {
-		return nil, advise(fmt.Errorf("the data of %s belongs to another catalog; bring that one's coordinators back, or empty the node's data folder", h.Name))
+	if err := checkLineage(h, l.view.Catalog); err != nil {
+		return nil, err
 	}
 	if l.view.RemovedDisk(h.Disk) {
 		return nil, &dismissal{advise(catalog.RemovedError(h.Name)), &pb.Dismissal{Removed: true}}

@@ -9,50 +9,141 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/process"
+	"github.com/longshore-db/longshore/internal/transport/names"
 )
 
-// bindingKey is where the log database holds the disk's binding. In data folder format 3, more numbers follow the cluster's id.
-var bindingKey = []byte("ncluster")
+// The log database holds the disk's binding under two keys.
+var (
+	clusterKey = []byte("ncluster") // in data folder format 3, more numbers follow the cluster's id
+	lineageKey = []byte("nlineage")
+)
 
-// A binding says which catalog a disk follows. It is zero until the first orders.
+// A binding says which catalog a disk follows. It is zero until the first orders of a catalog that has had a table or a job.
 type binding struct {
 	cluster uint64
+	lineage lineage // zero on a disk of an earlier release
+}
+
+// A lineage is one history of the catalog: see catalog/lineage.go. It is stored as it is declared, big-endian.
+type lineage struct {
+	ID     uint64
+	Leap   uint64 // as in pb.Orders
+	Forced bool
+}
+
+func bindingOf(batch *pb.Orders) binding {
+	return binding{batch.Cluster, lineage{ID: batch.Lineage, Leap: batch.Leap, Forced: len(batch.Forks) > 0}}
+}
+
+// branch returns the disk's rpc.Member.Branch. An empty disk shares that of a first lineage, and so joins one without a restart.
+func (b binding) branch() uint64 {
+	switch {
+	case b.lineage.ID == 0:
+		return b.cluster
+	case b.lineage.Forced:
+		return b.lineage.ID
+	}
+	return 0
 }
 
 // bind ties the disk to the catalog that has sent a batch, before any order is carried out. It refuses another cluster's.
+// A run belongs to one branch, so a batch from another ends it, and joinLineage goes on from there.
 func (n *node) bind(batch *pb.Orders) error {
 	// Only this goroutine changes the binding, so it may read it unlocked.
-	if batch.Cluster == 0 || batch.Cluster == n.binding.cluster {
+	next := bindingOf(batch)
+	switch {
+	case next == n.binding:
 		return nil
+	case n.binding.cluster != 0 && next.cluster != n.binding.cluster:
+		return fmt.Errorf("the data in %s belongs to another catalog than the coordinators'", n.cfg.Data)
 	}
-	if n.binding.cluster != 0 {
-		return fmt.Errorf("the data in %s belongs to another cluster; start the node with an empty data directory to join this one", n.cfg.Data)
+	if err := n.checkFork(batch); err != nil {
+		return err
 	}
-	if err := n.engine.LogDB().Set(bindingKey, binary.BigEndian.AppendUint64(nil, batch.Cluster), pebble.Sync); err != nil {
-		return fmt.Errorf("store the cluster's id: %w", err)
+	if next.branch() != n.binding.branch() {
+		n.joining <- batch
+		<-n.ctx.Done()
+		return n.ctx.Err()
 	}
+	if err := n.storeBinding(next); err != nil {
+		return err
+	}
+	n.setBinding(next)
+	return nil
+}
+
+func (n *node) setBinding(b binding) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.binding.cluster = batch.Cluster
+	n.binding = b
+	n.names.Follow(names.Key{Cluster: b.cluster, Lineage: b.lineage.ID})
+}
+
+// checkFork fails unless the batch's lineage includes all that the disk has acted on in its own.
+func (n *node) checkFork(batch *pb.Orders) error {
+	own, seen := n.binding.lineage.ID, n.seenGen()
+	if fork := pb.ForkFrom(batch.Forks, own); own != 0 && own != batch.Lineage && (fork == nil || seen > fork.Revision) {
+		return fmt.Errorf("this node has acted on revision %d, which the coordinators' catalog lacks", seen)
+	}
+	return nil
+}
+
+// joinLineage stops the replicas, and binds the disk for the next run. The coordinator has judged the node by its hello,
+// but the replicas may have stored more since, from nodes that will be refused.
+func (n *node) joinLineage(batch *pb.Orders) error {
+	n.stopReplicas()
+	if err := n.checkFork(batch); err != nil {
+		return fmt.Errorf("%w: %w", process.ErrDismissed, err)
+	}
+	if err := n.storeBinding(bindingOf(batch)); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: the catalog has been upgraded or recovered by force", process.ErrRestart)
+}
+
+func (n *node) storeBinding(b binding) error {
+	batch := n.engine.LogDB().NewBatch()
+	defer batch.Close()
+	set := func(key []byte, data any) error {
+		value, err := binary.Append(nil, binary.BigEndian, data)
+		return errors.Join(err, batch.Set(key, value, nil))
+	}
+	err := errors.Join(set(clusterKey, b.cluster), set(lineageKey, b.lineage))
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
+	if err != nil {
+		return fmt.Errorf("store which catalog the disk follows: %w", err)
+	}
 	return nil
 }
 
 func (n *node) readBinding() error {
-	value, closer, err := n.engine.LogDB().Get(bindingKey)
-	if err == nil {
+	read := func(key []byte, data any) error {
+		value, closer, err := n.engine.LogDB().Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 		defer closer.Close()
-		_, err = binary.Decode(value, binary.BigEndian, &n.binding.cluster)
+		_, err = binary.Decode(value, binary.BigEndian, data)
+		return err
 	}
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-		return fmt.Errorf("read the cluster's id: %w", err)
+	var b binding
+	if err := errors.Join(read(clusterKey, &b.cluster), read(lineageKey, &b.lineage)); err != nil {
+		return fmt.Errorf("read which catalog the disk follows: %w", err)
 	}
+	n.setBinding(b)
 	return nil
 }
 
-// seenGen returns the highest catalog revision that the node knows of.
+// seenGen returns the highest catalog revision that the disk has acted on. Earlier releases stored no basis,
+// so the replicas' own states count too.
 func (n *node) seenGen() uint64 {
 	n.mu.RLock()
-	seen, all := n.orders.revision, slices.Clone(n.holders)
+	seen, all := max(n.host.Basis(), n.binding.lineage.Leap), slices.Clone(n.holders)
 	n.mu.RUnlock()
 	for _, r := range all {
 		seen = max(seen, r.state.Load().Gen, r.status().Gen)

@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/transport/names"
 )
 
 // fakeCatalog stands in for the coordinator. It decides nothing: tests write its records.
@@ -22,6 +23,8 @@ type fakeCatalog struct {
 
 	mu       sync.Mutex
 	cluster  uint64
+	lineage  uint64
+	forks    []*pb.Fork
 	revision uint64
 	shards   map[uint64]*pb.Shard
 	tables   map[string]*api.LocateResponse // nil while being restored
@@ -30,6 +33,8 @@ type fakeCatalog struct {
 	probes   []*pb.Probe // for the next node to get orders
 	probed   []*pb.ProbeResult
 	removed  map[string]bool // these nodes are refused
+	forked   map[string]bool // so are these
+	cutOff   map[string]bool // these get no orders
 	down     bool            // no node gets orders
 	mute     bool            // Locate does not answer
 }
@@ -65,7 +70,8 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 	sent := map[uint64]*pb.Shard{}
 	for {
 		c.mu.Lock()
-		removed, down, replaced := c.removed[hello.Name], c.down, c.hellos[hello.Name] != hello
+		removed, down, replaced := c.removed[hello.Name], c.down || c.cutOff[hello.Name], c.hellos[hello.Name] != hello
+		forked := c.forked[hello.Name]
 		c.mu.Unlock()
 		if replaced { // perhaps by the late hello of a session that the node has given up, so it must say hello again
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "another session has begun")
@@ -73,8 +79,8 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 		if down {
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "no quorum")
 		}
-		if removed {
-			return stream.Send(&pb.Orders{Dismissal: &pb.Dismissal{Removed: true}})
+		if removed || forked {
+			return stream.Send(&pb.Orders{Dismissal: &pb.Dismissal{Removed: removed, Forked: forked}})
 		}
 		// Every batch comes in two messages, as a long one would.
 		orders := c.orders(hello, sent)
@@ -90,7 +96,7 @@ func (c *fakeCatalog) Session(stream pb.Control_SessionServer) error {
 func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Orders {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Probes: c.probes}
+	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, Probes: c.probes}
 	c.probes = nil
 	for _, h := range c.hellos {
 		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name]})
@@ -123,6 +129,8 @@ func (c *fakeCatalog) Locate(_ context.Context, request *api.LocateRequest) (*ap
 		return nil, api.Errorf(api.Reason_REASON_BEING_RESTORED, "table is being restored")
 	}
 	response := proto.CloneOf(table)
+	response.SignedTable = names.Key{Cluster: c.cluster, Lineage: c.lineage}.Sign(request.Table,
+		names.Table{ID: table.TableId, Version: table.Version, MinRevision: table.MinRevision, AsOf: c.revision})
 	rest := keys.Span{Start: keys.Encode(table.TableId, request.Key), End: keys.TableSpan(table.TableId).End}
 	for _, s := range slices.SortedFunc(maps.Values(c.shards), func(a, b *pb.Shard) int { return bytes.Compare(a.Start, b.Start) }) {
 		if s.Span().Overlaps(rest) && len(response.Routes) < int(request.Limit) {

@@ -74,8 +74,8 @@ func newClusterIn(t *testing.T, newDir func() string, names []string) *cluster {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	c := &cluster{T: t, folders: trusttest.Folders(t, listener.Addr().String()), machines: map[string]*machine{}, lastID: 100}
 	c.fakeCatalog = &fakeCatalog{
-		cluster: 7, shards: map[uint64]*pb.Shard{}, tables: map[string]*api.LocateResponse{},
-		hellos: map[string]*pb.Hello{}, reports: map[string]map[uint64]*pb.ReplicaReport{},
+		cluster: 7, lineage: 1, shards: map[uint64]*pb.Shard{}, tables: map[string]*api.LocateResponse{},
+		forked: map[string]bool{}, hellos: map[string]*pb.Hello{}, reports: map[string]map[uint64]*pb.ReplicaReport{},
 	}
 	server := rpc.NewServer(c.folders.Node, slog.New(slog.DiscardHandler))
 	pb.RegisterControlServer(server, c.fakeCatalog)
@@ -85,11 +85,16 @@ func newClusterIn(t *testing.T, newDir func() string, names []string) *cluster {
 	c.pool = rpc.NewPool(c.folders.Node, c.dial)
 	t.Cleanup(c.pool.Close)
 	c.router = route.New(c.pool, api.NewDirectoryClient(rpc.NewLeader(c.pool, c.folders.Node.Coordinators)))
-	for i, name := range names {
-		c.machines[name] = &machine{address: fmt.Sprint("127.0.0.1:", i+1), disk: vfs.NewCrashableMem(), dir: newDir()}
-		c.start(name)
+	for _, name := range names {
+		c.addIn(name, newDir())
 	}
 	return c
+}
+
+// addIn starts a new node, on a real folder unless dir is empty.
+func (c *cluster) addIn(name, dir string) {
+	c.machines[name] = &machine{address: fmt.Sprint("127.0.0.1:", len(c.machines)+1), disk: vfs.NewCrashableMem(), dir: dir}
+	c.start(name)
 }
 
 func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, error) {

@@ -42,7 +42,8 @@ type node struct {
 	stop        context.CancelFunc
 	tasks       sync.WaitGroup
 	opened      chan struct{}   // closed once open has returned
-	removed     parallel.Signal // sent if the node is removed from the cluster while it takes part
+	dismissals  chan error      // gets the reason if the node must stop taking part
+	joining     chan *pb.Orders // gets the batch that ends this run, if one does: see bind
 	engine      *engine.Engine
 	versions    *version.Gate
 	server      *rpc.Server
@@ -75,7 +76,7 @@ type node struct {
 
 func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n := &node{
-		cfg: cfg, log: cfg.Log, opened: make(chan struct{}), removed: parallel.NewSignal(), outbox: session.NewOutbox(),
+		cfg: cfg, log: cfg.Log, opened: make(chan struct{}), dismissals: make(chan error, 1), joining: make(chan *pb.Orders, 1), outbox: session.NewOutbox(),
 		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(), repairLimit: rate.NewLimiter(rate.Inf, copyChunk),
 	}
 	n.rechecks = newRechecks()
@@ -114,7 +115,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the replicas' logs: %w", err)
 	}
-	n.server.Introduce(rpc.Member{Name: cfg.Name, Address: cfg.Advertise, Incarnation: n.host.Incarnation()}, n.pool)
+	n.server.Introduce(rpc.Member{Name: cfg.Name, Address: cfg.Advertise, Incarnation: n.host.Incarnation(), Branch: n.binding.branch()}, n.pool)
 	// Remnants claim their spans first, then groups, then the loader, and what is left is swept away.
 	if err := n.remnants.open(n.engine); err != nil {
 		return nil, fmt.Errorf("read the remnants of earlier shards: %w", err)
@@ -230,14 +231,19 @@ func (n *node) compact(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// close also undoes a failed open.
-func (n *node) close() {
+// stopReplicas ends all work on shards, and leaves the disk open. It may be repeated.
+func (n *node) stopReplicas() {
 	n.stop()
 	n.server.Close()
 	n.work.stop()
 	if n.host != nil {
 		n.host.Close()
 	}
+}
+
+// close also undoes a failed open.
+func (n *node) close() {
+	n.stopReplicas()
 	n.tasks.Wait()
 	n.uploads.Close()
 	n.names.Wait()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,14 +11,13 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/probe"
 	"github.com/longshore-db/longshore/internal/storage/space"
-	"github.com/longshore-db/longshore/internal/transport/names"
 	"github.com/longshore-db/longshore/internal/version"
 )
 
 // orders is the node's part of the catalog at one revision. Records are never
 // changed in place.
 type orders struct {
-	// revision never falls, and is 0 until the first batch, which the catalog read
+	// revision never falls once the disk is bound, and is 0 until the first batch, which the catalog read
 	// after this process started.
 	revision uint64
 	advanced chan struct{} // closed and replaced when revision rises
@@ -75,18 +75,26 @@ func (n *node) Hello() *pb.Hello {
 	return &pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(),
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
-		SeenGen: seen,
-		Epoch:   run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
+		Lineage: n.binding.lineage.ID, SeenGen: seen,
+		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
 	}
 }
 
-// dismissed ends this run if it has been superseded, or is at work although the node was removed.
+// dismissed ends this run if it has been superseded, or is at work although the node was removed or its lineage given up.
 func (n *node) dismissed(why *pb.Dismissal) {
 	if why.Removed {
 		n.host.Retire()
 	}
-	if !n.host.HearOfRun(why.SupersededBy) && why.Removed && n.host.Admitted() {
-		n.removed.Send()
+	if n.host.HearOfRun(why.SupersededBy) || !why.Removed && !why.Forked || !n.host.Admitted() {
+		return
+	}
+	reason := errors.New("the node was removed")
+	if why.Forked {
+		reason = errors.New("a forced recovery has replaced its catalog")
+	}
+	select {
+	case n.dismissals <- reason:
+	default:
 	}
 }
 
@@ -122,13 +130,22 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if err := n.versions.Follow(batch.RequiredVersion, batch.Version); err != nil {
 		return err
 	}
+	// Only this goroutine changes the binding and the orders, so it may read them unlocked.
+	o := &n.orders
+	if first && n.binding.cluster == 0 {
+		// A blank catalog orders nothing, and another may take its place.
+		n.mu.Lock()
+		o.revision, o.peers, o.gone = 0, map[string]*pb.Peer{}, nil
+		n.mu.Unlock()
+	}
 	if err := n.bind(batch); err != nil {
 		return err
 	}
-	// Only this goroutine changes the orders, so it may read them unlocked.
-	o := &n.orders
 	if batch.Revision < o.revision {
 		return fmt.Errorf("the orders are of revision %d, but this node has followed %d", batch.Revision, o.revision)
+	}
+	if batch.Cluster != 0 {
+		n.host.HearOfRevision(batch.Revision)
 	}
 	removed := batch.Removed
 	if first {
@@ -137,7 +154,6 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	}
 
 	n.mu.Lock()
-	n.names.Follow(names.Key{Cluster: n.binding.cluster, Leap: batch.Leap})
 	var touched []uint64
 	for _, id := range removed {
 		touched = append(touched, o.set(id, nil)...)

@@ -35,8 +35,10 @@ func serve(ctx context.Context, cfg process.Config) error {
 		return fmt.Errorf("%w: %w", process.ErrDismissed, replication.ErrSuperseded)
 	case <-n.versions.Stopped():
 		return n.versions.Err()
-	case <-n.removed:
-		return fmt.Errorf("%w: the node was removed", process.ErrDismissed)
+	case why := <-n.dismissals:
+		return fmt.Errorf("%w: %w", process.ErrDismissed, why)
+	case batch := <-n.joining:
+		return n.joinLineage(batch)
 	case err := <-stopped:
 		return err
 	}

@@ -371,6 +371,8 @@ type Header struct {
 	Lineage uint64 `protobuf:"fixed64,180,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The forced recoveries that led to this lineage, oldest first.
 	Forks []*Fork `protobuf:"bytes,181,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The last revision from before the first lineage, such as those of an earlier release.
+	BeforeLineages uint64 `protobuf:"varint,182,opt,name=before_lineages,json=beforeLineages,proto3" json:"before_lineages,omitempty"`
 	// The log index of the last batch applied, plus `leap`.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The highest ids given out. None is ever reused.
@@ -473,6 +475,13 @@ func (x *Header) GetForks() []*Fork {
 		return x.Forks
 	}
 	return nil
+}
+
+func (x *Header) GetBeforeLineages() uint64 {
+	if x != nil {
+		return x.BeforeLineages
+	}
+	return 0
 }
 
 func (x *Header) GetRevision() uint64 {
@@ -2696,7 +2705,7 @@ type BeginLineage struct {
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The catalog goes on from a copy that may lack changes on which nodes have acted.
 	Forced bool `protobuf:"varint,2,opt,name=forced,proto3" json:"forced,omitempty"`
-	// With `forced`: the revision that the copy had, before anything new was applied to it.
+	// The revision that the catalog or the copy had, before anything new was applied to it.
 	CopyRevision  uint64 `protobuf:"varint,3,opt,name=copy_revision,json=copyRevision,proto3" json:"copy_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4566,11 +4575,12 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\v \x01(\v2\x1e.longshore.internal.UnreportedH\x00R\n" +
 	"unreportedB\x06\n" +
-	"\x04kind\"\xf6\b\n" +
+	"\x04kind\"\xa0\t\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x19\n" +
 	"\alineage\x18\xb4\x01 \x01(\x06R\alineage\x12/\n" +
-	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x12\x1a\n" +
+	"\x05forks\x18\xb5\x01 \x03(\v2\x18.longshore.internal.ForkR\x05forks\x12(\n" +
+	"\x0fbefore_lineages\x18\xb6\x01 \x01(\x04R\x0ebeforeLineages\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"last_table\x18\x03 \x01(\x04R\tlastTable\x12\x1d\n" +

@@ -219,7 +219,7 @@ type Hello struct {
 	Epoch         uint64   `protobuf:"fixed64,70,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RepairedEpoch uint64   `protobuf:"fixed64,71,opt,name=repaired_epoch,json=repairedEpoch,proto3" json:"repaired_epoch,omitempty"`
 	EarlierEpochs []uint64 `protobuf:"fixed64,72,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
-	// The highest catalog revision that the node knows of, from its orders or its replicas.
+	// The highest catalog revision that the disk has acted on: see replication.Host.Basis.
 	SeenGen uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
@@ -1653,7 +1653,9 @@ type Dismissal struct {
 	// The epoch of a later run that has been.
 	SupersededBy uint64 `protobuf:"fixed64,1,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
 	// The disk was removed from the cluster.
-	Removed       bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	// A forced recovery has replaced the node's lineage, and lacks changes that the disk has acted on.
+	Forked        bool `protobuf:"varint,180,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,6 +1700,13 @@ func (x *Dismissal) GetSupersededBy() uint64 {
 func (x *Dismissal) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *Dismissal) GetForked() bool {
+	if x != nil {
+		return x.Forked
 	}
 	return false
 }
@@ -2841,10 +2850,11 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04leap\x18d \x01(\x04R\x04leap\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x12\x19\n" +
 	"\aversion\x18\x96\x01 \x01(\rR\aversion\x12*\n" +
-	"\x10required_version\x18\x97\x01 \x01(\rR\x0frequiredVersionJ\x04\be\x10i\"J\n" +
+	"\x10required_version\x18\x97\x01 \x01(\rR\x0frequiredVersionJ\x04\be\x10i\"c\n" +
 	"\tDismissal\x12#\n" +
 	"\rsuperseded_by\x18\x01 \x01(\x06R\fsupersededBy\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\bR\aremoved\"Y\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\x12\x17\n" +
+	"\x06forked\x18\xb4\x01 \x01(\bR\x06forked\"Y\n" +
 	"\tWitnesses\x128\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.longshore.internal.PeerR\n" +

@@ -23,7 +23,10 @@ var ErrLogCorrupt = errors.New("the log database is corrupt or unreadable")
 // The next run starts like any restarted process: it waits to be admitted, and then recovers.
 var ErrDismissed = errors.New("this run is no longer part of the cluster")
 
-// Run calls serve until ctx ends, and closes cfg.Listener. It calls it again after ErrDismissed, and after a full disk, a lack
+// ErrRestart ends a run that has changed its disk for the next one, which starts at once.
+var ErrRestart = errors.New("this run must make way for another")
+
+// Run calls serve until ctx ends, and closes cfg.Listener. It calls it again after ErrDismissed or ErrRestart, and after a full disk, a lack
 // of descriptors or a corrupt or unreadable log database, found at the start or later, so that none of them needs an operator.
 func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) error) error {
 	door := openDoor(cfg.Listener)
@@ -33,6 +36,9 @@ func Run(ctx context.Context, cfg Config, serve func(context.Context, Config) er
 		err := serve(ctx, cfg)
 		corrupt := errors.Is(err, ErrLogCorrupt) || pebble.IsCorruptionError(err)
 		switch {
+		case errors.Is(err, ErrRestart):
+			cfg.Log.Info("starting again", "reason", err)
+			continue
 		case errors.Is(err, ErrDismissed):
 			cfg.Log.Error("starting again", "error", err)
 		case errors.Is(err, engine.ErrUnreadable):

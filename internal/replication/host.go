@@ -92,6 +92,7 @@ type Host struct {
 	keptLog                   int64 // see the constant
 
 	runs      runs
+	basis     basis
 	stamps    stamps
 	witnessed sync.Map // a *witnessedDisk for each name
 
@@ -158,6 +159,9 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 	}
 	if err := h.runs.open(h, h.stamps.repaired); err != nil {
 		return nil, fmt.Errorf("record this run: %w", err)
+	}
+	if err := h.basis.open(h.disk); err != nil {
+		return nil, fmt.Errorf("read the disk's basis: %w", err)
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for _, l := range logs {

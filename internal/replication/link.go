@@ -148,6 +148,9 @@ func (p *peer) frame(data []byte) *wire.Frame {
 	defer p.mu.Unlock()
 	frame := &wire.Frame{WantsBeats: len(p.watchers) > 0, Deaf: !p.silence.heard(), Stalled: p.host.stalled.Load(), Full: p.host.full.Load(), Data: data}
 	frame.Stopping, frame.ToEpoch = p.host.stopping.Load(), p.host.runs.latest(p.node)
+	if len(data) > 0 {
+		frame.Revision = p.host.basis.heard.Load()
+	}
 	if p.lost && p.connectedLocked() && p.queued < bulkQueue {
 		frame.Lost, p.lost = true, false
 		p.judgeLocked(true, false)
@@ -221,6 +224,7 @@ func (in *incoming) take(frame *wire.Frame) error {
 		return errors.New("the link is no longer in use")
 	}
 	p.heard(frame, opening, restarted)
+	p.host.HearOfRevision(frame.Revision)
 
 	data := frame.Data
 	if len(in.partial) > 0 {

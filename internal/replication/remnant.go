@@ -43,6 +43,7 @@ func (g *Group) DestroyKeeping(keep Keep) error {
 		return nil
 	}
 	err := catch(func() {
+		g.host.basis.write(g.host.disk)
 		commit(g.host.disk, pebble.Sync, func(b *pebble.Batch) {
 			if keep != nil {
 				must(keep(b, g.replica.log.unrecordedCommands))

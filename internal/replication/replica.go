@@ -242,7 +242,10 @@ func (r *replica) review() {
 
 // write commits a batch, under the host's watch for a stalled disk.
 func (r *replica) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) {
-	r.host.watch(&r.host.writes, func() { commit(r.log.disk, options, fill) })
+	r.host.watch(&r.host.writes, func() {
+		r.host.basis.write(r.log.disk)
+		commit(r.log.disk, options, fill)
+	})
 }
 
 func (r *replica) order(want *Want) {

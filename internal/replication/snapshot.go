@@ -144,6 +144,7 @@ func (r *replica) capture(to uint64) (*wire.SnapshotHeader, Image, error) {
 	}
 	return &wire.SnapshotHeader{
 		From: r.host.config.Name, To: r.nodes[to], Envelope: e, Roster: r.roster(), State: r.log.record.State, Offer: r.describeOffer(to),
+		Revision: r.host.basis.heard.Load(),
 	}, image, err
 }
 
@@ -200,6 +201,7 @@ func (h *Host) receiveSnapshot(ctx context.Context, body *bufio.Reader, interrup
 	if g == nil || a.header.To != h.config.Name || a.message.GetType() != raftpb.MsgSnap {
 		return errors.New("it has no such replica")
 	}
+	h.HearOfRevision(a.header.Revision)
 	r := g.replica
 	wanted, abandon := context.WithCancel(r.ctx)
 	defer abandon()

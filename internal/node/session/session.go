@@ -136,7 +136,9 @@ func (s *session) run(ctx context.Context) (err error) {
 		}
 		first := !s.following.Load()
 		if err := s.Node.Follow(batch, first); err != nil {
-			s.Log.Error("cannot follow the coordinator's orders", "error", err)
+			if ctx.Err() == nil {
+				s.Log.Error("cannot follow the coordinator's orders", "error", err)
+			}
 			return err
 		}
 		if first {

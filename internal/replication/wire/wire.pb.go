@@ -171,7 +171,9 @@ type Frame struct {
 	// The next part of a stream of Envelopes, each after its length as a varint.
 	Data []byte `protobuf:"bytes,8,opt,name=data,proto3" json:"data,omitempty"`
 	// The sender is about to stop. It takes no leadership, and is gone once this link ends.
-	Stopping      bool `protobuf:"varint,30,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,30,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The highest revision that the data may depend on: see Basis.
+	Revision      uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *Frame) GetStopping() bool {
 		return x.Stopping
 	}
 	return false
+}
+
+func (x *Frame) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // Envelope is a message between two replicas of a group.
@@ -889,13 +898,15 @@ func (x *Record) GetLogOnly() bool {
 
 // SnapshotHeader starts a snapshot's HTTP body; the machine's image follows.
 type SnapshotHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Envelope      *Envelope              `protobuf:"bytes,3,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
-	State         []byte                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	Offer         *Offer                 `protobuf:"bytes,6,opt,name=offer,proto3" json:"offer,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To       string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Envelope *Envelope              `protobuf:"bytes,3,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Roster   *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	State    []byte                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Offer    *Offer                 `protobuf:"bytes,6,opt,name=offer,proto3" json:"offer,omitempty"`
+	// As in Frame.
+	Revision      uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +983,58 @@ func (x *SnapshotHeader) GetOffer() *Offer {
 	return nil
 }
 
+func (x *SnapshotHeader) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// Basis is the highest revision of the owner's orders on which a disk's replicas may depend.
+type Basis struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Basis) Reset() {
+	*x = Basis{}
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Basis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Basis) ProtoMessage() {}
+
+func (x *Basis) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Basis.ProtoReflect.Descriptor instead.
+func (*Basis) Descriptor() ([]byte, []int) {
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Basis) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Offer is a replication.Offer.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -984,7 +1047,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1059,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1072,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Offer) GetSize() int64 {
@@ -1048,7 +1111,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1123,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1136,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stamp) GetRun() uint64 {
@@ -1114,7 +1177,7 @@ type StampRecord struct {
 
 func (x *StampRecord) Reset() {
 	*x = StampRecord{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1189,7 @@ func (x *StampRecord) String() string {
 func (*StampRecord) ProtoMessage() {}
 
 func (x *StampRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1202,7 @@ func (x *StampRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRecord.ProtoReflect.Descriptor instead.
 func (*StampRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StampRecord) GetStamps() []*Stamp {
@@ -1190,7 +1253,7 @@ type ListedRun struct {
 
 func (x *ListedRun) Reset() {
 	*x = ListedRun{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1265,7 @@ func (x *ListedRun) String() string {
 func (*ListedRun) ProtoMessage() {}
 
 func (x *ListedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1278,7 @@ func (x *ListedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedRun.ProtoReflect.Descriptor instead.
 func (*ListedRun) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListedRun) GetWitness() string {
@@ -1249,7 +1312,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1324,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1337,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witness) GetName() string {
@@ -1303,7 +1366,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1378,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1391,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WitnessRecord) GetStamps() []*Stamp {
@@ -1365,7 +1428,7 @@ type NoteRequest struct {
 
 func (x *NoteRequest) Reset() {
 	*x = NoteRequest{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1440,7 @@ func (x *NoteRequest) String() string {
 func (*NoteRequest) ProtoMessage() {}
 
 func (x *NoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1453,7 @@ func (x *NoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteRequest.ProtoReflect.Descriptor instead.
 func (*NoteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NoteRequest) GetDisk() string {
@@ -1461,7 +1524,7 @@ type NoteReply struct {
 
 func (x *NoteReply) Reset() {
 	*x = NoteReply{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1536,7 @@ func (x *NoteReply) String() string {
 func (*NoteReply) ProtoMessage() {}
 
 func (x *NoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1549,7 @@ func (x *NoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteReply.ProtoReflect.Descriptor instead.
 func (*NoteReply) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NoteReply) GetRecord() *WitnessRecord {
@@ -1546,7 +1609,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1621,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1634,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lineage) GetEpoch() uint64 {
@@ -1613,7 +1676,7 @@ type RunRecord struct {
 
 func (x *RunRecord) Reset() {
 	*x = RunRecord{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1688,7 @@ func (x *RunRecord) String() string {
 func (*RunRecord) ProtoMessage() {}
 
 func (x *RunRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1701,7 @@ func (x *RunRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRecord.ProtoReflect.Descriptor instead.
 func (*RunRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunRecord) GetEpochs() []uint64 {
@@ -1687,7 +1750,7 @@ type KnownRuns struct {
 
 func (x *KnownRuns) Reset() {
 	*x = KnownRuns{}
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1762,7 @@ func (x *KnownRuns) String() string {
 func (*KnownRuns) ProtoMessage() {}
 
 func (x *KnownRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_replication_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1775,7 @@ func (x *KnownRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRuns.ProtoReflect.Descriptor instead.
 func (*KnownRuns) Descriptor() ([]byte, []int) {
-	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KnownRuns) GetEpochs() []uint64 {
@@ -1728,7 +1791,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"$internal/replication/wire/wire.proto\x12\x17longshore.internal.raft\".\n" +
 	"\aLinkEnd\x12#\n" +
-	"\rsuperseded_by\x18\x01 \x01(\x06R\fsupersededBy\"\xee\x02\n" +
+	"\rsuperseded_by\x18\x01 \x01(\x06R\fsupersededBy\"\x8a\x03\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
@@ -1744,7 +1807,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
-	"\bstopping\x18\x1e \x01(\bR\bstopping\"\x86\x06\n" +
+	"\bstopping\x18\x1e \x01(\bR\bstopping\x12\x1a\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"\x86\x06\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1822,14 +1886,17 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"floor_term\x18\n" +
 	" \x01(\x04R\tfloorTerm\x12\x19\n" +
 	"\blog_only\x18\v \x01(\bR\alogOnlyB\r\n" +
-	"\v_installing\"\xf8\x01\n" +
+	"\v_installing\"\x94\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12=\n" +
 	"\benvelope\x18\x03 \x01(\v2!.longshore.internal.raft.EnvelopeR\benvelope\x127\n" +
 	"\x06roster\x18\x04 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x124\n" +
-	"\x05offer\x18\x06 \x01(\v2\x1e.longshore.internal.raft.OfferR\x05offer\"O\n" +
+	"\x05offer\x18\x06 \x01(\v2\x1e.longshore.internal.raft.OfferR\x05offer\x12\x1a\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"#\n" +
+	"\x05Basis\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"O\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06needed\x18\x02 \x01(\bR\x06needed\x12\x1a\n" +
@@ -1899,7 +1966,7 @@ func file_internal_replication_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replication_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_replication_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_replication_wire_wire_proto_goTypes = []any{
 	(Envelope_Kind)(0),     // 0: longshore.internal.raft.Envelope.Kind
 	(*LinkEnd)(nil),        // 1: longshore.internal.raft.LinkEnd
@@ -1910,43 +1977,44 @@ var file_internal_replication_wire_wire_proto_goTypes = []any{
 	(*Seat)(nil),           // 6: longshore.internal.raft.Seat
 	(*Record)(nil),         // 7: longshore.internal.raft.Record
 	(*SnapshotHeader)(nil), // 8: longshore.internal.raft.SnapshotHeader
-	(*Offer)(nil),          // 9: longshore.internal.raft.Offer
-	(*Stamp)(nil),          // 10: longshore.internal.raft.Stamp
-	(*StampRecord)(nil),    // 11: longshore.internal.raft.StampRecord
-	(*ListedRun)(nil),      // 12: longshore.internal.raft.ListedRun
-	(*Witness)(nil),        // 13: longshore.internal.raft.Witness
-	(*WitnessRecord)(nil),  // 14: longshore.internal.raft.WitnessRecord
-	(*NoteRequest)(nil),    // 15: longshore.internal.raft.NoteRequest
-	(*NoteReply)(nil),      // 16: longshore.internal.raft.NoteReply
-	(*Lineage)(nil),        // 17: longshore.internal.raft.Lineage
-	(*RunRecord)(nil),      // 18: longshore.internal.raft.RunRecord
-	(*KnownRuns)(nil),      // 19: longshore.internal.raft.KnownRuns
+	(*Basis)(nil),          // 9: longshore.internal.raft.Basis
+	(*Offer)(nil),          // 10: longshore.internal.raft.Offer
+	(*Stamp)(nil),          // 11: longshore.internal.raft.Stamp
+	(*StampRecord)(nil),    // 12: longshore.internal.raft.StampRecord
+	(*ListedRun)(nil),      // 13: longshore.internal.raft.ListedRun
+	(*Witness)(nil),        // 14: longshore.internal.raft.Witness
+	(*WitnessRecord)(nil),  // 15: longshore.internal.raft.WitnessRecord
+	(*NoteRequest)(nil),    // 16: longshore.internal.raft.NoteRequest
+	(*NoteReply)(nil),      // 17: longshore.internal.raft.NoteReply
+	(*Lineage)(nil),        // 18: longshore.internal.raft.Lineage
+	(*RunRecord)(nil),      // 19: longshore.internal.raft.RunRecord
+	(*KnownRuns)(nil),      // 20: longshore.internal.raft.KnownRuns
 }
 var file_internal_replication_wire_wire_proto_depIdxs = []int32{
-	17, // 0: longshore.internal.raft.Frame.lineage:type_name -> longshore.internal.raft.Lineage
+	18, // 0: longshore.internal.raft.Frame.lineage:type_name -> longshore.internal.raft.Lineage
 	0,  // 1: longshore.internal.raft.Envelope.kind:type_name -> longshore.internal.raft.Envelope.Kind
 	4,  // 2: longshore.internal.raft.Envelope.answer:type_name -> longshore.internal.raft.Answer
-	10, // 3: longshore.internal.raft.Envelope.stamp:type_name -> longshore.internal.raft.Stamp
+	11, // 3: longshore.internal.raft.Envelope.stamp:type_name -> longshore.internal.raft.Stamp
 	5,  // 4: longshore.internal.raft.Answer.roster:type_name -> longshore.internal.raft.Roster
 	6,  // 5: longshore.internal.raft.Roster.seats:type_name -> longshore.internal.raft.Seat
 	6,  // 6: longshore.internal.raft.Roster.wanted:type_name -> longshore.internal.raft.Seat
 	5,  // 7: longshore.internal.raft.Record.roster:type_name -> longshore.internal.raft.Roster
 	3,  // 8: longshore.internal.raft.SnapshotHeader.envelope:type_name -> longshore.internal.raft.Envelope
 	5,  // 9: longshore.internal.raft.SnapshotHeader.roster:type_name -> longshore.internal.raft.Roster
-	9,  // 10: longshore.internal.raft.SnapshotHeader.offer:type_name -> longshore.internal.raft.Offer
-	10, // 11: longshore.internal.raft.StampRecord.stamps:type_name -> longshore.internal.raft.Stamp
-	13, // 12: longshore.internal.raft.StampRecord.witnesses:type_name -> longshore.internal.raft.Witness
-	13, // 13: longshore.internal.raft.StampRecord.former:type_name -> longshore.internal.raft.Witness
-	12, // 14: longshore.internal.raft.StampRecord.listed:type_name -> longshore.internal.raft.ListedRun
-	10, // 15: longshore.internal.raft.WitnessRecord.stamps:type_name -> longshore.internal.raft.Stamp
-	10, // 16: longshore.internal.raft.NoteRequest.stamp:type_name -> longshore.internal.raft.Stamp
-	10, // 17: longshore.internal.raft.NoteRequest.held:type_name -> longshore.internal.raft.Stamp
-	17, // 18: longshore.internal.raft.NoteRequest.lineage:type_name -> longshore.internal.raft.Lineage
-	14, // 19: longshore.internal.raft.NoteReply.record:type_name -> longshore.internal.raft.WitnessRecord
+	10, // 10: longshore.internal.raft.SnapshotHeader.offer:type_name -> longshore.internal.raft.Offer
+	11, // 11: longshore.internal.raft.StampRecord.stamps:type_name -> longshore.internal.raft.Stamp
+	14, // 12: longshore.internal.raft.StampRecord.witnesses:type_name -> longshore.internal.raft.Witness
+	14, // 13: longshore.internal.raft.StampRecord.former:type_name -> longshore.internal.raft.Witness
+	13, // 14: longshore.internal.raft.StampRecord.listed:type_name -> longshore.internal.raft.ListedRun
+	11, // 15: longshore.internal.raft.WitnessRecord.stamps:type_name -> longshore.internal.raft.Stamp
+	11, // 16: longshore.internal.raft.NoteRequest.stamp:type_name -> longshore.internal.raft.Stamp
+	11, // 17: longshore.internal.raft.NoteRequest.held:type_name -> longshore.internal.raft.Stamp
+	18, // 18: longshore.internal.raft.NoteRequest.lineage:type_name -> longshore.internal.raft.Lineage
+	15, // 19: longshore.internal.raft.NoteReply.record:type_name -> longshore.internal.raft.WitnessRecord
 	2,  // 20: longshore.internal.raft.Raft.Link:input_type -> longshore.internal.raft.Frame
-	15, // 21: longshore.internal.raft.Raft.Note:input_type -> longshore.internal.raft.NoteRequest
+	16, // 21: longshore.internal.raft.Raft.Note:input_type -> longshore.internal.raft.NoteRequest
 	1,  // 22: longshore.internal.raft.Raft.Link:output_type -> longshore.internal.raft.LinkEnd
-	16, // 23: longshore.internal.raft.Raft.Note:output_type -> longshore.internal.raft.NoteReply
+	17, // 23: longshore.internal.raft.Raft.Note:output_type -> longshore.internal.raft.NoteReply
 	22, // [22:24] is the sub-list for method output_type
 	20, // [20:22] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -1966,7 +2034,7 @@ func file_internal_replication_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_wire_wire_proto_rawDesc), len(file_internal_replication_wire_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

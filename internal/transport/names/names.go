@@ -13,6 +13,7 @@ package names
 import (
 	"context"
 	"crypto/hmac"
+	"errors"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	capacity = 1 << 16
 	patience = 5 * time.Second
 )
+
+var errNotFollowed = errors.New("this node does not follow it")
 
 // Table is a ready table, as api.LocateResponse describes it.
 type Table struct {
@@ -68,8 +71,9 @@ func (c *Cache) Get(ctx context.Context, name string) (Table, error) {
 	remembered, known := c.ready.Get(name)
 	table := remembered.Table
 	for _, signed := range metadata.ValueFromIncomingContext(ctx, route.SignedTableHeader) {
-		if told := readSigned([]byte(signed)); told.AsOf > table.AsOf && c.accept(name, told, []byte(signed)) {
-			table, known = told, true
+		// A later answer that does not pass may be from a catalog that has replaced the node's, so the node asks.
+		if told := readSigned([]byte(signed)); told.AsOf > table.AsOf {
+			table, known = told, c.accept(name, told, []byte(signed))
 		}
 	}
 	if known {
@@ -104,7 +108,7 @@ func (c *Cache) UpdateSender(ctx context.Context, name string) {
 func (c *Cache) Follow(key Key) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if key.Leap != c.key.Leap {
+	if key.Lineage != c.key.Lineage {
 		c.ready.Purge()
 	}
 	c.key = key
@@ -117,8 +121,11 @@ func (c *Cache) Confirm(ctx context.Context, name string) (Table, error) {
 	found, err := c.directory.Locate(ctx, &api.LocateRequest{Table: name})
 	if err == nil {
 		table := Table{ID: found.TableId, Version: found.Version, MinRevision: found.MinRevision, AsOf: readSigned(found.SignedTable).AsOf}
-		c.ready.Add(name, answer{table, string(found.SignedTable)})
-		return table, nil
+		if c.accept(name, table, found.SignedTable) {
+			return table, nil
+		}
+		c.ready.Remove(name)
+		err = errNotFollowed
 	}
 	switch api.ReasonOf(err) {
 	case api.Reason_REASON_NO_SUCH_TABLE, api.Reason_REASON_BEING_RESTORED, api.Reason_REASON_REFUSED, api.Reason_REASON_INVALID:

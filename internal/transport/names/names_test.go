@@ -20,7 +20,7 @@ func (downCatalog) Locate(context.Context, *api.LocateRequest, ...grpc.CallOptio
 }
 
 func TestOnlyWhatTheCatalogSignedIsBelieved(t *testing.T) {
-	cache, key := New(downCatalog{}), Key{Cluster: 7, Leap: 1}
+	cache, key := New(downCatalog{}), Key{Cluster: 7, Lineage: 1}
 	first, second := Table{ID: 4, Version: 1, MinRevision: 2, AsOf: 10}, Table{ID: 3, Version: 2, AsOf: 20}
 	expect := func(what string, signed []byte, want Table) {
 		t.Helper()
@@ -32,7 +32,7 @@ func TestOnlyWhatTheCatalogSignedIsBelieved(t *testing.T) {
 	expect("before any orders", Key{}.Sign("t", first), Table{})
 	cache.Follow(key)
 	expect("another name", key.Sign("u", first), Table{})
-	expect("another cluster", Key{Cluster: 8, Leap: 1}.Sign("t", first), Table{})
+	expect("another cluster", Key{Cluster: 8, Lineage: 1}.Sign("t", first), Table{})
 	for i := range key.Sign("t", first) {
 		changed := key.Sign("t", first)
 		expect("cut short", changed[:i], Table{})
@@ -43,8 +43,27 @@ func TestOnlyWhatTheCatalogSignedIsBelieved(t *testing.T) {
 	expect("none", nil, first)
 	expect("a later answer", key.Sign("t", second), second)
 	expect("an earlier answer", key.Sign("t", first), second)
-	cache.Follow(Key{Cluster: 7, Leap: 2})
-	expect("from before a rebuild", key.Sign("t", second), Table{})
+	expect("a later one of another lineage", Key{Cluster: 7, Lineage: 2}.Sign("t", Table{ID: 3, AsOf: 30}), Table{})
+	cache.Follow(Key{Cluster: 7, Lineage: 2})
+	expect("from before a forced recovery", key.Sign("t", second), Table{})
+}
+
+type signingCatalog Key
+
+func (k signingCatalog) Locate(_ context.Context, r *api.LocateRequest, _ ...grpc.CallOption) (*api.LocateResponse, error) {
+	return &api.LocateResponse{TableId: 4, SignedTable: Key(k).Sign(r.Table, Table{ID: 4, AsOf: 10})}, nil
+}
+
+func TestAnAnswerFromAnotherLineageIsNotUsed(t *testing.T) {
+	cache := New(signingCatalog{Cluster: 7, Lineage: 2})
+	cache.Follow(Key{Cluster: 7, Lineage: 1})
+	if _, err := cache.Get(t.Context(), "t"); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("before the node has joined: %v", err)
+	}
+	cache.Follow(Key{Cluster: 7, Lineage: 2})
+	if table, err := cache.Get(t.Context(), "t"); err != nil || table.ID != 4 {
+		t.Errorf("once it has: %+v, %v", table, err)
+	}
 }
 
 type trailerStream struct {
@@ -58,7 +77,7 @@ func (s *trailerStream) SetTrailer(trailer metadata.MD) error {
 }
 
 func TestASenderWithAnEarlierAnswerIsGivenTheLaterOne(t *testing.T) {
-	cache, key := New(downCatalog{}), Key{Cluster: 7, Leap: 1}
+	cache, key := New(downCatalog{}), Key{Cluster: 7, Lineage: 1}
 	cache.Follow(key)
 	first, second := string(key.Sign("t", Table{ID: 4, AsOf: 10})), string(key.Sign("t", Table{ID: 5, AsOf: 20}))
 	expect := func(what, signed string, want ...string) {
@@ -74,6 +93,5 @@ func TestASenderWithAnEarlierAnswerIsGivenTheLaterOne(t *testing.T) {
 	expect("the first answer", first)
 	expect("a later one", second)
 	expect("the earlier one again", first, second)
-	expect("from before a rebuild", string(Key{Cluster: 7}.Sign("t", Table{ID: 4, AsOf: 5})), second)
-	expect("from a rebuild that the node has yet to hear of", string(Key{Cluster: 7, Leap: 99}.Sign("t", Table{ID: 6, AsOf: 100})))
+	expect("from before a forced recovery", string(Key{Cluster: 7}.Sign("t", Table{ID: 4, AsOf: 5})), second)
 }

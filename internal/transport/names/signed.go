@@ -10,13 +10,13 @@ import (
 const signatureSize = 16
 
 // A Key identifies a catalog. Clients never learn the cluster's random id, so they cannot make a node
-// serve a hidden table. What another cluster signed, or this one before a rebuild, does not pass either.
-type Key struct{ Cluster, Leap uint64 }
+// serve a hidden table. What another cluster signed, or another lineage of this one, does not pass either.
+type Key struct{ Cluster, Lineage uint64 }
 
 // Sign returns api.LocateResponse's signed_table: the table, and a code that ties it to the name and the key.
 func (k Key) Sign(name string, t Table) []byte {
 	signed := numbers(t.ID, t.Version, t.MinRevision, t.AsOf)
-	code := hmac.New(sha256.New, numbers(k.Cluster, k.Leap))
+	code := hmac.New(sha256.New, numbers(k.Cluster, k.Lineage))
 	code.Write(signed)
 	code.Write([]byte(name))
 	return code.Sum(signed)[:len(signed)+signatureSize]

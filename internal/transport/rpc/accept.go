@@ -162,6 +162,9 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 		return 0, nil, err
 	}
 	conn.NetConn().(*accepted).versions = opening.Versions
+	if refusal == nil {
+		refusal = s.self.checkBranch(opening)
+	}
 	if refusal == nil && opening.Use == rpcpb.Opening_RELAY {
 		if refusal = errors.ErrUnsupported; s.pool != nil {
 			target, refusal = s.pool.dialForRelay(ctx, opening.RelayTo)

@@ -28,8 +28,28 @@ type Member struct {
 	Address     string // the one that it advertises
 	Coordinator bool
 	Incarnation uint64 // random for each run of a node
+	// Branch names the history of the catalog that a node follows. A node takes no call from a node of another
+	// branch, though it lets one test the path. Only Introduce uses it.
+	Branch uint64
 	// Versions is what it stated in the handshake, or nil. Introduce ignores it.
 	Versions *api.Versions
+}
+
+// branch returns what m states in an Opening, which is nil unless it is a node.
+func (m Member) branch() *uint64 {
+	if m.Name == "" || m.Coordinator {
+		return nil
+	}
+	return &m.Branch
+}
+
+// checkBranch fails if m must not take calls over a connection that begins with opening.
+func (m Member) checkBranch(opening *rpcpb.Opening) error {
+	calls := opening.Use == rpcpb.Opening_GRPC || opening.Use == rpcpb.Opening_HTTP
+	if calls && m.branch() != nil && opening.Branch != nil && *opening.Branch != m.Branch {
+		return errors.New("the two nodes follow different recoveries of the catalog")
+	}
+	return nil
 }
 
 // open makes the TLS handshake and the opening exchange on raw, and closes raw if they fail.
@@ -56,6 +76,9 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 		return conn, Member{}, p.checkServer(nil)
 	}
 	opening.Versions = statedBy(p.gate)
+	p.mu.RLock()
+	opening.Branch = p.self.branch()
+	p.mu.RUnlock()
 	welcome := new(rpcpb.Welcome)
 	// A server that rejects our certificate closes while we write, and its reason is still there to read.
 	sent := writeMessage(conn, opening)
@@ -68,7 +91,7 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if err := p.checkServer(welcome.Versions); err != nil {
 		return nil, Member{}, err
 	}
-	return conn, Member{welcome.Name, welcome.Address, welcome.Coordinator, welcome.Incarnation, welcome.Versions}, sent
+	return conn, Member{Name: welcome.Name, Address: welcome.Address, Coordinator: welcome.Coordinator, Incarnation: welcome.Incarnation, Versions: welcome.Versions}, sent
 }
 
 // checkMember fails if the member that answered at addr is not the one that addr stands for. All

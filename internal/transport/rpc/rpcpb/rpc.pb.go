@@ -209,7 +209,9 @@ type Opening struct {
 	RelayTo string                 `protobuf:"bytes,2,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	Padding []byte                 `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	// Set from cluster version 4 on.
-	Versions      *api.Versions `protobuf:"bytes,4,opt,name=versions,proto3" json:"versions,omitempty"`
+	Versions *api.Versions `protobuf:"bytes,4,opt,name=versions,proto3" json:"versions,omitempty"`
+	// Set by nodes: see Member.Branch.
+	Branch        *uint64 `protobuf:"fixed64,12,opt,name=branch,proto3,oneof" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *Opening) GetVersions() *api.Versions {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *Opening) GetBranch() uint64 {
+	if x != nil && x.Branch != nil {
+		return *x.Branch
+	}
+	return 0
 }
 
 // Welcome says who answers at an address.
@@ -378,17 +387,19 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
 	"\rReachResponse\"#\n" +
 	"\aPadding\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"\xd7\x01\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\xff\x01\n" +
 	"\aOpening\x122\n" +
 	"\x03use\x18\x01 \x01(\x0e2 .longshore.transport.Opening.UseR\x03use\x12\x19\n" +
 	"\brelay_to\x18\x02 \x01(\tR\arelayTo\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x122\n" +
-	"\bversions\x18\x04 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"/\n" +
+	"\bversions\x18\x04 \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1b\n" +
+	"\x06branch\x18\f \x01(\x06H\x00R\x06branch\x88\x01\x01\"/\n" +
 	"\x03Use\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\b\n" +
 	"\x04GRPC\x10\x01\x12\b\n" +
 	"\x04HTTP\x10\x02\x12\t\n" +
-	"\x05RELAY\x10\x03\"\xe3\x01\n" +
+	"\x05RELAY\x10\x03B\t\n" +
+	"\a_branch\"\xe3\x01\n" +
 	"\aWelcome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -447,6 +458,7 @@ func file_internal_transport_rpc_rpcpb_rpc_proto_init() {
 	if File_internal_transport_rpc_rpcpb_rpc_proto != nil {
 		return
 	}
+	file_internal_transport_rpc_rpcpb_rpc_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

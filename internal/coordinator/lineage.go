@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+const keepDataAdvice = "its data folder may hold the only copy of some writes, so keep it: stop that process, and read the folder with `longshore export --from-disk`"
+
+// checkLineage refuses a node that has acted on anything that the catalog lacks, since its orders would delete or overrule that.
+func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
+	advice := keepDataAdvice + "; the node can then join again with a new folder"
+	if n := c.Node(h.Name); n != nil && n.State != pb.NodeRecord_GONE && n.Disk != h.Disk && n.Address != h.Address {
+		advice = fmt.Sprintf("%s; leave the present %s, at %s, as it is", keepDataAdvice, n.Name, n.Address)
+	}
+	switch {
+	case h.Cluster == 0:
+		return nil
+	case h.Cluster != c.Cluster():
+		return fmt.Errorf("the data of %s, at %s, belongs to another catalog; start it with that one's coordinators; if they are lost, %s", h.Name, h.Address, advice)
+	case c.Includes(h.Lineage, h.SeenGen):
+		return nil
+	case len(c.Forks()) > 0 && h.SeenGen < c.Leap():
+		// This lineage began later than the node's, so the node must stop serving.
+		err := fmt.Errorf("%s, at %s, has acted on changes that a forced recovery of the catalog has lost; %s", h.Name, h.Address, advice)
+		return &dismissal{err, &pb.Dismissal{Forked: true}}
+	}
+	return fmt.Errorf("%s, at %s, has followed a later catalog than these coordinators have; if other coordinators have that one, stop these; otherwise %s",
+		h.Name, h.Address, advice)
+}

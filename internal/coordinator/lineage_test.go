@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+func applyAt(t *testing.T, c *catalog.Catalog, index uint64, commands ...*pb.Command) {
+	t.Helper()
+	if err := errors.Join(c.Apply(index, &pb.Batch{Commands: commands})...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func beginLineage(c *catalog.Catalog, id uint64, forced bool) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: &pb.BeginLineage{Id: id, Forced: forced, CopyRevision: c.Revision()}}}
+}
+
+func TestANodeIsAdmittedOnlyIfTheCatalogHasAllThatItActedOn(t *testing.T) {
+	c := catalog.New()
+	applyAt(t, c, 10, &pb.Command{Kind: &pb.Command_Found{Found: 7}})
+	applyAt(t, c, 20, beginLineage(c, 1, false))
+	const admitted, refused, stopped = "admitted", "refused", "refused and stopped"
+	expect := func(what string, cluster, lineage, seen uint64, want string) {
+		t.Helper()
+		err, got := checkLineage(&pb.Hello{Name: "n1", Cluster: cluster, Lineage: lineage, SeenGen: seen}, c), admitted
+		if d, ok := errors.AsType[*dismissal](err); ok && d.why.Forked && !d.why.Removed {
+			got = stopped
+		} else if err != nil {
+			got = refused
+		}
+		if got != want || err != nil && !strings.Contains(err.Error(), "so keep it") {
+			t.Errorf("%s: %s (%v), want %s", what, got, err, want)
+		}
+	}
+	expect("an empty disk", 0, 0, 0, admitted)
+	expect("another cluster", 8, 1, 5, refused)
+	expect("an earlier release", 7, 0, 10, admitted)
+	expect("an earlier release, past the copy that was upgraded", 7, 0, 11, refused)
+	expect("up to date", 7, 1, 20, admitted)
+	expect("ahead", 7, 1, 21, refused)
+	expect("a lineage that has replaced this one", 7, 2, 1<<40, refused)
+
+	applyAt(t, c, 30, beginLineage(c, 2, true))
+	second := c.Revision()
+	applyAt(t, c, 40, beginLineage(c, 3, true))
+	expect("an earlier release, two forks ago", 7, 0, 10, admitted)
+	expect("at the first fork", 7, 1, 20, admitted)
+	expect("past the first fork", 7, 1, 21, stopped)
+	expect("at the second fork", 7, 2, second, admitted)
+	expect("past the second fork", 7, 2, second+1, stopped)
+	expect("an earlier recovery that this catalog never knew", 7, 9, second, stopped)
+	expect("a later recovery", 7, 9, 2*c.Leap(), refused)
+}
+
+func TestAForcedCatalogSweepsNoBackupAndReusesNoID(t *testing.T) {
+	c := catalog.New()
+	open := func(url string) *pb.Command {
+		return &pb.Command{Kind: &pb.Command_OpenBackup{OpenBackup: &pb.JobRecord{Backup: &pb.BackupRecord{Request: &api.BackupRequest{Url: url}}}}}
+	}
+	step := func(s *pb.StepBackup) *pb.Command { return &pb.Command{Kind: &pb.Command_StepBackup{StepBackup: s}} }
+	applyAt(t, c, 1, beginLineage(c, 1, false), open("copying"), open("abandoned"))
+	for job := uint64(1); job <= 2; job++ {
+		applyAt(t, c, 1+job, step(&pb.StepBackup{Job: job, Step: &pb.StepBackup_Begin{Begin: job}}),
+			step(&pb.StepBackup{Job: job, Attempt: 1, Step: &pb.StepBackup_Taken_{Taken: &pb.StepBackup_Taken{}}}))
+	}
+	applyAt(t, c, 4, step(&pb.StepBackup{Job: 2, Attempt: 1, Step: &pb.StepBackup_Abandon{Abandon: true}}))
+	jobs := c.Backups()
+	applyAt(t, c, 5, beginLineage(c, 2, true), open("next"))
+	for _, job := range jobs {
+		if job.State != pb.JobRecord_FAILED || catalog.NeedsCleanup(job) || !strings.Contains(job.Backup.Left, "inspect") {
+			t.Errorf("after the recovery: %v", job)
+		}
+	}
+	if next := c.Backups(); len(jobs) != 2 || len(next) != 1 || next[0].Number < 1<<36 {
+		t.Errorf("the backups at work were %v, and are %v", jobs, next)
+	}
+}
