@@ -5,6 +5,9 @@
 // their digests. The root is written last, so a backup is whole or absent.
 // docs/backup-format.md specifies every byte.
 //
+// A recovery point is a backup that shares its prefix and its data files with others, and may apply
+// [Changes] on top of each file. Any backup may be encrypted with a [Key].
+//
 // To read one, [Open] it, select [Backup.Tables] and stream their
 // [Backup.Files]. To write one, make data files with [FileWriter], on any number
 // of machines, and hand their entries to the [Writer] that [Create] returns.
@@ -45,6 +48,13 @@ type Source interface {
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
 }
 
+// A RangeSource is a Source that can read part of an object. With any other, a bundle is read from its start.
+type RangeSource interface {
+	Source
+	// GetRange returns length bytes from offset, or as many of them as the object has.
+	GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+}
+
 // A Sink stores a backup's objects, each atomically and durably. It must be safe
 // for concurrent use.
 type Sink interface {
@@ -65,9 +75,10 @@ type Store interface {
 type Table struct {
 	Name string
 	Totals
-	StoredBytes int64 // the sum of its files' sizes
-	FirstFile   int64 // position of its first file among all the backup's file entries
-	Files       int64 // 0 for an empty table
+	StoredBytes int64  // the sum of its files' sizes
+	SourceID    uint64 // in a recovery point, the table's id in the cluster that it came from
+	FirstFile   int64  // position of its first file among all the backup's file entries
+	Files       int64  // 0 for an empty table
 }
 
 // A File is a manifest's entry for one data file, which holds at least one pair.
@@ -78,6 +89,11 @@ type File struct {
 	SHA256            [32]byte
 	FirstKey, LastKey []byte // both inclusive
 	Totals
+
+	// The rest is only in recovery points.
+	Offset  int64    // of the data file, if Name is a bundle
+	Hashes  *Extent  // the data file's hash list, if it has one
+	Changes *Changes // if set, the bounds cover the changed keys too, and the totals are those of the result
 }
 
 // CheckTableName reports why name cannot name a table.

@@ -17,26 +17,30 @@ type tableLine struct {
 	Keys        uint64      `json:"keys"`
 	Bytes       uint64      `json:"bytes"`
 	Checksum    hexChecksum `json:"checksum"`
+	SourceID    uint64      `json:"source_id,omitzero,string"`
 }
 
 // fileLine is one line of a file page.
 type fileLine struct {
-	Name     string      `json:"name"`
-	Size     int64       `json:"size"`
-	SHA256   hexDigest   `json:"sha256"`
-	FirstKey []byte      `json:"first_key_base64"`
-	LastKey  []byte      `json:"last_key_base64"`
-	Keys     uint64      `json:"keys"`
-	Bytes    uint64      `json:"bytes"`
-	Checksum hexChecksum `json:"checksum"`
+	Name     string       `json:"name"`
+	Size     int64        `json:"size"`
+	SHA256   hexDigest    `json:"sha256"`
+	FirstKey []byte       `json:"first_key_base64"`
+	LastKey  []byte       `json:"last_key_base64"`
+	Keys     uint64       `json:"keys"`
+	Bytes    uint64       `json:"bytes"`
+	Checksum hexChecksum  `json:"checksum"`
+	Offset   int64        `json:"offset,omitzero"`
+	Hashes   *extentLine  `json:"hashes,omitzero"`
+	Changes  *changesLine `json:"changes,omitzero"`
 }
 
 func (t *Table) line() any {
-	return &tableLine{t.Name, t.Files, t.StoredBytes, t.Keys, t.Bytes, hexChecksum(t.Checksum)}
+	return &tableLine{t.Name, t.Files, t.StoredBytes, t.Keys, t.Bytes, hexChecksum(t.Checksum), t.SourceID}
 }
 
 func (f *File) line() any {
-	return &fileLine{f.Name, f.Size, f.SHA256, f.FirstKey, f.LastKey, f.Keys, f.Bytes, hexChecksum(f.Checksum)}
+	return &fileLine{f.Name, f.Size, f.SHA256, f.FirstKey, f.LastKey, f.Keys, f.Bytes, hexChecksum(f.Checksum), f.Offset, f.Hashes.line(), f.Changes.line()}
 }
 
 func parseTable(line []byte, t *Table) error {
@@ -44,7 +48,7 @@ func parseTable(line []byte, t *Table) error {
 	if err := json.Unmarshal(line, &l, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	*t = Table{Name: l.Name, Files: l.Files, StoredBytes: l.StoredBytes, Totals: Totals{l.Keys, l.Bytes, uint64(l.Checksum)}}
+	*t = Table{Name: l.Name, SourceID: l.SourceID, Files: l.Files, StoredBytes: l.StoredBytes, Totals: Totals{l.Keys, l.Bytes, uint64(l.Checksum)}}
 	return t.check()
 }
 
@@ -53,7 +57,7 @@ func parseFile(line []byte, f *File) error {
 	if err := json.Unmarshal(line, &l, json.RejectUnknownMembers(true)); err != nil {
 		return err
 	}
-	*f = File{l.Name, l.Size, l.SHA256, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}}
+	*f = File{l.Name, l.Size, l.SHA256, l.FirstKey, l.LastKey, Totals{l.Keys, l.Bytes, uint64(l.Checksum)}, l.Offset, l.Hashes.extent(), l.Changes.changes()}
 	return f.check()
 }
 
@@ -71,15 +75,15 @@ func (t *Table) check() error {
 	return nil
 }
 
-// check refuses an entry that no real file could have.
-func (f *File) check() error {
+// checkBase is [File.check] for an entry without changes.
+func (f *File) checkBase() error {
 	if err := checkObjectName(f.Name); err != nil {
 		return err
 	}
 	order := bytes.Compare(f.FirstKey, f.LastKey)
 	var problem error
 	switch {
-	case !strings.HasSuffix(f.Name, ".sst"):
+	case !strings.HasSuffix(f.Name, ".sst") && !IsBundle(f.Name):
 		problem = errors.New("its name does not end in .sst")
 	case f.Size < 1 || f.Size > maxCount:
 		problem = fmt.Errorf("its size, %d, is out of range", f.Size)
@@ -138,7 +142,7 @@ func (r *fileRun) add(f *File) error {
 	r.files++
 	r.lastName = f.Name
 	r.lastKey = append(r.lastKey[:0], f.LastKey...)
-	return r.tally.add(f.Totals, f.Size)
+	return r.tally.add(f.Totals, f.StoredBytes())
 }
 
 // end checks that the run's files make up t, and starts a new run.

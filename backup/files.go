@@ -21,7 +21,7 @@ func (b *Backup) Files(ctx context.Context, tables []Table, each func(table int,
 	seed := maphash.MakeSeed()
 	var hashes []uint64
 	err := b.walkFiles(ctx, tables, func(table int, f File) error {
-		hashes = append(hashes, maphash.String(seed, f.Name))
+		hashes = append(hashes, maphash.Comparable(seed, place{f.Name, f.Offset}))
 		return each(table, f)
 	})
 	if err != nil {
@@ -32,16 +32,22 @@ func (b *Backup) Files(ctx context.Context, tables []Table, each func(table int,
 		return nil
 	}
 	// Hashes can collide, so a second pass compares the names themselves.
-	seen := map[string]bool{}
+	seen := map[place]bool{}
 	return b.walkFiles(ctx, tables, func(_ int, f File) error {
-		if seen[f.Name] {
+		if seen[place{f.Name, f.Offset}] {
 			return invalid("file %s is listed twice", f.Name)
 		}
-		if suspects[maphash.String(seed, f.Name)] {
-			seen[f.Name] = true
+		if suspects[maphash.Comparable(seed, place{f.Name, f.Offset})] {
+			seen[place{f.Name, f.Offset}] = true
 		}
 		return nil
 	})
+}
+
+// A place is where a data file begins.
+type place struct {
+	name   string
+	offset int64
 }
 
 // repeated sorts hashes and returns those that occur more than once.
@@ -70,6 +76,9 @@ func (b *Backup) walkFiles(ctx context.Context, tables []Table, each func(table 
 			next := t.FirstFile + run.files - pages[i].firstFile
 			if next >= int64(len(files)) {
 				break
+			}
+			if b.Point == nil && files[next].needsPoint() {
+				return invalid("file %s: %w", files[next].Name, errOnlyInPoints)
 			}
 			if err := run.add(&files[next]); err != nil {
 				return invalid("table %q: %w", t.Name, err)

@@ -51,7 +51,7 @@ func TestBadManifestsAreRefused(t *testing.T) {
 	mustRead(t, validManifest.store(t), backup.Selection{})
 	secondFile := strings.SplitAfter(validManifest.files, "\n")[1]
 	for _, c := range []struct{ part, old, new, want string }{
-		{"root", `"version":1`, `"version":2,"later":1`, "version 2"},
+		{"root", `"version":1`, `"version":3,"later":1`, "version 3"},
 		{"root", `longshore-backup`, `other`, "check the backup's URL"},
 		{"root", `"version":1`, `"version":1,"extra":1`, "extra"},
 		{"root", `"version":1`, `"version":1,"version":1`, "duplicate"},

@@ -24,21 +24,23 @@ const (
 // A mismatch says how an object differs from its entry in the manifest.
 type mismatch struct{ error }
 
-// readVerified returns an object that has the given size and digest. If the store
+// readVerified returns an extent, decrypted, that has the right size and digest. If the store
 // has no such thing, the error is a [mismatch].
 //
 // A gateway's page or an unmounted share also looks like that, but replaces the root
 // too. So an answer is believed only if it is wrong both before and after a call of
 // checkRoot that succeeds.
-func readVerified(ctx context.Context, src Source, name string, size int64, digest [32]byte, checkRoot func(context.Context) error) ([]byte, error) {
+func (r DataReader) readVerified(ctx context.Context, e Extent) ([]byte, error) {
+	size, digest := e.Size, e.SHA256
 	var wrong error
 	for left := readAttempts; left > 0; left-- {
-		if left == 1 {
-			if err := checkRoot(ctx); err != nil {
+		if left == 1 && r.checkRoot != nil {
+			if err := r.checkRoot(ctx); err != nil {
 				return nil, err
 			}
 		}
-		data, err := readObject(ctx, src, name, size, size)
+		data, err := readObject(ctx, extentSource{r.Source, e}, e.Name, size, size)
+		r.Key.Apply(e.Name, e.Offset, data)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			wrong, left = errors.New("it is missing"), min(left, 2) // no noise on the way gives this answer
@@ -109,4 +111,24 @@ func readObject(ctx context.Context, src Source, name string, expected, limit in
 	buffer := bytes.NewBuffer(make([]byte, 0, min(expected, maxPreallocation)+bytes.MinRead))
 	_, err = buffer.ReadFrom(io.LimitReader(body, limit+1))
 	return buffer.Bytes(), err
+}
+
+// extentSource serves one extent as if it were a whole object.
+type extentSource struct {
+	src    Source
+	extent Extent
+}
+
+func (s extentSource) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	if ranged, ok := s.src.(RangeSource); ok && IsBundle(name) {
+		return ranged.GetRange(ctx, name, s.extent.Offset, s.extent.Size)
+	}
+	body, err := s.src.Get(ctx, name)
+	if err != nil || !IsBundle(name) {
+		return body, err
+	}
+	if _, err := io.CopyN(io.Discard, body, s.extent.Offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, body.Close())
+	}
+	return readCloser{io.LimitReader(body, s.extent.Size), body}, nil
 }

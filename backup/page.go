@@ -69,7 +69,7 @@ func readPages[E any](ctx context.Context, b *Backup, pages []*page, parse func(
 }
 
 func (b *Backup) fetchPage(ctx context.Context, p *page) ([]byte, error) {
-	stored, err := readVerified(ctx, b.src, p.Name, p.Size, p.SHA256, b.checkRoot)
+	stored, err := b.Data().readVerified(ctx, p.extent())
 	if _, wrong := errors.AsType[mismatch](err); wrong {
 		return nil, invalid("page %s: %w; copy it again from a sound copy of the backup", p.Name, err)
 	} else if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -19,7 +20,10 @@ const (
 	fullPageEntries  = 4096
 	pageGrowth       = 32 // a page holds this fraction of the entries before it
 	fullPageSize     = maxPageSize / 2
-	parallelUploads  = 16
+	// A recovery point's pages end after about one in sharedPageEntries, chosen by their content. So a
+	// change moves no boundary but the nearest, and the other pages can be the parent's.
+	sharedPageEntries = 1024
+	parallelUploads   = 16
 )
 
 var pageEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
@@ -29,6 +33,7 @@ var pageEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
 // A pageWriter cuts one list of entries into pages.
 type pageWriter struct {
 	prefix  string
+	shared  bool         // later points may use the pages
 	text    bytes.Buffer // the page being filled
 	entries int64        // in text
 	flushed int64        // entries in earlier pages
@@ -43,7 +48,11 @@ func (w *pageWriter) add(line any) error {
 	return w.text.WriteByte('\n')
 }
 
-func (w *pageWriter) full() bool {
+// full reports whether the page ends with the entry just added. identity is a part of that which seldom changes.
+func (w *pageWriter) full(identity []byte) bool {
+	if w.shared {
+		return xxh3.Hash(identity)%sharedPageEntries == 0 || w.entries >= fullPageEntries || w.text.Len() >= fullPageSize
+	}
 	return w.entries >= min(max(w.flushed/pageGrowth, firstPageEntries), fullPageEntries) || w.text.Len() >= fullPageSize
 }
 
@@ -64,13 +73,20 @@ func (w *pageWriter) flush(uploads *pageUploads) error {
 // pageUploads compresses and stores a bounded number of pages in the background.
 type pageUploads struct {
 	sink   Sink
+	key    ObjectKey
+	parent map[hexDigest]string // the names of pages that are stored already
 	group  *errgroup.Group
 	ctx    context.Context // ends with the first failure
 	cancel context.CancelFunc
 }
 
-func newPageUploads(ctx context.Context, sink Sink) *pageUploads {
-	u := &pageUploads{sink: sink}
+func newPageUploads(ctx context.Context, sink Sink, o Options) *pageUploads {
+	u := &pageUploads{sink: sink, key: o.Key.ObjectKey(), parent: map[hexDigest]string{}}
+	if o.Parent != nil {
+		for _, p := range o.Parent.root.pages() {
+			u.parent[p.SHA256] = p.Name
+		}
+	}
 	ctx, u.cancel = context.WithCancel(ctx)
 	u.group, u.ctx = errgroup.WithContext(ctx)
 	u.group.SetLimit(parallelUploads)
@@ -87,6 +103,11 @@ func (u *pageUploads) start(p *page, text []byte) error {
 		}
 		stored := encoder.EncodeAll(text, nil)
 		p.Size, p.SHA256 = int64(len(stored)), sha256.Sum256(stored)
+		if name, found := u.parent[p.SHA256]; found {
+			p.Name = name
+			return nil
+		}
+		u.key.Apply(p.Name, 0, stored)
 		if err := u.sink.Put(u.ctx, p.Name, bytes.NewReader(stored)); err != nil {
 			return fmt.Errorf("write manifest page %s: %w", p.Name, err)
 		}

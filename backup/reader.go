@@ -18,9 +18,13 @@ type Backup struct {
 	Summary Summary
 	// Missing is what a partial backup lacks.
 	Missing Missing
+	// Point is nil unless the backup is a recovery point.
+	Point *Point
 
-	src  Source
-	root *root
+	src    Source
+	root   *root
+	stored []byte // the root
+	key    ObjectKey
 }
 
 // A Summary counts what a backup holds.
@@ -31,7 +35,39 @@ type Summary struct {
 
 // Open reads and checks a backup's root, in one round trip. Its error matches
 // fs.ErrNotExist if there is no finished backup, and [ErrInvalid] for a bad root.
-func Open(ctx context.Context, src Source) (*Backup, error) {
+func Open(ctx context.Context, src Source) (*Backup, error) { return OpenWithKey(ctx, src, nil) }
+
+// OpenWithKey is [Open] for a backup that is encrypted with key. It fails with [ErrKey] on any other.
+func OpenWithKey(ctx context.Context, src Source, key *Key) (*Backup, error) {
+	stored, err := fetchRoot(ctx, src)
+	if err != nil {
+		return nil, err
+	}
+	data, err := unseal(stored, key)
+	if err != nil {
+		return nil, err
+	}
+	r, err := parseRoot(data)
+	if err != nil {
+		return nil, invalid("%s: %w", RootName, err)
+	}
+	return r.opened(src, stored, key), nil
+}
+
+// ReadDigest returns the digest of the backup in src. It needs no key, and checks only that the root is of a known format.
+func ReadDigest(ctx context.Context, src Source) ([]byte, error) {
+	stored, err := fetchRoot(ctx, src)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := parseEnvelope(stored); err != nil {
+		return nil, invalid("%s: %w", RootName, err)
+	}
+	digest := sha256.Sum256(stored)
+	return digest[:], nil
+}
+
+func fetchRoot(ctx context.Context, src Source) ([]byte, error) {
 	data, err := readRoot(ctx, src)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -41,11 +77,56 @@ func Open(ctx context.Context, src Source) (*Backup, error) {
 	case len(data) > maxRootSize:
 		return nil, invalid("%s is larger than the limit of %d bytes", RootName, maxRootSize)
 	}
-	r, err := parseRoot(data)
-	if err != nil {
-		return nil, invalid("%s: %w", RootName, err)
+	return data, nil
+}
+
+func (r *root) opened(src Source, stored []byte, key *Key) *Backup {
+	return &Backup{
+		Digest: sha256.Sum256(stored), Summary: r.summary(), Missing: r.Missing, Point: r.Point,
+		src: src, root: r, stored: stored, key: key.ObjectKey(),
 	}
-	return &Backup{Digest: sha256.Sum256(data), Summary: r.summary(), Missing: r.Missing, src: src, root: r}, nil
+}
+
+// Root returns the root as it is stored. The caller must not change it.
+func (b *Backup) Root() []byte { return b.stored }
+
+// Data returns a reader of the backup's data files.
+func (b *Backup) Data() DataReader { return DataReader{b.src, b.key, b.checkRoot} }
+
+// Extents calls each for everything that the root leads to: first the pages, then the data. It leaves out the
+// pages in seen and what they name, and adds those that it has read. So points that share pages cost little more than one.
+func (b *Backup) Extents(ctx context.Context, seen map[string]bool, each func(Extent)) error {
+	var unread []*page
+	for i, p := range b.root.pages() {
+		if seen[p.Name] {
+			continue
+		}
+		if each(p.extent()); i < len(b.root.TablePages) {
+			seen[p.Name] = true
+		} else {
+			unread = append(unread, p)
+		}
+	}
+	return readPages(ctx, b, unread, parseFile, func(i int, files []File) error {
+		for _, f := range files {
+			for _, e := range f.Extents() {
+				each(e)
+			}
+		}
+		seen[unread[i].Name] = true
+		return nil
+	})
+}
+
+// pages returns the table pages and then the file pages.
+func (r *root) pages() (all []*page) {
+	for i := range r.TablePages {
+		all = append(all, &r.TablePages[i].page)
+	}
+	for i := range r.FilePages {
+		all = append(all, &r.FilePages[i])
+	}
+	return all
 }
 
 func (r *root) summary() Summary {
@@ -54,10 +135,7 @@ func (r *root) summary() Summary {
 
 // Pages returns the names of the manifest's pages.
 func (b *Backup) Pages() (names []string) {
-	for _, p := range b.root.TablePages {
-		names = append(names, p.Name)
-	}
-	for _, p := range b.root.FilePages {
+	for _, p := range b.root.pages() {
 		names = append(names, p.Name)
 	}
 	return names

@@ -12,8 +12,9 @@ import (
 const (
 	// RootName is the object whose presence makes a backup whole.
 	RootName = "manifest.json"
-	// Version is the version of the format that this package reads and writes.
-	Version = 1
+	// Version is the newest version of the format. This package writes it only for recovery points and
+	// encrypted backups, so that earlier releases can read the rest.
+	Version = 2
 
 	formatName     = "longshore-backup"
 	maxRootSize    = 16 << 20
@@ -37,6 +38,7 @@ type root struct {
 	TablePages  []tablePage `json:"table_pages"`
 	FilePages   []page      `json:"file_pages"`
 	Missing     Missing     `json:"missing_tables,omitzero"`
+	Point       *Point      `json:"point,omitzero"`
 }
 
 // A page is the root's reference to one compressed run of entries.
@@ -61,23 +63,12 @@ type tablePage struct {
 }
 
 func parseRoot(data []byte) (*root, error) {
-	// The version comes first, because a later one may have other fields.
-	var header struct {
-		Format  string `json:"format"`
-		Version int    `json:"version"`
-	}
-	if err := json.Unmarshal(data, &header); err != nil {
-		return nil, err
-	}
-	if header.Format != formatName {
-		return nil, fmt.Errorf("its format is %q, not %q; check the backup's URL", header.Format, formatName)
-	}
-	if header.Version != Version {
-		return nil, fmt.Errorf("it has format version %d and this Longshore reads version %d; use a release that reads it", header.Version, Version)
-	}
 	r := new(root)
 	if err := json.Unmarshal(data, r, json.RejectUnknownMembers(true)); err != nil {
 		return nil, err
+	}
+	if r.Point != nil && r.Version < 2 {
+		return nil, errors.New("version 1 has no recovery points")
 	}
 	return r, r.link()
 }
@@ -140,6 +131,8 @@ func (p *page) check(taken map[string]bool) error {
 	taken[p.Name] = true
 	return nil
 }
+
+func (p *page) extent() Extent { return Extent{Name: p.Name, Size: p.Size, SHA256: p.SHA256} }
 
 func inRange(n int64) bool { return n >= 0 && n <= maxCount }
 

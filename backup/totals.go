@@ -21,7 +21,7 @@ type Totals struct {
 func (t *Totals) AddPair(key, value []byte) {
 	t.Keys++
 	t.Bytes += uint64(len(key) + len(value))
-	t.Checksum += hashPair(key, value)
+	t.Checksum += PairHash(key, value)
 }
 
 // Add counts the pairs of a disjoint set.
@@ -44,9 +44,9 @@ type pairHasher struct {
 
 var pairHashers = sync.Pool{New: func() any { return new(pairHasher) }}
 
-// hashPair is the XXH3-64 of the key and then the value, each preceded by its
+// PairHash is the XXH3-64 of the key and then the value, each preceded by its
 // length as four little-endian bytes.
-func hashPair(key, value []byte) uint64 {
+func PairHash(key, value []byte) uint64 {
 	const small = 512 // clearing this much stack costs less than a visit to the pool
 	if 8+len(key)+len(value) <= small {
 		var buffer [small]byte

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -40,11 +41,11 @@ func DataName(id string, n int64) string {
 	return fmt.Sprintf("data/%s/%02d/%07d.sst", id, n%dataFolders, n)
 }
 
-// ParseDataName undoes [DataName]. It reports false for any other name.
+// ParseDataName undoes [DataName] and [BundleName]. It reports false for any other name.
 func ParseDataName(name string) (id string, n int64, ok bool) {
 	id = strings.TrimPrefix(path.Dir(path.Dir(name)), "data/")
-	n, err := strconv.ParseInt(strings.TrimSuffix(path.Base(name), ".sst"), 10, 32)
-	return id, n, err == nil && n >= 0 && DataName(id, n) == name
+	n, err := strconv.ParseInt(strings.TrimSuffix(path.Base(name), path.Ext(name)), 10, 32)
+	return id, n, err == nil && n >= 0 && (DataName(id, n) == name || BundleName(id, n) == name)
 }
 
 // CheckAbsent returns nil if src has no root, and [ErrExists] if it holds a backup.
@@ -85,6 +86,8 @@ func CheckConditional(ctx context.Context, sink Sink, name string) error {
 // concurrent use.
 type Writer struct {
 	store   Store
+	key     *Key
+	folder  string // of the data that is stored for this backup
 	uploads *pageUploads
 	tables  pageWriter
 	files   pageWriter
@@ -93,6 +96,7 @@ type Writer struct {
 	run     fileRun   // the files of the table that has not ended yet
 	span    tablePage // the range of the table page being filled
 	last    string    // the last table's name
+	added   int64     // bytes in folder
 	err     error
 }
 
@@ -100,19 +104,44 @@ type Writer struct {
 // if the store holds a backup. ctx governs the Writer until it is committed or
 // aborted.
 func Create(ctx context.Context, store Store, id string) (*Writer, error) {
+	return CreateWith(ctx, store, id, Options{})
+}
+
+// Options choose the kind of backup to write.
+type Options struct {
+	// Key encrypts the manifest. The caller encrypts the data with its [Key.ObjectKey].
+	Key *Key
+	// Point makes the backup a recovery point. Data counts as added by it if its id and the manifest's agree up to the first slash.
+	Point *Point
+	// Parent is a point of the same repository. Its pages are used wherever they are the same.
+	Parent *Backup
+}
+
+// CreateWith is [Create] with options.
+func CreateWith(ctx context.Context, store Store, id string, o Options) (*Writer, error) {
 	if err := checkObjectName(id); err != nil {
 		return nil, err
 	}
 	if err := CheckAbsent(ctx, store); err != nil {
 		return nil, err
 	}
-	uploads := newPageUploads(ctx, store)
+	uploads := newPageUploads(ctx, store, o)
+	r := root{Format: formatName, Version: 1}
+	if o != (Options{}) {
+		r.Version = Version
+	}
+	if o.Point != nil {
+		r.Point = new(*o.Point)
+	}
+	folder, _, _ := strings.Cut(id, "/")
 	return &Writer{
 		store:   store,
 		uploads: uploads,
-		tables:  pageWriter{prefix: "pages/" + id + "/tables"},
-		files:   pageWriter{prefix: "pages/" + id + "/files"},
-		root:    root{Format: formatName, Version: Version},
+		tables:  pageWriter{prefix: "pages/" + id + "/tables", shared: o.Point != nil},
+		files:   pageWriter{prefix: "pages/" + id + "/files", shared: o.Point != nil},
+		root:    r,
+		key:     o.Key,
+		folder:  "data/" + folder + "/",
 	}, nil
 }
 
@@ -144,7 +173,15 @@ func (w *Writer) addFile(f *File) error {
 	if err := w.run.add(f); err != nil {
 		return err
 	}
-	if err := w.files.add(f.line()); err != nil || !w.files.full() {
+	if w.root.Point == nil && f.needsPoint() {
+		return fmt.Errorf("file %s: %w", f.Name, errOnlyInPoints)
+	}
+	for _, e := range f.Extents() {
+		if strings.HasPrefix(e.Name, w.folder) {
+			w.added += e.Size
+		}
+	}
+	if err := w.files.add(f.line()); err != nil || !w.files.full(f.SHA256[:]) {
 		return err
 	}
 	return w.files.flush(w.uploads)
@@ -153,9 +190,15 @@ func (w *Writer) addFile(f *File) error {
 // EndTable adds a table made of the files added since the last one. Count totals
 // from the table's source, not from those entries: they must agree, which
 // catches a lost file.
-func (w *Writer) EndTable(name string, totals Totals) error {
+func (w *Writer) EndTable(name string, totals Totals) error { return w.EndTableFrom(0, name, totals) }
+
+// EndTableFrom is [Writer.EndTable] for a cluster's table. A recovery point records its id there.
+func (w *Writer) EndTableFrom(sourceID uint64, name string, totals Totals) error {
+	if w.root.Point == nil {
+		sourceID = 0
+	}
 	if w.err == nil {
-		w.err = w.endTable(&Table{Name: name, Totals: totals, StoredBytes: w.run.storedBytes, Files: w.run.files})
+		w.err = w.endTable(&Table{Name: name, SourceID: sourceID, Totals: totals, StoredBytes: w.run.storedBytes, Files: w.run.files})
 	}
 	return w.err
 }
@@ -175,7 +218,7 @@ func (w *Writer) endTable(t *Table) error {
 	}
 	w.span.LastTable = t.Name
 	w.span.Files += t.Files
-	if err := w.tables.add(t.line()); err != nil || !w.tables.full() {
+	if err := w.tables.add(t.line()); err != nil || !w.tables.full([]byte(t.Name)) {
 		return err
 	}
 	return w.flushTables()
@@ -205,7 +248,7 @@ func (w *Writer) Commit(ctx context.Context) (*Backup, error) {
 	if errors.Is(err, fs.ErrExist) {
 		// A retried request may have met its own first try. ErrExists lets the
 		// caller delete its files, so it takes proof that the root is another's.
-		stored, err := Open(ctx, w.store)
+		stored, err := OpenWithKey(ctx, w.store, w.key)
 		if err != nil {
 			return nil, fmt.Errorf("read the %s that is already stored: %w", RootName, err)
 		}
@@ -215,7 +258,7 @@ func (w *Writer) Commit(ctx context.Context) (*Backup, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("write %s: %w", RootName, err)
 	}
-	return &Backup{Digest: sha256.Sum256(data), Summary: w.root.summary(), Missing: w.root.Missing, src: w.store, root: &w.root}, nil
+	return w.root.opened(w.store, data, w.key), nil
 }
 
 // finishRoot waits until every page is stored, and encodes the root.
@@ -240,14 +283,22 @@ func (w *Writer) finishRoot() ([]byte, error) {
 	for _, p := range w.files.pages {
 		r.FilePages = append(r.FilePages, *p)
 	}
+	if r.Point != nil {
+		r.Point.AddedBytes = w.added
+		for _, p := range slices.Concat(w.tables.pages, w.files.pages) {
+			if w.uploads.parent[p.SHA256] == "" {
+				r.Point.AddedBytes += p.Size
+			}
+		}
+	}
 	if err := r.link(); err != nil {
 		return nil, err
 	}
 	data, err := json.Marshal(r, jsontext.WithIndent(" "))
-	if len(data) >= maxRootSize {
+	if data = seal(append(data, '\n'), w.key); len(data) > maxRootSize {
 		return nil, fmt.Errorf("%s would pass its limit of %d bytes; write larger files or several backups", RootName, maxRootSize)
 	}
-	return append(data, '\n'), err
+	return data, err
 }
 
 // Abort stops the Writer's uploads and waits for them. It leaves no backup, and

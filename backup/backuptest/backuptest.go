@@ -130,6 +130,12 @@ func Read(t testing.TB, src backup.Source) map[string]map[string]string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return Contents(t, b)
+}
+
+// Contents is [Read] for a backup that is open.
+func Contents(t testing.TB, b *backup.Backup) map[string]map[string]string {
+	t.Helper()
 	tables, err := b.Tables(t.Context(), backup.Selection{})
 	if err != nil {
 		t.Fatal(err)
@@ -140,7 +146,7 @@ func Read(t testing.TB, src backup.Source) map[string]map[string]string {
 	}
 	err = b.Files(t.Context(), tables, func(table int, f backup.File) error {
 		pairs := contents[tables[table].Name]
-		return backup.ReadFile(t.Context(), src, f, func(key, value []byte) { pairs[string(key)] = string(value) })
+		return b.Data().ReadFile(t.Context(), f, func(key, value []byte) { pairs[string(key)] = string(value) })
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -79,7 +79,7 @@ func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
 func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) error {
 	record := r.job.Backup
-	result, err := finalize.Root(ctx, store, record.Root, backupjob.DataFolder(record))
+	result, err := finalize.Root(ctx, store, record.Root, nil, backupjob.DataFolder(record))
 	if errors.Is(err, finalize.ErrIncomplete) || errors.Is(err, backup.ErrExists) {
 		return fatal{err}
 	} else if err != nil {

@@ -89,7 +89,7 @@ func sweepUnnamed(ctx context.Context, store objstore.PatientStore, b *pb.Backup
 
 // checkUnnamed returns nil only on proof that no root names the job's objects.
 func checkUnnamed(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord) error {
-	stored, err := finalize.Naming(ctx, store, backupjob.PageFolder(b))
+	stored, err := finalize.Naming(ctx, store, nil, backupjob.PageFolder(b))
 	if stored == nil {
 		return err
 	}

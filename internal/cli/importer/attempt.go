@@ -54,7 +54,7 @@ func (a *attempt) PutNew(ctx context.Context, _ string, body io.ReadSeeker) erro
 	if err != nil {
 		return err
 	}
-	_, err = finalize.Root(ctx, a, root, "data/"+a.id)
+	_, err = finalize.Root(ctx, a, root, nil, "data/"+a.id)
 	return err
 }
 

@@ -14,8 +14,17 @@ type fileSet struct {
 	sizes map[string][]int64 // by writer and number; 0 for no file, and negative once it is found
 }
 
-// Expect adds a file.
-func (s *fileSet) Expect(name string, size int64) error {
+// Expect adds the objects of extents.
+func (s *fileSet) Expect(extents ...backup.Extent) error {
+	for _, e := range extents {
+		if err := s.expect(e.Name, e.Offset+e.Size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *fileSet) expect(name string, size int64) error {
 	writer, n, ok := backup.ParseDataName(name)
 	if s.sizes == nil {
 		s.sizes = map[string][]int64{}
@@ -28,7 +37,7 @@ func (s *fileSet) Expect(name string, size int64) error {
 		sizes = append(sizes, make([]int64, missing)...)
 		s.sizes[strings.Clone(writer)] = sizes
 	}
-	sizes[n] = size
+	sizes[n] = max(sizes[n], size)
 	return nil
 }
 
@@ -45,7 +54,7 @@ func (s *fileSet) Names(name string) bool { return s.size(name) != nil }
 
 // Found notes an object of the listing.
 func (s *fileSet) Found(name string, size int64) {
-	if expected := s.size(name); expected != nil && *expected == size {
+	if expected := s.size(name); expected != nil && *expected > 0 && (backup.Extent{Name: name, Size: *expected}).Fits(size) {
 		*expected = -size
 	}
 }

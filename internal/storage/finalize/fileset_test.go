@@ -10,7 +10,7 @@ func TestAFileSetNamesAMissingOrShortFileAndNoStray(t *testing.T) {
 	var stored fileSet
 	first, last := backup.DataName("job/1/a", 0), backup.DataName("job/1/a", 102)
 	for _, name := range []string{last, first} {
-		if err := stored.Expect(name, 10); err != nil {
+		if err := stored.Expect(backup.Extent{Name: name, Size: 10}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 
@@ -45,8 +46,8 @@ type Result struct {
 // Root stores the root of a backup whose data files are under folder, with names from [backup.DataName].
 // It may be repeated with the same bytes. It returns [backup.ErrExists] only if the store holds
 // another valid root, and [ErrIncomplete] if a page or file is gone.
-func Root(ctx context.Context, store Store, root []byte, folder string) (result Result, err error) {
-	b, err := backup.Open(ctx, unsentRoot{store, root})
+func Root(ctx context.Context, store Store, root []byte, key *backup.Key, folder string) (result Result, err error) {
+	b, err := backup.OpenWithKey(ctx, unsentRoot{store, root}, key)
 	if err != nil {
 		return result, err
 	}
@@ -61,14 +62,23 @@ func Root(ctx context.Context, store Store, root []byte, folder string) (result 
 	if _, err := b.Tables(ctx, backup.Selection{}); err != nil {
 		return result, err
 	}
-	stored, err := backup.Open(ctx, store)
+	stored, err := open(ctx, store, key)
 	if err != nil {
 		return result, fmt.Errorf("read the root back: %w", err)
 	}
-	if stored.Digest != sha256.Sum256(root) {
+	if stored == nil || stored.Digest != sha256.Sum256(root) {
 		return result, backup.ErrExists
 	}
 	return result, nil
+}
+
+// open returns the stored backup, or nil if the store has a valid root that a writer with this key cannot have written.
+func open(ctx context.Context, src backup.Source, key *backup.Key) (*backup.Backup, error) {
+	b, err := backup.OpenWithKey(ctx, src, key)
+	if errors.Is(err, backup.ErrKey) || errors.As(err, new(backup.RepositoryError)) {
+		return nil, nil
+	}
+	return b, err
 }
 
 // Check reads all of b's pages and finds each of its data files, at its size, in a listing of folder.
@@ -80,11 +90,15 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 		return nil, err
 	}
 	var files fileSet
-	if err := b.Files(ctx, tables, func(_ int, f backup.File) error { return files.Expect(f.Name, f.Size) }); err != nil {
+	if err := b.Files(ctx, tables, func(_ int, f backup.File) error { return files.Expect(f.Extents()...) }); err != nil {
 		return nil, err
 	}
-	err = store.List(ctx, folder, func(e objstore.Entry) {
-		if files.Found(e.Name, e.Size); !files.Names(e.Name) {
+	listed := folder
+	if b.Point != nil && b.Point.Parent != "" { // it names files of earlier points too
+		listed = path.Dir(folder)
+	}
+	err = store.List(ctx, listed, func(e objstore.Entry) {
+		if files.Found(e.Name, e.Size); !files.Names(e.Name) && strings.HasPrefix(e.Name, folder+"/") {
 			strays = append(strays, e.Name)
 		}
 	})
@@ -103,16 +117,18 @@ func findUnlisted(ctx context.Context, store Store, b *backup.Backup, tables []b
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(atOnce)
 	err := b.Files(ctx, tables, func(_ int, f backup.File) error {
-		if files.Listed(f.Name) {
-			return nil
-		}
-		asking.Go(func() error {
-			size, err := store.Size(ctx, f.Name)
-			if absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && size != f.Size {
-				return incomplete(f.Name)
+		for _, e := range f.Extents() {
+			if files.Listed(e.Name) {
+				continue
 			}
-			return err
-		})
+			asking.Go(func() error {
+				size, err := store.Size(ctx, e.Name)
+				if absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && !e.Fits(size) {
+					return incomplete(e.Name)
+				}
+				return err
+			})
+		}
 		return ctx.Err()
 	})
 	return cmp.Or(asking.Wait(), err)
@@ -149,14 +165,14 @@ func (s unsentRoot) Get(ctx context.Context, name string) (io.ReadCloser, error)
 	return nil, incomplete(name)
 }
 
-// Naming returns the stored backup if it has pages under folder. It returns nil only on proof that
+// Naming returns the stored backup if it has pages under folder, or is a recovery point. It returns nil only on proof that
 // no root names them, so the objects that go with those pages may be deleted.
-func Naming(ctx context.Context, src backup.Source, folder string) (*backup.Backup, error) {
-	b, err := backup.Open(ctx, src)
+func Naming(ctx context.Context, src backup.Source, key *backup.Key, folder string) (*backup.Backup, error) {
+	b, err := open(ctx, src, key)
 	if absent(err) {
 		return nil, nil
 	}
-	if err != nil || !slices.ContainsFunc(b.Pages(), func(name string) bool { return strings.HasPrefix(name, folder+"/") }) {
+	if b == nil || b.Point == nil && !slices.ContainsFunc(b.Pages(), func(name string) bool { return strings.HasPrefix(name, folder+"/") }) {
 		return nil, err
 	}
 	return b, nil
@@ -173,7 +189,7 @@ type checked struct {
 func (c checked) PutNew(ctx context.Context, _ string, body io.ReadSeeker) error {
 	root, err := io.ReadAll(body)
 	if err == nil {
-		_, err = Root(ctx, c.Store, root, c.folder)
+		_, err = Root(ctx, c.Store, root, nil, c.folder)
 	}
 	return err
 }

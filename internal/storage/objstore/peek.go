@@ -1,7 +1,9 @@
 package objstore
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 )
 
@@ -18,4 +20,32 @@ func (p PatientStore) ReadByteAt(ctx context.Context, name string, offset int64)
 		return err
 	})
 	return size, err
+}
+
+// GetRange returns length bytes of an object from offset, or as many of them as it has. It holds them in memory.
+func (p PatientStore) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	var data bytes.Buffer
+	err := retry(ctx, func(w *watchdog) error {
+		have := int64(data.Len())
+		if have == length {
+			return nil
+		}
+		object, err := p.store.Read(w.ctx, name, offset+have, length-have)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = object.Close() }()
+		_, err = data.ReadFrom(io.TeeReader(object, w))
+		return err
+	})
+	if err != nil && !errors.Is(err, ErrOutOfRange) {
+		return nil, err
+	}
+	return io.NopCloser(&data), nil
+}
+
+// Write counts bytes as progress.
+func (w *watchdog) Write(p []byte) (int, error) {
+	w.timer.Reset(w.limit)
+	return len(p), nil
 }

@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A DataReader reads what file entries name, into memory, and verifies it. Whatever is missing or wrong
+// gives an [ErrDamaged] error. It is safe for concurrent use.
+type DataReader struct {
+	Source Source
+	Key    ObjectKey
+
+	checkRoot func(context.Context) error // may be nil: see readVerified
+}
+
+// ReadFile reads a data file into memory and verifies it against its entry: size,
+// SHA-256, order, bounds, totals, and that it holds plain pairs and nothing else.
+// A missing or wrong file is an [ErrDamaged] error. If each is not nil, it
+// receives the pairs with any changes applied, which last only for the call.
+func ReadFile(ctx context.Context, src Source, f File, each func(key, value []byte)) error {
+	return DataReader{Source: src}.ReadFile(ctx, f, each)
+}
+
+// ReadFile is the package's [ReadFile].
+func (r DataReader) ReadFile(ctx context.Context, f File, each func(key, value []byte)) error {
+	if f.Changes != nil {
+		lists, err := r.ReadLists(ctx, f.Changes.Lists...)
+		if err != nil {
+			return err
+		}
+		p := newPatcher(lists, each)
+		if err := r.ReadFile(ctx, f.Base(), p.add); err != nil {
+			return err
+		}
+		return f.compare(p.finish())
+	}
+	data, err := r.ReadExtent(ctx, f.Extent())
+	if err != nil {
+		return err
+	}
+	found, err := ScanFile(ctx, bytes.NewReader(data), f.Size, each)
+	if err != nil {
+		return damaged(f.Name, err)
+	}
+	return f.compare(found)
+}
+
+// compare fails unless found has the entry's totals and bounds.
+func (f *File) compare(found File) error {
+	switch {
+	case found.Totals != f.Totals:
+		return damaged(f.Name, fmt.Errorf("it holds %s, but the manifest gives %s", found.describe(), f.describe()))
+	case !bytes.Equal(found.FirstKey, f.FirstKey) || !bytes.Equal(found.LastKey, f.LastKey):
+		return damaged(f.Name, fmt.Errorf("its keys run from %.64q to %.64q, but the manifest gives %.64q to %.64q", found.FirstKey, found.LastKey, f.FirstKey, f.LastKey))
+	}
+	return nil
+}
+
+// ReadLists reads one file's change lists, all at once, or its hash list.
+func (r DataReader) ReadLists(ctx context.Context, extents ...Extent) ([]*List, error) {
+	stored := make([][]byte, len(extents))
+	reads, ctx := errgroup.WithContext(ctx)
+	for i, e := range extents {
+		reads.Go(func() (err error) {
+			stored[i], err = r.ReadExtent(ctx, e)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	lists, err := ParseLists(stored...)
+	if err != nil {
+		return nil, damaged(extents[len(lists)].Name, err)
+	}
+	return lists, nil
+}
+
+// ReadExtent returns an extent's decrypted bytes, which have the right size and SHA-256.
+func (r DataReader) ReadExtent(ctx context.Context, e Extent) ([]byte, error) {
+	data, err := r.readVerified(ctx, e)
+	if _, wrong := errors.AsType[mismatch](err); wrong {
+		return nil, damaged(e.Name, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read data file %s: %w", e.Name, err)
+	}
+	return data, nil
+}
+
+// ReadObject returns a whole object as it is stored, after verifying some extents of it.
+func (r DataReader) ReadObject(ctx context.Context, extents []Extent) ([]byte, error) {
+	name := extents[0].Name
+	if !IsBundle(name) {
+		data, err := r.ReadExtent(ctx, extents[0])
+		r.Key.Apply(name, 0, data)
+		return data, err
+	}
+	data, err := readObject(ctx, r.Source, name, 0, MaxBundleSize)
+	if err != nil {
+		return nil, fmt.Errorf("read data file %s: %w", name, err)
+	}
+	r.Key.Apply(name, 0, data)
+	for _, e := range extents {
+		if !e.Fits(int64(len(data))) || len(data) > MaxBundleSize {
+			return nil, damaged(name, errors.New("it has the wrong size"))
+		}
+		if part := data[e.Offset:][:e.Size]; sha256.Sum256(part) != e.SHA256 { // perhaps only on its way here
+			sound, err := r.ReadExtent(ctx, e)
+			if err != nil {
+				return nil, err
+			}
+			copy(part, sound)
+		}
+	}
+	r.Key.Apply(name, 0, data)
+	return data, nil
+}
+
+// checkFile is ReadFile, and also compares the file's hash list with its totals.
+func (r DataReader) checkFile(ctx context.Context, f File) error {
+	if err := r.ReadFile(ctx, f, nil); err != nil || f.Hashes == nil {
+		return err
+	}
+	lists, err := r.ReadLists(ctx, *f.Hashes)
+	if err != nil {
+		return err
+	}
+	left, hashes := f.Base().Totals, Merge(lists...)
+	for record := hashes.Next(); record != nil; record = hashes.Next() {
+		left.Keys, left.Checksum = left.Keys-1, left.Checksum-record.Hash()
+	}
+	if left.Keys != 0 || left.Checksum != 0 {
+		return damaged(f.Hashes.Name, fmt.Errorf("its hashes do not add up to the checksum of %s", f.Name))
+	}
+	return nil
+}
+
+func damaged(name string, cause error) error { return fmt.Errorf("%w %s: %w", ErrDamaged, name, cause) }

@@ -1,0 +1,205 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// MaxListBytes bounds the decompressed size of a hash list, and of all of one file's change lists together.
+const MaxListBytes = 32 << 20
+
+// A List holds records in ascending key order, each a put or a deletion. The zero value is empty.
+//
+// A change list says how a data file's pairs have changed. A hash list has each pair's [PairHash] in place of its
+// value, so that changes can be found without reading the file.
+type List struct {
+	keys, values []byte
+	last         []byte // the key that was added last
+}
+
+// Put appends a pair, whose key must be greater than all before it. It keeps neither slice.
+func (l *List) Put(key, value []byte) {
+	l.addKey(key, len(value)+1)
+	l.values = append(l.values, value...)
+}
+
+// PutHash appends a record of a hash list.
+func (l *List) PutHash(key []byte, hash uint64) {
+	l.addKey(key, hashSize+1)
+	l.values = binary.LittleEndian.AppendUint64(l.values, hash)
+}
+
+const hashSize = 8
+
+// Delete appends a deletion, whose key must be greater than all before it.
+func (l *List) Delete(key []byte) { l.addKey(key, 0) }
+
+func (l *List) addKey(key []byte, kind int) {
+	shared := 0
+	for shared < min(len(l.last), len(key)) && l.last[shared] == key[shared] {
+		shared++
+	}
+	for _, n := range [...]int{shared, len(key) - shared, kind} {
+		l.keys = binary.AppendUvarint(l.keys, uint64(n))
+	}
+	l.keys = append(l.keys, key[shared:]...)
+	l.last = append(l.last[:shared], key[shared:]...)
+}
+
+// Empty reports whether the list has no record.
+func (l *List) Empty() bool { return len(l.keys) == 0 }
+
+// Size returns the list's decompressed size.
+func (l *List) Size() int { return len(l.header()) + len(l.keys) + len(l.values) }
+
+func (l *List) header() []byte { return binary.AppendUvarint(make([]byte, 0, 10), uint64(len(l.keys))) }
+
+var listEncoders = sync.Pool{New: func() any {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true)))
+}}
+
+var listDecoders = sync.Pool{New: func() any {
+	return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxListBytes)))
+}}
+
+// Encode returns the list as it is stored.
+func (l *List) Encode() []byte {
+	encoder := listEncoders.Get().(*zstd.Encoder)
+	defer listEncoders.Put(encoder)
+	// Keys and values compress better in frames of their own.
+	stored := encoder.EncodeAll(slices.Concat(l.header(), l.keys), nil)
+	if len(l.values) == 0 {
+		return stored
+	}
+	return encoder.EncodeAll(l.values, stored)
+}
+
+// ParseLists decodes one file's change lists, or its hash list, and checks every record. With an error, it
+// returns the lists before the bad one.
+func ParseLists(stored ...[]byte) (lists []*List, _ error) {
+	size := 0
+	for _, data := range stored {
+		list, err := parseList(data)
+		if err != nil {
+			return lists, err
+		}
+		if size += list.Size(); size > MaxListBytes {
+			return lists, fmt.Errorf("a file's lists decompress to more than %d bytes", MaxListBytes)
+		}
+		lists = append(lists, list)
+	}
+	return lists, nil
+}
+
+func parseList(stored []byte) (*List, error) {
+	decoder := listDecoders.Get().(*zstd.Decoder)
+	defer listDecoders.Put(decoder)
+	data, err := decoder.DecodeAll(stored, nil)
+	if err != nil {
+		return nil, fmt.Errorf("decompress: %w", err)
+	}
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size == 0 || size > uint64(len(data)-n) {
+		return nil, errors.New("the list is empty or cut short")
+	}
+	l := &List{keys: data[n : n+int(size)], values: data[n+int(size):]}
+	r := listReader{keys: l.keys, values: l.values}
+	for len(r.keys) > 0 {
+		if !r.next() {
+			return nil, errors.New("the list has a malformed record, or one that is out of order")
+		}
+	}
+	if len(r.values) > 0 {
+		return nil, errors.New("the list has bytes after its last value")
+	}
+	return l, nil
+}
+
+// A Record is a put or a deletion.
+type Record struct {
+	Key, Value []byte
+	Deleted    bool
+}
+
+// Hash returns the value of a hash list's record, or 0 if it is not one.
+func (r *Record) Hash() uint64 {
+	if len(r.Value) != hashSize {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(r.Value)
+}
+
+// listReader steps through one list.
+type listReader struct {
+	Record
+	keys, values []byte // unread
+}
+
+// next reports false at the end of the list, and at a record that breaks the format.
+func (r *listReader) next() bool {
+	var fields [3]uint64
+	for i := range fields {
+		value, n := binary.Uvarint(r.keys)
+		if n <= 0 || value > MaxValue+1 {
+			return false
+		}
+		fields[i], r.keys = value, r.keys[n:]
+	}
+	shared, rest, valueSize := int(fields[0]), int(fields[1]), max(int(fields[2])-1, 0)
+	if shared > len(r.Key) || rest > len(r.keys) || shared+rest > MaxKey || valueSize > len(r.values) ||
+		bytes.Compare(r.keys[:rest], r.Key[shared:]) <= 0 {
+		return false
+	}
+	r.Record = Record{append(r.Key[:shared], r.keys[:rest]...), r.values[:valueSize], fields[2] == 0}
+	r.keys, r.values = r.keys[rest:], r.values[valueSize:]
+	return true
+}
+
+// A Cursor reads several lists as one. Of the records for one key, it gives that of the last list.
+type Cursor struct {
+	readers []*listReader // those that have a record left, in the lists' order
+	current *listReader
+}
+
+// Merge returns a cursor before the first record of lists, which go from the oldest to the newest.
+func Merge(lists ...*List) *Cursor {
+	c := new(Cursor)
+	for _, l := range lists {
+		if r := (&listReader{keys: l.keys, values: l.values}); r.next() {
+			c.readers = append(c.readers, r)
+		}
+	}
+	return c
+}
+
+// Next returns the next record, which lasts until the next call, or nil at the end.
+func (c *Cursor) Next() *Record {
+	if given := c.current; given != nil {
+		// The other readers at this key come before the given one, so its key is intact when they are compared.
+		c.readers = slices.DeleteFunc(c.readers, func(r *listReader) bool {
+			if given == nil || r != given && !bytes.Equal(r.Key, given.Key) {
+				return false
+			}
+			if r == given {
+				given = nil
+			}
+			return !r.next()
+		})
+	}
+	c.current = nil
+	for _, r := range c.readers {
+		if c.current == nil || bytes.Compare(r.Key, c.current.Key) <= 0 {
+			c.current = r
+		}
+	}
+	if c.current == nil {
+		return nil
+	}
+	return &c.current.Record
+}

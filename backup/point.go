@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A Point describes a backup that is one of a repository's recovery points.
+type Point struct {
+	ID string `json:"id"`
+	// Time is just after the moment whose data the point holds, by the leading coordinator's clock.
+	Time    time.Time `json:"time"`
+	Cluster string    `json:"cluster"`
+	// Include and Exclude are the patterns that selected its tables.
+	Include []string `json:"include,omitempty"`
+	Exclude []string `json:"exclude,omitempty"`
+	// Parent is the point that it was compared with, if any. Reading a point never needs its parent.
+	Parent string `json:"parent,omitempty"`
+	// AddedBytes is the size of the pages and data that were stored for it. A [Writer] sets it.
+	AddedBytes int64 `json:"added_bytes"`
+}
+
+// RepositoryError is the error of [Open] at a URL that holds a repository, and not a single backup.
+type RepositoryError struct {
+	// KeyID names the key of all the repository's points. It is empty if they are not encrypted.
+	KeyID string
+}
+
+func (RepositoryError) Error() string {
+	return "the URL holds a repository of recovery points, not a single backup"
+}
+
+// envelope is what every object in a root's place begins with. It is all of a sealed root, and of a repository's marker.
+type envelope struct {
+	Format     string `json:"format"`
+	Version    int    `json:"version"`
+	Repository bool   `json:"repository,omitzero"`
+	KeyID      string `json:"key_id,omitempty"`
+	Sealed     []byte `json:"sealed_base64,omitempty"`
+}
+
+// RepositoryMarker returns what a repository has under [RootName].
+func RepositoryMarker(key *Key) []byte {
+	return envelope{Repository: true, KeyID: key.ID()}.encode()
+}
+
+func (e envelope) encode() []byte {
+	e.Format, e.Version = formatName, Version
+	return append(must(json.Marshal(e, jsontext.WithIndent(" "))), '\n')
+}
+
+// seal returns a root as it is stored.
+func seal(root []byte, key *Key) []byte {
+	if key == nil {
+		return root
+	}
+	return envelope{KeyID: key.ID(), Sealed: key.rootCipher().Seal(nil, nil, root, nil)}.encode()
+}
+
+// parseEnvelope checks only the format and version, because a later version may have other fields.
+func parseEnvelope(stored []byte) (e envelope, err error) {
+	switch err = json.Unmarshal(stored, &e); {
+	case err != nil:
+	case e.Format != formatName:
+		err = fmt.Errorf("its format is %q, not %q; check the backup's URL", e.Format, formatName)
+	case e.Version < 1 || e.Version > Version:
+		err = fmt.Errorf("it has format version %d and this Longshore reads versions 1 to %d; use a release that reads it", e.Version, Version)
+	}
+	return e, err
+}
+
+// unseal undoes [seal].
+func unseal(stored []byte, key *Key) ([]byte, error) {
+	e, err := parseEnvelope(stored)
+	if err != nil {
+		return nil, invalid("%s: %w", RootName, err)
+	}
+	if e.Repository {
+		return nil, RepositoryError{e.KeyID}
+	}
+	if err := key.Match(e.KeyID); err != nil || key == nil {
+		return stored, err
+	}
+	root, err := key.rootCipher().Open(nil, nil, e.Sealed, nil)
+	if err != nil {
+		return nil, invalid("%s: %w", RootName, errAltered)
+	}
+	return root, nil
+}
+
+var errAltered = errors.New("it has been altered since it was encrypted")

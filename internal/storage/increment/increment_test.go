@@ -1,0 +1,217 @@
+package increment
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+// memory is a store that counts its traffic.
+type memory struct {
+	objects map[string][]byte
+	key     backup.ObjectKey
+	written int
+	read    atomic.Int64
+}
+
+func (m *memory) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	return m.GetRange(ctx, name, 0, int64(len(m.objects[name])))
+}
+
+func (m *memory) GetRange(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if m.objects[name] == nil {
+		return nil, fs.ErrNotExist
+	}
+	m.read.Add(length)
+	return io.NopCloser(io.NewSectionReader(bytes.NewReader(m.objects[name]), offset, length)), nil
+}
+
+func (m *memory) reader() backup.DataReader { return backup.DataReader{Source: m, Key: m.key} }
+
+// pairs is a model of a table.
+type pairs struct {
+	values map[string]string
+	sorted []string
+	local  []LocalFile
+}
+
+func (p *pairs) Each(start, end []byte, visit func(key, value []byte) error) error {
+	i, _ := slices.BinarySearch(p.sorted, string(start))
+	for ; i < len(p.sorted) && (end == nil || p.sorted[i] < string(end)); i++ {
+		if err := visit([]byte(p.sorted[i]), []byte(p.values[p.sorted[i]])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pairs) Files(_, _ []byte) []LocalFile { return p.local }
+
+type world struct {
+	*testing.T
+	*rand.Rand
+	pairs
+	store    memory
+	fileSize int64
+	files    []backup.File // of the last point
+}
+
+func newWorld(t *testing.T, seed uint64, keys int, fileSize int64) *world {
+	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), fileSize: fileSize}
+	w.values, w.store.objects, w.store.key = map[string]string{}, map[string][]byte{}, backup.NewKey().ObjectKey()
+	for i := range keys {
+		w.put(10 * i)
+	}
+	return w
+}
+
+func keyAt(n int) string { return fmt.Sprintf("user%09d", n+1_000_000) }
+
+func (w *world) put(n int) {
+	value := make([]byte, 200)
+	for i := range value {
+		value[i] = byte('a' + w.IntN(26))
+	}
+	w.values[keyAt(n)] = string(value)
+}
+
+// point stores the table, and checks that it reads back as the model.
+func (w *world) point() {
+	w.Helper()
+	w.sorted, w.store.written = slices.Sorted(maps.Keys(w.values)), 0
+	w.store.read.Store(0)
+	writer := &Writer{
+		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Earlier: w.store.reader(), Pace: func(int) error { return nil },
+		Store: func(name string, data []byte) error {
+			w.store.key.Apply(name, 0, data)
+			w.store.objects[name], w.store.written = data, w.store.written+len(data)
+			return nil
+		},
+	}
+	files, totals, err := writer.Table(w.Context(), &w.pairs, w.files)
+	if err != nil || writer.Flush() != nil {
+		w.Fatal(err)
+	}
+	defer w.store.read.Store(w.store.read.Load())
+	got := map[string]string{}
+	var sum backup.Totals
+	for i, f := range files {
+		if err := w.store.reader().ReadFile(w.Context(), f, func(key, value []byte) { got[string(key)] = string(value) }); err != nil {
+			w.Fatal(err)
+		}
+		if i > 0 && bytes.Compare(files[i-1].LastKey, f.FirstKey) >= 0 || len(f.ChangeLists()) > MaxLists || f.StoredBytes() > f.Size*5/4 {
+			w.Fatalf("file %d overlaps the one before, or has too many changes: %+v", i, f)
+		}
+		sum.Add(f.Totals)
+	}
+	if w.files = files; !maps.Equal(got, w.values) || sum != totals {
+		w.Fatalf("the point has %d pairs with totals %v, which differ from the table's %d with %v", len(got), sum, len(w.values), totals)
+	}
+}
+
+func TestEveryPointReadsBackAsTheTable(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w, top, mostLists := newWorld(t, seed, 1000, 32<<10), 10_000, 0
+			busy := rand.NewZipf(w.Rand, 1.1, 1, 9999)
+			for range 60 {
+				switch from := w.IntN(top); w.IntN(12) {
+				case 0:
+					for n := range w.IntN(3000) {
+						delete(w.values, keyAt(from+n))
+					}
+				case 1:
+					for range w.IntN(60) {
+						top++
+						w.put(top)
+						w.put(-top)
+					}
+				case 2: // a split cuts a file, so no part of the table is given its entry
+					w.files = slices.Delete(w.files, 0, min(1, len(w.files)))
+				case 3:
+					w.values[keyAt(from)], w.values[keyAt(from)+"\x00"] = "", ""
+				}
+				for range w.IntN(12) {
+					if n := int(busy.Uint64()) * 7919 % 10_000; w.IntN(4) == 0 {
+						delete(w.values, keyAt(n))
+					} else {
+						w.put(n)
+					}
+				}
+				w.point()
+				for _, f := range w.files {
+					mostLists = max(mostLists, len(f.ChangeLists()))
+				}
+			}
+			if mostLists != MaxLists {
+				t.Errorf("no file had more than %d lists, so none were merged", mostLists)
+			}
+		})
+	}
+}
+
+func TestAPointCostsLittleMoreThanItsChanges(t *testing.T) {
+	const keys = 30_000
+	w := newWorld(t, 1, keys, 512<<10)
+	w.point()
+	var base int64
+	for _, f := range w.files {
+		base += f.Size
+	}
+	if w.point(); w.store.written != 0 || w.store.read.Load() != 0 {
+		t.Errorf("with no change, a point wrote %d bytes and read %d", w.store.written, w.store.read.Load())
+	}
+	for range keys / 100 {
+		w.put(10 * w.IntN(keys))
+	}
+	if w.point(); int64(w.store.written) > base/100*12/10 || w.store.read.Load() > base/10 {
+		t.Errorf("with 1%% of %d bytes changed, a point wrote %d and read %d", base, w.store.written, w.store.read.Load())
+	}
+	for n := range keys / 10 {
+		w.put(10 * (keys + n))
+	}
+	if w.point(); int64(w.store.written) > base/10*12/10 || w.store.read.Load() != 0 {
+		t.Errorf("with a tenth appended to %d bytes, a point wrote %d and read %d", base, w.store.written, w.store.read.Load())
+	}
+}
+
+func TestAFileWhoseListsAreLostIsWrittenAnew(t *testing.T) {
+	w := newWorld(t, 1, 500, 1<<20)
+	w.point()
+	w.put(10)
+	w.point()
+	delete(w.store.objects, w.files[0].Changes.Lists[0].Name)
+	w.put(20)
+	w.point()
+}
+
+func TestAnUntouchedFileIsStoredAsItIs(t *testing.T) {
+	w := newWorld(t, 1, 1500, 32<<10)
+	w.point()
+	original := w.files
+	for i, f := range original[1:4] {
+		data, err := w.store.reader().ReadExtent(t.Context(), f.Extent())
+		switch i {
+		case 1:
+			data[100]++
+		case 2: // the engine hides its first pair
+			delete(w.values, string(f.FirstKey))
+			f.FirstKey = after(f.FirstKey)
+		}
+		w.local = append(w.local, LocalFile{f.FirstKey, f.LastKey, func() ([]byte, error) { return data, err }})
+	}
+	w.files, w.fileSize = nil, 1<<20
+	if w.point(); len(w.files) < 3 || w.files[1].SHA256 != original[1].SHA256 || w.files[1].Hashes == nil {
+		t.Errorf("the sound file was not kept whole with its hashes: %+v", w.files)
+	}
+}

@@ -1,0 +1,251 @@
+// Package increment turns a table's live pairs into a backup's data files. Given the table's entries in an
+// earlier recovery point, it stores only what differs from them.
+//
+// It finds changes by comparison, so the result is right whatever those entries are: they may come from another
+// cluster or another table. Each entry is handled by itself, at the lowest cost that applies:
+//
+//  1. If the pairs in its range have its totals, it is kept. Nothing is read from the store.
+//  2. Otherwise the pairs are compared with the file's hash list and change lists, and it gains a change list.
+//  3. If its lists have grown too large, or cannot be read, the range is written as new files.
+//
+// The package does no I/O of its own.
+package increment
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+const (
+	// A recovery point's files of under bundledFile share bundles, each of about bundleSize at most.
+	bundledFile = 1 << 20
+	bundleSize  = 4 << 20
+	// A file of hashedFile or more gets a hash list, if that is at most 1/hashShare of its size.
+	// Otherwise the next point reads the file itself.
+	hashedFile = 8 << 10
+	hashShare  = 3
+)
+
+// ErrPair marks a pair that no backup can hold.
+var ErrPair = errors.New("cannot be backed up")
+
+// A Source holds the pairs of a table, or of part of one, as of one moment. In a range of keys, start
+// is included and end is not, and nil means no bound.
+type Source interface {
+	// Each calls visit for the pairs in a range, in key order, and returns its first error.
+	Each(start, end []byte, visit func(key, value []byte) error) error
+	// Files returns, in key order, some data files that lie in a range and hold just the source's pairs within their bounds.
+	Files(start, end []byte) []LocalFile
+}
+
+// A LocalFile is a data file that can be stored as it is.
+type LocalFile struct {
+	FirstKey, LastKey []byte
+	Read              func() ([]byte, error)
+}
+
+// A Writer stores tables, one after another. End it with [Writer.Flush]. After an error it is of no more use.
+type Writer struct {
+	// ID goes into the objects' names: see [backup.DataName].
+	ID string
+	// FileSize is the size at which a data file ends.
+	FileSize int64
+	// Point allows bundles and lists, which only a recovery point may have.
+	Point bool
+	// Earlier reads what the earlier point's entries name.
+	Earlier backup.DataReader
+	// Pace is told of bytes as they are made, and at least once for each file. It may block.
+	Pace func(n int) error
+	// Store takes a finished object, and may keep or change data.
+	Store func(name string, data []byte) error
+
+	// Names lists the objects that have been begun.
+	Names []string
+	// Change lists are soon merged or dropped, so they do not share a bundle with files.
+	files, changes bundle
+}
+
+// Table stores the source's pairs, and returns their entries and their totals as they left the source.
+// earlier holds entries of an earlier point, in key order, that lie within the source's part of the table.
+func (w *Writer) Table(ctx context.Context, source Source, earlier []backup.File) ([]backup.File, backup.Totals, error) {
+	t := &table{Writer: w, source: source}
+	defer t.abort()
+	err := t.updateAll(ctx, earlier)
+	return t.entries, t.totals, err
+}
+
+// Flush stores the bundles that are still open.
+func (w *Writer) Flush() error { return errors.Join(w.flush(&w.files), w.flush(&w.changes)) }
+
+type bundle struct {
+	name string
+	data []byte
+}
+
+func (w *Writer) nextName(name func(id string, n int64) string) string {
+	w.Names = append(w.Names, name(w.ID, int64(len(w.Names))))
+	return w.Names[len(w.Names)-1]
+}
+
+// add puts data in a bundle.
+func (w *Writer) add(b *bundle, data []byte, digest [32]byte) (backup.Extent, error) {
+	if len(b.data) == 0 {
+		b.name = w.nextName(backup.BundleName)
+	}
+	e := backup.Extent{Name: b.name, Offset: int64(len(b.data)), Size: int64(len(data)), SHA256: digest}
+	if b.data = append(b.data, data...); len(b.data) < bundleSize {
+		return e, nil
+	}
+	return e, w.flush(b)
+}
+
+func (w *Writer) addList(b *bundle, stored []byte) (backup.Extent, error) {
+	if err := w.Pace(len(stored)); err != nil {
+		return backup.Extent{}, err
+	}
+	return w.add(b, stored, sha256.Sum256(stored))
+}
+
+func (w *Writer) flush(b *bundle) error {
+	data := b.data
+	if b.data = nil; len(data) == 0 {
+		return nil
+	}
+	return w.Store(b.name, data)
+}
+
+// table is the state of one call of [Writer.Table].
+type table struct {
+	*Writer
+	source  Source
+	entries []backup.File
+	totals  backup.Totals
+
+	file   *backup.FileWriter // nil between files
+	buffer []byte             // filled by a goroutine of the file's, until that is finished
+	hashes backup.List
+}
+
+// write stores the pairs in a range as new files.
+func (t *table) write(ctx context.Context, start, end []byte, fileSize int64) error {
+	for _, local := range t.source.Files(start, end) {
+		if err := t.writePairs(start, local.FirstKey, fileSize); err != nil {
+			return err
+		}
+		start = local.FirstKey
+		if copied, err := t.copyFile(ctx, local); err != nil {
+			return err
+		} else if copied {
+			start = after(local.LastKey)
+		}
+	}
+	return t.writePairs(start, end, fileSize)
+}
+
+// copyFile stores a file as it is, unless it finds anything unusual. Reading the pairs then shows whether that is damage.
+func (t *table) copyFile(ctx context.Context, local LocalFile) (copied bool, _ error) {
+	data, err := local.Read()
+	var f backup.File
+	if _, columnar := backup.CountRecords(ctx, bytes.NewReader(data), int64(len(data))); err == nil && columnar {
+		f, err = backup.ScanFile(ctx, bytes.NewReader(data), int64(len(data)), t.noteHash)
+	}
+	if copied = err == nil && bytes.Equal(f.FirstKey, local.FirstKey) && bytes.Equal(f.LastKey, local.LastKey); !copied {
+		t.hashes = backup.List{}
+		return false, ctx.Err()
+	}
+	for block := range slices.Chunk(data, 256<<10) {
+		if err := t.Pace(len(block)); err != nil {
+			return false, err
+		}
+	}
+	f.Size, f.SHA256 = int64(len(data)), sha256.Sum256(data)
+	t.totals.Add(f.Totals)
+	return true, t.storeFile(f, data)
+}
+
+func (t *table) noteHash(key, value []byte) {
+	if t.Point {
+		t.hashes.PutHash(key, backup.PairHash(key, value))
+	}
+}
+
+func (t *table) writePairs(start, end []byte, fileSize int64) error {
+	err := t.source.Each(start, end, func(key, value []byte) error {
+		if err := checkPair(key, value); err != nil {
+			return err
+		}
+		t.totals.AddPair(key, value)
+		if t.noteHash(key, value); t.file == nil {
+			t.file = backup.NewFileWriter(t)
+		}
+		if err := t.file.Add(key, value); err != nil || t.file.Size() < fileSize {
+			return err
+		}
+		return t.endFile()
+	})
+	if err != nil || t.file == nil {
+		return err
+	}
+	return t.endFile()
+}
+
+func checkPair(key, value []byte) error {
+	if err := backup.CheckPair(key, value); err != nil { // an earlier release restored it
+		return fmt.Errorf("the pair with the key %.64q %w: %w", key, ErrPair, err)
+	}
+	return nil
+}
+
+// Write takes the next block of the file being made. Pacing here, and not in the upload, paces the disk and the CPU too.
+func (t *table) Write(block []byte) (int, error) {
+	if full := int(t.FileSize); len(t.buffer)+len(block) > cap(t.buffer) && len(t.buffer) > full/16 {
+		// The file will probably be a full one, and growing to that in steps would copy it five times.
+		t.buffer = slices.Grow(t.buffer, max(full+full/16-len(t.buffer), 0))
+	}
+	t.buffer = append(t.buffer, block...)
+	return len(block), t.Pace(len(block))
+}
+
+func (t *table) endFile() error {
+	f, err := t.file.Finish("a data file")
+	data := t.buffer
+	if t.file, t.buffer = nil, nil; err != nil {
+		return err
+	}
+	return t.storeFile(f, data)
+}
+
+// storeFile names and stores a data file, and the hashes that were noted for it.
+func (t *table) storeFile(f backup.File, data []byte) (err error) {
+	if t.Point && f.Size < bundledFile {
+		var e backup.Extent
+		e, err = t.add(&t.files, data, f.SHA256)
+		f.Name, f.Offset = e.Name, e.Offset
+	} else {
+		f.Name = t.nextName(backup.DataName)
+		err = t.Store(f.Name, data)
+	}
+	if err == nil && t.Point && f.Size >= hashedFile && t.hashes.Size() <= backup.MaxListBytes {
+		if stored := t.hashes.Encode(); int64(len(stored)) <= f.Size/hashShare {
+			f.Hashes = new(backup.Extent)
+			*f.Hashes, err = t.addList(&t.files, stored)
+		}
+	}
+	t.entries, t.hashes = append(t.entries, f), backup.List{}
+	return err
+}
+
+func (t *table) abort() {
+	if t.file != nil {
+		t.file.Abort()
+	}
+}
+
+// after returns the smallest key that is greater than key.
+func after(key []byte) []byte { return append(slices.Clip(key), 0) }

@@ -1,0 +1,88 @@
+package repository
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+)
+
+// An Addition is one attempt of a backup job at adding a point.
+type Addition struct {
+	Store Store
+	Key   *backup.Key
+	// Folder is the job's, from [backup.NewID]. Its writers' ids are FOLDER/ATTEMPT/ID, each with a new ID.
+	Folder  string
+	Attempt uint64
+}
+
+func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, Attempt: a.Attempt} }
+
+// Begin holds the job's folders and the newest point, and returns that point's id. It returns no
+// id, and holds no point, if there is none or full is set. It releases the holds of earlier attempts.
+func (a Addition) Begin(ctx context.Context, full bool) (parent string, _ error) {
+	if err := Check(ctx, a.Store, a.Key); err != nil {
+		return "", err
+	}
+	ids, err := IDs(ctx, a.Store)
+	var b *backup.Backup
+	if err == nil && !full && len(ids) > 0 {
+		parent = ids[len(ids)-1]
+		b, err = Open(ctx, a.Store, a.Key, parent)
+	}
+	if err == nil {
+		err = a.hold().Take(ctx, a.Store, b)
+	}
+	if a.Attempt--; err == nil && a.Attempt > 0 {
+		err = a.Release(ctx)
+	}
+	return parent, err
+}
+
+// Stamp gives a point its id. It first moves the point's time past that of every other, in case a clock has gone back.
+func (a Addition) Stamp(ctx context.Context, p *backup.Point) error {
+	ids, err := IDs(ctx, a.Store)
+	if p.Time = p.Time.UTC().Truncate(time.Millisecond); len(ids) > 0 && !p.Time.After(TimeOf(ids[len(ids)-1])) {
+		p.Time = TimeOf(ids[len(ids)-1]).Add(time.Millisecond)
+	}
+	p.ID = PointID(p.Time, a.Folder)
+	return err
+}
+
+// Commit is [finalize.Root] for the point with the given id and parent. It also fails with [finalize.ErrIncomplete]
+// if an operator has released the attempt's hold.
+func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (finalize.Result, error) {
+	hold := a.hold()
+	hold.Point = parent
+	stillHeld := func() error {
+		if stands, err := hold.Stands(ctx, a.Store); err != nil || stands {
+			return err
+		}
+		if _, err := a.Store.Size(ctx, rootName(id)); !absent(err) { // an earlier call has stored the root
+			return err
+		}
+		return fmt.Errorf("%w: its hold %s was released, so a prune may have deleted its files", finalize.ErrIncomplete, hold)
+	}
+	return finalize.Root(ctx, guarded{At(a.Store, id), stillHeld}, root, a.Key, "data/"+a.Folder)
+}
+
+// Release deletes the holds of this attempt and earlier ones. Call it only once their roots are stored, or never can be.
+func (a Addition) Release(ctx context.Context) error { return a.hold().Release(ctx, a.Store) }
+
+// guarded adds a last check before each try at storing a root.
+type guarded struct {
+	Store
+	last func() error
+}
+
+func (g guarded) PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error {
+	return g.Store.PutNewIf(ctx, name, body, func() error {
+		if err := check(); err != nil {
+			return err
+		}
+		return g.last()
+	})
+}

@@ -1,0 +1,243 @@
+package repository
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// Objects pass through memory, as many at once as fit copyBudget. A larger one goes alone.
+const (
+	copyBudget     = 512 << 20
+	parallelCopies = 64
+)
+
+// errHoldLost means that another copy or an operator has released a copy's hold, so a prune may have run since.
+var errHoldLost = errors.New("the copy's hold was released")
+
+// Copied counts what a copy has stored. Backups counts points, or the single backup.
+type Copied struct{ Backups, Objects, Bytes int64 }
+
+// Copy stores in to whatever it lacks of the backup or repository in from, checking every byte on the way. Each root
+// goes after all that it names. It writes nothing to from, and may be interrupted and repeated.
+func Copy(ctx context.Context, from, to Store, key *backup.Key) (Copied, error) {
+	c := &copier{from: from, to: to, key: key}
+	b, err := backup.OpenWithKey(ctx, from, key)
+	if marker, isRepository := errors.AsType[backup.RepositoryError](err); err == nil {
+		err = c.copySingle(ctx, b)
+	} else if isRepository {
+		if err = key.Match(marker.KeyID); err == nil {
+			err = c.copyRepository(ctx)
+		}
+	}
+	return c.copied, err
+}
+
+type copier struct {
+	from, to Store
+	key      *backup.Key
+	doomed   map[string]Hold // objects that a prune of to has announced
+	seen     map[string]bool // pages that to has with all that they name
+
+	mu     sync.Mutex
+	sizes  map[string]int64 // of the objects in to
+	copied Copied
+}
+
+func (c *copier) copySingle(ctx context.Context, b *backup.Backup) error {
+	digest, err := backup.ReadDigest(ctx, c.to)
+	if err == nil && !bytes.Equal(digest, b.Digest[:]) {
+		return backup.ErrExists
+	} else if err != nil && !absent(err) {
+		return err
+	}
+	if err := c.survey(ctx); err != nil {
+		return err
+	}
+	if err := c.copyObjects(ctx, b); err != nil || digest != nil {
+		return err
+	}
+	return c.copyRoot(ctx, b, c.to)
+}
+
+func (c *copier) copyRepository(ctx context.Context) error {
+	if err := Create(ctx, c.to, c.key); err != nil {
+		return fmt.Errorf("at the destination: %w", err)
+	}
+	for {
+		own := Hold{Kind: copyHold, Owner: backup.NewID()}
+		err := own.Take(ctx, c.to, nil)
+		if err == nil {
+			err = c.copyPoints(ctx, own)
+		}
+		if err = cmp.Or(err, release(ctx, c.to, own)); !errors.Is(err, errHoldLost) {
+			return err
+		}
+	}
+}
+
+func (c *copier) copyPoints(ctx context.Context, own Hold) error {
+	holds, err := Holds(ctx, c.to)
+	if err == nil {
+		err = c.readNotices(ctx, holds)
+	}
+	if err == nil {
+		err = c.survey(ctx)
+	}
+	present, listErr := IDs(ctx, c.to)
+	if err := cmp.Or(err, listErr); err != nil {
+		return err
+	}
+	checkHold := func() error {
+		if stands, err := own.Stands(ctx, c.to); err != nil || stands {
+			return err
+		}
+		return errHoldLost
+	}
+	err = Each(ctx, c.from, c.key, func(b *backup.Backup, err error) error {
+		if err != nil {
+			return err
+		}
+		if err := c.copyObjects(ctx, b); err != nil {
+			if _, gone := c.from.Size(ctx, rootName(b.Point.ID)); absent(gone) { // it was pruned meanwhile
+				clear(c.seen)
+				return nil
+			}
+			return err
+		}
+		if slices.Contains(present, b.Point.ID) {
+			return nil
+		}
+		return c.commitPoint(ctx, b, own, checkHold)
+	})
+	// Copies that were killed have left holds, which would stop every prune. One that still runs starts again.
+	for _, h := range holds {
+		if err == nil && h.Kind == copyHold && h != own {
+			err = c.to.Delete(ctx, h.object())
+		}
+	}
+	return err
+}
+
+// commitPoint stores the root of a point whose objects are all there. A second hold, which no other copy releases,
+// covers them from the check of the copy's own hold until the root is stored.
+func (c *copier) commitPoint(ctx context.Context, b *backup.Backup, own Hold, checkHold func() error) error {
+	h := Hold{Kind: commitHold, Owner: own.Owner, Point: b.Point.ID}
+	err := c.to.Put(ctx, h.object(), bytes.NewReader(b.Root()))
+	if err == nil {
+		err = checkHold()
+	}
+	if err == nil {
+		if err := c.copyRoot(ctx, b, At(c.to, b.Point.ID)); err != nil {
+			return err // the root may still arrive, so the hold stays
+		}
+	}
+	return cmp.Or(err, release(ctx, c.to, h))
+}
+
+func (c *copier) readNotices(ctx context.Context, holds []Hold) error {
+	c.doomed = map[string]Hold{}
+	for _, h := range holds {
+		if h.Kind != pruneHold {
+			continue
+		}
+		body, err := c.to.Get(ctx, h.object())
+		if absent(err) { // that prune has finished
+			continue
+		} else if err != nil {
+			return err
+		}
+		names, err := io.ReadAll(body)
+		if err := errors.Join(err, body.Close()); err != nil {
+			return err
+		}
+		for name := range strings.FieldsSeq(string(names)) {
+			c.doomed[name] = h
+		}
+	}
+	return nil
+}
+
+// survey finds out which objects the destination has.
+func (c *copier) survey(ctx context.Context) error {
+	c.sizes, c.seen = map[string]int64{}, map[string]bool{}
+	note := func(e objstore.Entry) { c.sizes[e.Name] = e.Size }
+	return cmp.Or(c.to.List(ctx, "pages", note), c.to.List(ctx, "data", note))
+}
+
+// copyObjects copies all that b's root leads to, unless the destination has it at a size that fits.
+func (c *copier) copyObjects(ctx context.Context, b *backup.Backup) error {
+	objects := map[string][]backup.Extent{}
+	if err := b.Extents(ctx, c.seen, func(e backup.Extent) { objects[e.Name] = append(objects[e.Name], e) }); err != nil {
+		return err
+	}
+	for name, extents := range objects {
+		if h, found := c.doomed[name]; found {
+			return fmt.Errorf("a prune of the destination is deleting %s, which point %s needs; repeat the copy once it has finished, "+
+				"or if it has stopped for good, run `longshore backups prune` there with --release %s", name, b.Point.ID, h)
+		}
+		if !slices.ContainsFunc(extents, func(e backup.Extent) bool { return !e.Fits(c.sizes[name]) }) {
+			delete(objects, name)
+		}
+	}
+	copies, live := errgroup.WithContext(ctx)
+	budget := semaphore.NewWeighted(copyBudget)
+	for _, extents := range objects {
+		cost := int64(copyBudget / parallelCopies)
+		for _, e := range extents {
+			cost = min(max(cost, e.Offset+e.Size), copyBudget)
+		}
+		if budget.Acquire(live, cost) != nil {
+			break
+		}
+		copies.Go(func() error {
+			defer budget.Release(cost)
+			return c.copyObject(live, b, extents)
+		})
+	}
+	return cmp.Or(copies.Wait(), ctx.Err())
+}
+
+func (c *copier) copyObject(ctx context.Context, b *backup.Backup, extents []backup.Extent) error {
+	name := extents[0].Name
+	stored, err := b.Data().ReadObject(ctx, extents)
+	if err == nil {
+		err = c.to.Put(ctx, name, bytes.NewReader(stored))
+	}
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sizes[name] = int64(len(stored))
+	c.copied.Objects, c.copied.Bytes = c.copied.Objects+1, c.copied.Bytes+int64(len(stored))
+	return nil
+}
+
+// copyRoot stores b's root, and reads it back.
+func (c *copier) copyRoot(ctx context.Context, b *backup.Backup, to Store) error {
+	if err := to.PutNew(ctx, backup.RootName, bytes.NewReader(b.Root())); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	switch digest, err := backup.ReadDigest(ctx, to); {
+	case err != nil:
+		return fmt.Errorf("read the root back: %w", err)
+	case !bytes.Equal(digest, b.Digest[:]):
+		return backup.ErrExists
+	}
+	c.copied.Backups++
+	return nil
+}

@@ -1,0 +1,118 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// The kinds of hold.
+const (
+	BackupHold  = "backup"
+	RestoreHold = "restore"
+	copyHold    = "copy"
+	commitHold  = "commit"
+	pruneHold   = "prune"
+)
+
+// A Hold is an object that tells others what a job or command needs. It never expires: its owner releases it,
+// or an operator who knows that the owner has gone.
+type Hold struct {
+	Kind string
+	// Owner is 16 hexadecimal digits. For a backup it is the name of its folders.
+	Owner   string
+	Attempt uint64
+	Point   string // may be empty
+}
+
+var holdPattern = regexp.MustCompile(`^holds/([a-z]+)-([0-9a-f]{16})-(0|[1-9]\d{0,17})(?:-of-([0-9a-f.-]+))?$`)
+
+// String returns the name by which operators know the hold.
+func (h Hold) String() string {
+	return strings.TrimSuffix(fmt.Sprintf("%s-%s-%d-of-%s", h.Kind, h.Owner, h.Attempt, h.Point), "-of-")
+}
+
+func (h Hold) object() string { return "holds/" + h.String() }
+
+// Holds lists the repository's holds, in order of name.
+func Holds(ctx context.Context, store Store) (holds []Hold, _ error) {
+	err := store.List(ctx, "holds", func(e objstore.Entry) {
+		if parts := holdPattern.FindStringSubmatch(e.Name); parts != nil {
+			attempt, _ := strconv.ParseUint(parts[3], 10, 64) // the pattern has checked it
+			holds = append(holds, Hold{parts[1], parts[2], attempt, parts[4]})
+		}
+	})
+	slices.SortFunc(holds, func(a, b Hold) int { return strings.Compare(a.String(), b.String()) })
+	return holds, err
+}
+
+// Take stores the hold, for point if that is not nil. If it succeeds, all that the point names stays until the hold
+// is released. It fails with [ErrNoPoint] if a prune came first. Even a hold that failed must be released.
+func (h Hold) Take(ctx context.Context, store Store, point *backup.Backup) error {
+	if point == nil {
+		return store.Put(ctx, h.object(), strings.NewReader("\n"))
+	}
+	h.Point = point.Point.ID
+	if err := store.Put(ctx, h.object(), bytes.NewReader(point.Root())); err != nil {
+		return err
+	}
+	_, err := store.Size(ctx, rootName(h.Point))
+	if absent(err) {
+		return fmt.Errorf("%w: %s has just been pruned", ErrNoPoint, h.Point)
+	}
+	return err
+}
+
+// Stands reports whether the hold is in the store.
+func (h Hold) Stands(ctx context.Context, store Store) (bool, error) {
+	_, err := store.Size(ctx, h.object())
+	if absent(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Release deletes the owner's holds of h's attempt and of earlier ones, whatever their points.
+func (h Hold) Release(ctx context.Context, store Store) error {
+	holds, err := Holds(ctx, store)
+	for _, other := range holds {
+		if err == nil && other.Kind == h.Kind && other.Owner == h.Owner && other.Attempt <= h.Attempt {
+			err = store.Delete(ctx, other.object())
+		}
+	}
+	return err
+}
+
+// Held is [At] for a job that has begun. A prune that ran as the job took its hold may have deleted the point's root,
+// and nothing else, so the root is then read from a hold.
+func Held(store Store, id string) backup.RangeSource {
+	if id == "" {
+		return store
+	}
+	return held{At(store, id), id}
+}
+
+type held struct {
+	Store
+	id string
+}
+
+func (s held) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	body, err := s.Store.Get(ctx, name)
+	if name != backup.RootName || !absent(err) {
+		return body, err
+	}
+	holds, _ := Holds(ctx, s.Store) // without them, the root is simply missing
+	if i := slices.IndexFunc(holds, func(h Hold) bool { return h.Point == s.id }); i >= 0 {
+		return s.Store.Get(ctx, holds[i].object())
+	}
+	return nil, err
+}

@@ -1,0 +1,230 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+const (
+	parallelSweeps = 8
+	// releaseTimeout bounds an interrupted command's try at releasing its hold.
+	releaseTimeout = 10 * time.Second
+)
+
+// jobObject matches what a backup's writers store, and gives the job's folder. A prune deletes nothing else.
+var jobObject = regexp.MustCompile(`^((?:data|pages)/([0-9a-f]{16}))/\d+/[0-9a-f]{16}/`)
+
+// PruneOptions say what a prune deletes.
+type PruneOptions struct {
+	Retention
+	// Release names holds to delete first. Their owners must have gone for good.
+	Release []string
+	DryRun  bool
+}
+
+// Pruned says what a prune has deleted, or in a dry run would delete.
+type Pruned struct {
+	Points         []string
+	Objects, Bytes int64
+	Kept           int
+	// Holds are those that remain. They may keep points that would have expired, and objects.
+	Holds []Hold
+}
+
+// Prune deletes the points that have expired, and then every object that no point or hold needs. It may be interrupted
+// at any moment, and repeated.
+func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (result Pruned, err error) {
+	if err := Check(ctx, store, key); err != nil {
+		return result, err
+	}
+	result, gone, err := choosePruned(ctx, store, key, o)
+	if err != nil {
+		return result, err
+	}
+	// The objects are listed before the roots and holds that may need them are read.
+	m := &marker{store: store, key: key, ignored: gone, garbage: map[string]int64{}, read: map[string]bool{}}
+	for _, folder := range []string{"pages", "data"} {
+		if err := store.List(ctx, folder, m.add); err != nil {
+			return result, err
+		}
+	}
+	// This first pass changes nothing, so a kept point that cannot be read costs no other.
+	if err = m.mark(ctx); err == nil && !o.DryRun {
+		if err = store.DeleteAll(ctx, slices.Sorted(maps.Keys(gone))); err == nil {
+			m.ignored = nil
+			err = m.sweep(ctx)
+		}
+	}
+	for _, size := range m.garbage {
+		result.Objects, result.Bytes = result.Objects+1, result.Bytes+size
+	}
+	return result, err
+}
+
+// choosePruned decides which points go, and also returns the names of their roots and of the holds to release.
+func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (result Pruned, gone map[string]bool, _ error) {
+	var points []*backup.Point
+	err := Each(ctx, store, key, func(b *backup.Backup, err error) error {
+		if err == nil {
+			points = append(points, b.Point)
+		}
+		return err
+	})
+	if err == nil {
+		result.Holds, err = Holds(ctx, store)
+	}
+	if err != nil {
+		return result, nil, err
+	}
+	gone = map[string]bool{}
+	for _, name := range o.Release {
+		i := slices.IndexFunc(result.Holds, func(h Hold) bool { return h.String() == name })
+		if i < 0 {
+			return result, nil, fmt.Errorf("the repository has no hold %q; --dry-run lists those that it has", name)
+		}
+		gone[result.Holds[i].object()] = true
+	}
+	result.Holds = slices.DeleteFunc(result.Holds, func(h Hold) bool { return gone[h.object()] })
+	for _, id := range o.expired(points) {
+		if !slices.ContainsFunc(result.Holds, func(h Hold) bool { return h.Point == id && h.Kind != commitHold }) {
+			result.Points, gone[rootName(id)] = append(result.Points, id), true
+		}
+	}
+	result.Kept = len(points) - len(result.Points)
+	return result, gone, nil
+}
+
+// A marker finds out which objects nothing needs.
+type marker struct {
+	store   Store
+	key     *backup.Key
+	ignored map[string]bool  // roots and holds that count as deleted
+	garbage map[string]int64 // the sizes of the objects that are not known to be needed
+	read    map[string]bool  // the roots, holds and pages whose needs have been taken out of garbage
+}
+
+func (m *marker) add(e objstore.Entry) {
+	if jobObject.MatchString(e.Name) {
+		m.garbage[e.Name] = e.Size
+	}
+}
+
+// mark takes out of the garbage all that points and holds need. A job's hold may give way to its point between two
+// listings, so it goes on until two in a row agree.
+func (m *marker) mark(ctx context.Context) error {
+	var lastIDs []string
+	var lastHolds []Hold
+	for first := true; ; first = false {
+		holds, err := Holds(ctx, m.store)
+		if err != nil {
+			return err
+		}
+		ids, err := IDs(ctx, m.store)
+		if err != nil {
+			return err
+		}
+		// A failure may only mean that a point or hold has gone since it was listed.
+		if err = m.markListed(ctx, ids, holds); !first && slices.Equal(ids, lastIDs) && slices.Equal(holds, lastHolds) {
+			return err
+		}
+		lastIDs, lastHolds = ids, holds
+	}
+}
+
+func (m *marker) markListed(ctx context.Context, ids []string, holds []Hold) error {
+	for _, h := range holds {
+		if m.ignored[h.object()] || m.read[h.object()] {
+			continue
+		}
+		switch h.Kind {
+		case copyHold:
+			return fmt.Errorf("a copy into the repository has not finished; let it finish or repeat it, or if it has stopped for good, pass --release %s", h)
+		case BackupHold:
+			maps.DeleteFunc(m.garbage, func(name string, _ int64) bool { return strings.Contains(name, "/"+h.Owner+"/") })
+		}
+		if h.Point != "" {
+			if err := m.markRoot(ctx, h.object(), true); err != nil {
+				return err
+			}
+		}
+	}
+	for _, id := range ids {
+		if err := m.markRoot(ctx, rootName(id), false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *marker) markRoot(ctx context.Context, name string, isHold bool) error {
+	if m.ignored[name] || m.read[name] {
+		return nil
+	}
+	b, err := backup.OpenWithKey(ctx, rootedAt{m.store, name}, m.key)
+	if err == nil {
+		err = b.Extents(ctx, m.read, func(e backup.Extent) { delete(m.garbage, e.Name) })
+		// A hold that came too late names pages that are gone. Its owner finds that out, and needs nothing.
+		if isHold && errors.Is(err, backup.ErrInvalid) {
+			return nil
+		}
+	}
+	if m.read[name] = err == nil; err != nil {
+		return fmt.Errorf("cannot tell what %s needs, so no data was deleted: %w", name, err)
+	}
+	return nil
+}
+
+// sweep announces the garbage, checks once more that nothing needs it, and deletes it.
+func (m *marker) sweep(ctx context.Context) error {
+	if len(m.garbage) == 0 {
+		return nil
+	}
+	notice := Hold{Kind: pruneHold, Owner: backup.NewID()}
+	err := m.store.Put(ctx, notice.object(), strings.NewReader(strings.Join(slices.Sorted(maps.Keys(m.garbage)), "\n")+"\n"))
+	if err == nil {
+		err = m.mark(ctx)
+	}
+	if err != nil {
+		return errors.Join(err, release(ctx, m.store, notice))
+	}
+	// After a failure the notice stays, since a deletion that got no answer may still take effect.
+	if err := m.deleteGarbage(ctx); err != nil {
+		return err
+	}
+	return release(ctx, m.store, notice)
+}
+
+func (m *marker) deleteGarbage(ctx context.Context) error {
+	folders, unwanted := map[string]bool{}, map[string]bool{}
+	for name := range m.garbage {
+		folder := jobObject.FindStringSubmatch(name)[1]
+		for folders[folder] = true; len(name) >= len(folder); name = path.Dir(name) { // directories go once they are empty
+			unwanted[name] = true
+		}
+	}
+	sweeps, ctx := errgroup.WithContext(ctx)
+	sweeps.SetLimit(parallelSweeps)
+	for folder := range folders {
+		sweeps.Go(func() error { return m.store.Sweep(ctx, folder, func(name string) bool { return !unwanted[name] }) })
+	}
+	return sweeps.Wait()
+}
+
+// release deletes a command's own hold, even if the command has been interrupted.
+func release(ctx context.Context, store Store, h Hold) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	return store.Delete(ctx, h.object())
+}

@@ -1,0 +1,115 @@
+package repository_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+var errKilled = errors.New("the process was killed")
+
+// unsteady returns a process's view of s, whose requests stall now and then. It may die at any of them.
+func unsteady(s store, seed uint64) store {
+	var mu sync.Mutex
+	random := rand.New(rand.NewPCG(seed, 1))
+	life := random.IntN(300)
+	return s.with(func(_, _ string) error {
+		mu.Lock()
+		var delay time.Duration
+		if random.IntN(10) == 0 {
+			delay = time.Duration(random.IntN(10)) * time.Millisecond
+		}
+		life--
+		dead := life < 0
+		mu.Unlock()
+		if time.Sleep(delay); dead {
+			return errKilled
+		}
+		return nil
+	})
+}
+
+// Backups, restores, prunes and copies run at once on a repository and its copy. They stall and die at random.
+func TestNothingThatRunsOrDiesHarmsAPoint(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if t.Parallel(); testing.Short() && seed > 0 {
+				t.Skip("the first seed is enough for a quick run")
+			}
+			race(t, seed)
+		})
+	}
+}
+
+func race(t *testing.T, seed uint64) {
+	ctx, key, original, copied := t.Context(), backup.NewKey(), newStore(), newStore()
+	must(add(ctx, original, key, 0))
+	must(repository.Copy(ctx, original, copied, key))
+	var actors sync.WaitGroup
+	seeds := rand.New(rand.NewPCG(seed, 0))
+	repeat := func(s store, act func(s store, random *rand.Rand) error) {
+		random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+		actors.Go(func() {
+			for range 30 {
+				err := act(unsteady(s, random.Uint64()), random)
+				if err != nil && !errors.Is(err, repository.ErrNoPoint) && !strings.Contains(err.Error(), errKilled.Error()) && !strings.Contains(err.Error(), "--release") {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	restore := func(s store, random *rand.Rand) error {
+		steady := newStore()
+		steady.memory = s.memory
+		ids := must(repository.IDs(ctx, steady))
+		b, err := repository.Open(ctx, s, key, ids[random.IntN(len(ids))])
+		if err != nil {
+			return err
+		}
+		hold := repository.Hold{Kind: repository.RestoreHold, Owner: backup.NewID()}
+		if err = hold.Take(ctx, s, b); err == nil {
+			time.Sleep(15 * time.Millisecond)
+			checkPoint(t, must(backup.OpenWithKey(ctx, repository.Held(steady, b.Point.ID), key)))
+		}
+		return errors.Join(err, hold.Release(ctx, steady))
+	}
+	for range 2 {
+		repeat(original, func(s store, random *rand.Rand) error { return second(add(ctx, s, key, random.IntN(14))) })
+		repeat(original, func(s store, random *rand.Rand) error {
+			return second(repository.Prune(ctx, s, key, keepLast(1+random.IntN(3))))
+		})
+		repeat(copied, func(s store, random *rand.Rand) error {
+			time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+			return second(repository.Copy(ctx, unsteady(original, random.Uint64()), s, key))
+		})
+		repeat(copied, func(s store, _ *rand.Rand) error {
+			time.Sleep(30 * time.Millisecond)
+			return second(repository.Prune(ctx, s, key, keepLast(1)))
+		})
+		repeat(original, restore)
+	}
+	repeat(copied, restore)
+	actors.Wait()
+
+	for _, s := range []store{original, copied} {
+		versions(t, s, key)
+		final := keepLast(1)
+		for _, h := range must(repository.Holds(ctx, s)) {
+			final.Release = append(final.Release, h.String())
+		}
+		must(repository.Prune(ctx, s, key, final))
+		if left := versions(t, s, key); len(left) != 1 {
+			t.Errorf("the last prune left the versions %v", left)
+		}
+		checkTidy(t, s, key)
+	}
+}
+
+func second[T any](_ T, err error) error { return err }

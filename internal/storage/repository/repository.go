@@ -1,0 +1,253 @@
+// Package repository keeps many recovery points under one URL, where they share pages and data files.
+//
+//	manifest.json    a marker, which names the key
+//	points/ID.json   each point's root
+//	holds/NAME       what running jobs and commands need
+//	pages/, data/    objects, in a folder for each backup job
+//
+// No lock or clock keeps backups, restores, prunes and copies from harming each other. They rely on these rules, and
+// on listings that show every finished write:
+//
+//  1. A point names only objects of its own folder and objects that its parent names. Its root is stored last.
+//  2. A job stores a hold, with a copy of the root that it needs, and then checks that the point is still there.
+//     A backup does so before it stores any object, and its hold also covers its folder.
+//  3. A prune deletes roots first. It then deletes only objects that it listed before it read the remaining roots and
+//     holds. So either the job sees that the point is gone, or the prune sees the hold.
+//  4. Only a copy stores an object under a name that may have been deleted. A prune announces its deletions in a hold
+//     and then looks for copies, and a copy stores its hold and then looks for such announcements.
+package repository
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+)
+
+// parallelReads is how many roots are read at once.
+const parallelReads = 32
+
+// ErrNoPoint means that a repository lacks the point that was asked for.
+var ErrNoPoint = errors.New("the repository has no such recovery point")
+
+// ErrSingle means that a URL holds a backup that stands alone.
+var ErrSingle = errors.New("the URL holds a single backup, not a repository of recovery points")
+
+// A Store holds a repository or a single backup. [objstore.PatientStore] is one.
+type Store interface {
+	finalize.Store
+	backup.RangeSource
+	Delete(ctx context.Context, name string) error
+	DeleteAll(ctx context.Context, names []string) error
+	Sweep(ctx context.Context, folder string, keep func(name string) bool) error
+}
+
+// TimeLayout writes a point's time exactly.
+const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+const idLayout = "20060102-150405.000"
+
+var idPattern = regexp.MustCompile(`^\d{8}-\d{6}\.\d{3}-[0-9a-f]{8}$`)
+
+// PointID returns the id of the point that the backup with the given folder takes at a time. Ids sort by time.
+func PointID(at time.Time, folder string) string { return at.UTC().Format(idLayout) + idSuffix(folder) }
+
+func idSuffix(folder string) string { return "-" + folder[:8] }
+
+// TimeOf returns the time in a valid id.
+func TimeOf(id string) time.Time {
+	at, _ := time.Parse(idLayout, id[:min(len(id), len(idLayout))])
+	return at
+}
+
+// CheckID fails unless id could name a point.
+func CheckID(id string) error {
+	if !idPattern.MatchString(id) {
+		return fmt.Errorf("%.64q is not a recovery point's id; `longshore backups list URL` shows them", id)
+	}
+	return nil
+}
+
+func rootName(id string) string { return "points/" + id + ".json" }
+
+// At returns the store as if it held only one point, with its root under [backup.RootName]. With no id, it returns store.
+func At(store Store, id string) Store {
+	if id == "" {
+		return store
+	}
+	return rootedAt{store, rootName(id)}
+}
+
+type rootedAt struct {
+	Store
+	root string
+}
+
+func (s rootedAt) resolve(name string) string {
+	if name == backup.RootName {
+		return s.root
+	}
+	return name
+}
+
+func (s rootedAt) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	return s.Store.Get(ctx, s.resolve(name))
+}
+
+func (s rootedAt) PutNew(ctx context.Context, name string, body io.ReadSeeker) error {
+	return s.Store.PutNew(ctx, s.resolve(name), body)
+}
+
+func (s rootedAt) PutNewIf(ctx context.Context, name string, body io.ReadSeeker, check func() error) error {
+	return s.Store.PutNewIf(ctx, s.resolve(name), body, check)
+}
+
+// Check fails unless the store holds a repository whose key is the given one.
+func Check(ctx context.Context, store Store, key *backup.Key) error {
+	marker, err := ReadMarker(ctx, store)
+	if err != nil {
+		return err
+	}
+	return key.Match(marker.KeyID)
+}
+
+// ReadMarker describes the repository in store. It fails with [ErrSingle] if a backup is there instead.
+func ReadMarker(ctx context.Context, store Store) (backup.RepositoryError, error) {
+	_, err := backup.Open(ctx, store)
+	marker, found := errors.AsType[backup.RepositoryError](err)
+	switch {
+	case found:
+		return marker, nil
+	case err == nil || errors.Is(err, backup.ErrKey):
+		return marker, ErrSingle
+	}
+	return marker, err
+}
+
+// Create is [Check], after making a repository if the store has no root.
+func Create(ctx context.Context, store Store, key *backup.Key) error {
+	if err := Check(ctx, store, key); !absent(err) {
+		return err
+	}
+	if err := store.PutNew(ctx, backup.RootName, bytes.NewReader(backup.RepositoryMarker(key))); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return Check(ctx, store, key)
+}
+
+// absent reports whether the store is there, and says that it lacks an object.
+func absent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objstore.ErrNoBucket)
+}
+
+// IDs lists the repository's points, oldest first.
+func IDs(ctx context.Context, store Store) (ids []string, _ error) {
+	err := store.List(ctx, "points", func(e objstore.Entry) {
+		if id := strings.TrimSuffix(strings.TrimPrefix(e.Name, "points/"), ".json"); CheckID(id) == nil && rootName(id) == e.Name {
+			ids = append(ids, id)
+		}
+	})
+	slices.Sort(ids)
+	return ids, err
+}
+
+// AddedBy returns the id of the point that the backup with the given folder has added, or "".
+func AddedBy(ctx context.Context, store Store, folder string) (string, error) {
+	ids, err := IDs(ctx, store)
+	if i := slices.IndexFunc(ids, func(id string) bool { return strings.HasSuffix(id, idSuffix(folder)) }); i >= 0 {
+		return ids[i], err
+	}
+	return "", err
+}
+
+// Open opens a point, or with no id a single backup.
+func Open(ctx context.Context, store Store, key *backup.Key, id string) (*backup.Backup, error) {
+	b, err := backup.OpenWithKey(ctx, At(store, id), key)
+	switch {
+	case id == "":
+		return b, err
+	case absent(err):
+		return nil, fmt.Errorf("%w: %s; `longshore backups list URL` shows those that it has", ErrNoPoint, id)
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", rootName(id), err)
+	case b.Point == nil || b.Point.ID != id:
+		return nil, fmt.Errorf("%w: %s is the root of another backup", backup.ErrInvalid, rootName(id))
+	}
+	return b, nil
+}
+
+// Each opens every point, oldest first, and passes it or its error to visit.
+func Each(ctx context.Context, store Store, key *backup.Key, visit func(*backup.Backup, error) error) error {
+	type opened struct {
+		backup *backup.Backup
+		err    error
+	}
+	ids, err := IDs(ctx, store)
+	if err != nil {
+		return err
+	}
+	return parallel.Ordered(ctx, len(ids), parallelReads, func(ctx context.Context, i int) (opened, error) {
+		b, err := Open(ctx, store, key, ids[i])
+		return opened{b, err}, nil
+	}, func(_ int, o opened) error {
+		if errors.Is(o.err, ErrNoPoint) { // it has just been pruned
+			return nil
+		}
+		return visit(o.backup, o.err)
+	})
+}
+
+// A Choice picks a point: the one with ID, or else the newest at or before AsOf, or else the newest of all.
+type Choice struct {
+	ID   string
+	AsOf time.Time
+}
+
+// Choose opens the chosen point of a repository. The zero choice also opens a single backup.
+func Choose(ctx context.Context, store Store, key *backup.Key, c Choice) (*backup.Backup, error) {
+	b, err := backup.OpenWithKey(ctx, store, key)
+	marker, isRepository := errors.AsType[backup.RepositoryError](err)
+	if err == nil && (c.ID != "" || !c.AsOf.IsZero()) {
+		return nil, fmt.Errorf("%w; leave out --point and --as-of", ErrSingle)
+	} else if !isRepository {
+		return b, err
+	}
+	if err := key.Match(marker.KeyID); err != nil {
+		return nil, err
+	}
+	if err = CheckID(c.ID); c.ID == "" {
+		c.ID, err = newest(ctx, store, c.AsOf)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Open(ctx, store, key, c.ID)
+}
+
+// newest returns the last point at or before a time, unless that is zero.
+func newest(ctx context.Context, store Store, asOf time.Time) (string, error) {
+	ids, err := IDs(ctx, store)
+	if err != nil {
+		return "", fmt.Errorf("list the recovery points: %w", err)
+	}
+	for _, id := range slices.Backward(ids) {
+		if asOf.IsZero() || !TimeOf(id).After(asOf) {
+			return id, nil
+		}
+	}
+	if len(ids) == 0 {
+		return "", fmt.Errorf("%w: no backup to it has finished yet", ErrNoPoint)
+	}
+	return "", fmt.Errorf("%w: its oldest is of %s, which is after %s", ErrNoPoint, TimeOf(ids[0]).Format(TimeLayout), asOf.UTC().Format(TimeLayout))
+}

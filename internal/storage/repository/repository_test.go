@@ -1,0 +1,211 @@
+package repository_test
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/backup/backuptest"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// filled returns a repository with versions 0 to n-1.
+func filled(t *testing.T, key *backup.Key, n int) (s store, ids []string) {
+	s = newStore()
+	for i := range n {
+		ids = append(ids, must(add(t.Context(), s, key, i)))
+	}
+	return s, ids
+}
+
+// before returns a view of s that calls do before the first request with this verb and prefix.
+func before(s store, verb, prefix string, do func()) store {
+	var once sync.Once
+	return s.with(func(v, name string) error {
+		if v == verb && strings.HasPrefix(name, prefix) {
+			once.Do(do)
+		}
+		return nil
+	})
+}
+
+func TestChoosingAPoint(t *testing.T) {
+	s, ids := filled(t, nil, 3)
+	second := repository.TimeOf(ids[1])
+	for choice, want := range map[repository.Choice]int{
+		{}: 2, {ID: ids[0]}: 0, {AsOf: second}: 1, {AsOf: second.Add(-time.Microsecond)}: 0, {AsOf: second.Add(time.Hour)}: 2,
+	} {
+		if got := checkPoint(t, must(repository.Choose(t.Context(), s, nil, choice))); got != want {
+			t.Errorf("%+v chose version %d, want %d", choice, got, want)
+		}
+	}
+	for _, choice := range []repository.Choice{{AsOf: second.Add(-time.Hour)}, {ID: "20200101-000000.000-00000000"}} {
+		if _, err := repository.Choose(t.Context(), s, nil, choice); !errors.Is(err, repository.ErrNoPoint) {
+			t.Errorf("%+v gave %v", choice, err)
+		}
+	}
+}
+
+func TestAPruneDoesWhatItsDryRunSays(t *testing.T) {
+	s, _ := filled(t, nil, 8)
+	objects, dry := s.memory.Objects(), keepLast(3)
+	dry.DryRun = true
+	planned := must(repository.Prune(t.Context(), s, nil, dry))
+	if !maps.EqualFunc(objects, s.memory.Objects(), bytes.Equal) {
+		t.Error("a dry run changed the store")
+	}
+	done := must(repository.Prune(t.Context(), s, nil, keepLast(3)))
+	if got := versions(t, s, nil); !slices.Equal(got, []int{5, 6, 7}) || !slices.Equal(planned.Points, done.Points) || planned.Bytes != done.Bytes {
+		t.Errorf("it kept %v; it planned %+v and did %+v", got, planned, done)
+	}
+	checkTidy(t, s, nil)
+}
+
+func TestAPointWithNoChangeStoresOnlyItsRoot(t *testing.T) {
+	s, _ := filled(t, nil, 2)
+	objects := len(s.memory.Objects())
+	b := must(repository.Open(t.Context(), s, nil, must(add(t.Context(), s, nil, 1))))
+	if added := len(s.memory.Objects()) - objects; added != 1 || b.Point.AddedBytes != 0 {
+		t.Errorf("it added %d objects and %d bytes", added, b.Point.AddedBytes)
+	}
+}
+
+func TestARestoreOutlivesAPruneThatHadAlreadyChosenItsPoint(t *testing.T) {
+	s, ids := filled(t, nil, 8)
+	hold := repository.Hold{Kind: repository.RestoreHold, Owner: backup.NewID()}
+	must(repository.Prune(t.Context(), before(s, "delete", "points/", func() {
+		must(0, hold.Take(t.Context(), s, must(repository.Open(t.Context(), s, nil, ids[0]))))
+	}), nil, keepLast(1)))
+	checkPoint(t, must(backup.Open(t.Context(), repository.Held(s, ids[0]))))
+	must(0, hold.Release(t.Context(), s))
+	must(repository.Prune(t.Context(), s, nil, keepLast(1)))
+	checkTidy(t, s, nil)
+}
+
+func TestABackupWhoseHoldOrParentIsGoneAddsNoPoint(t *testing.T) {
+	for _, lost := range []string{"holds/", "data/"} {
+		s, _ := filled(t, nil, 1)
+		_, err := add(t.Context(), before(s, "put", "data/", func() {
+			must(0, s.Sweep(t.Context(), strings.Trim(lost, "/"), func(string) bool { return false }))
+		}), nil, 1)
+		if ids := must(repository.IDs(t.Context(), s)); !errors.Is(err, finalize.ErrIncomplete) || len(ids) != 1 {
+			t.Errorf("without %s, the backup gave %v and left the points %v", lost, err, ids)
+		}
+	}
+}
+
+func TestAPruneDeletesNothingIfAKeptPointCannotBeRead(t *testing.T) {
+	s, ids := filled(t, nil, 3)
+	s.memory.Remove(must(repository.Open(t.Context(), s, nil, ids[2])).Pages()[1])
+	objects := len(s.memory.Objects())
+	if _, err := repository.Prune(t.Context(), s, nil, keepLast(1)); !errors.Is(err, backup.ErrInvalid) || len(s.memory.Objects()) != objects {
+		t.Errorf("the prune gave %v and left %d of %d objects", err, len(s.memory.Objects()), objects)
+	}
+}
+
+func TestACopyDoesNotCountOnWhatAPruneIsDeleting(t *testing.T) {
+	from, _ := filled(t, nil, 8)
+	to := newStore()
+	must(repository.Copy(t.Context(), from, to, nil))
+	must(repository.Prune(t.Context(), before(to, "list", "data/", func() {
+		if _, err := repository.Copy(t.Context(), from, to, nil); err == nil {
+			t.Error("the copy succeeded")
+		}
+	}), nil, keepLast(1)))
+	versions(t, to, nil)
+	must(repository.Copy(t.Context(), from, before(to, "put", "points/", func() {
+		if _, err := repository.Prune(t.Context(), to, nil, keepLast(1)); err == nil {
+			t.Error("the prune succeeded")
+		}
+	}), nil))
+	if !maps.EqualFunc(from.memory.Objects(), to.memory.Objects(), bytes.Equal) {
+		t.Error("the copy differs from the original")
+	}
+}
+
+func TestACopyStoresOnlyWhatIsLackingAndSound(t *testing.T) {
+	key, single := backup.NewKey(), newStore()
+	points, _ := filled(t, key, 3)
+	backuptest.Write(t, single, version(1), 50)
+	for key, from := range map[*backup.Key]store{key: points, nil: single} {
+		to := newStore()
+		must(repository.Copy(t.Context(), from, to, key))
+		name := slices.Min(slices.Collect(maps.Keys(to.memory.Objects())))
+		to.memory.Remove(name)
+		if again := must(repository.Copy(t.Context(), from, to, key)); again.Objects != 1 || !maps.EqualFunc(from.memory.Objects(), to.memory.Objects(), bytes.Equal) {
+			t.Errorf("the second copy stored %+v", again)
+		}
+		from.memory.Objects()[name][5]++
+		if _, err := repository.Copy(t.Context(), from, newStore(), key); !errors.Is(err, backup.ErrDamaged) {
+			t.Errorf("copying a damaged %s gave %v", name, err)
+		}
+	}
+	if _, err := repository.Copy(t.Context(), single, points, nil); !errors.Is(err, backup.ErrExists) {
+		t.Errorf("copying a backup over a repository gave %v", err)
+	}
+	if _, err := repository.Copy(t.Context(), points, single, key); !errors.Is(err, repository.ErrSingle) {
+		t.Errorf("copying a repository over a backup gave %v", err)
+	}
+	if _, err := repository.Prune(t.Context(), single, nil, keepLast(1)); !errors.Is(err, repository.ErrSingle) {
+		t.Errorf("pruning a single backup gave %v", err)
+	}
+}
+
+func TestOnlyItsOwnKeyOpensARepository(t *testing.T) {
+	keys := []*backup.Key{nil, backup.NewKey(), backup.NewKey()}
+	for _, own := range keys[:2] {
+		s, _ := filled(t, own, 1)
+		objects := len(s.memory.Objects())
+		for _, other := range slices.DeleteFunc(slices.Clone(keys), func(k *backup.Key) bool { return k == own }) {
+			for _, err := range []error{
+				second(repository.Choose(t.Context(), s, other, repository.Choice{})), second(add(t.Context(), s, other, 1)),
+				second(repository.Prune(t.Context(), s, other, keepLast(1))), second(repository.Copy(t.Context(), s, newStore(), other)),
+			} {
+				if !errors.Is(err, backup.ErrKey) || !strings.Contains(err.Error(), own.ID()) || len(s.memory.Objects()) != objects {
+					t.Errorf("with key %v in place of %v: %v", other, own, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
+	key := backup.NewKey()
+	s, ids := filled(t, key, 2)
+	verify := func() (problem error) {
+		return errors.Join(repository.Each(t.Context(), s, key, func(b *backup.Backup, err error) error {
+			if err != nil {
+				return err
+			}
+			tables, err := b.Tables(t.Context(), backup.Selection{})
+			return errors.Join(err, b.Check(t.Context(), tables, func(_ int, _ backup.File, damage error) { problem = errors.Join(problem, damage) }))
+		}), func() error { return problem }())
+	}
+	must(0, verify())
+	for name, data := range s.memory.Objects() {
+		for _, plain := range []string{"orders", "key001", "rocksdb", "\x28\xb5\x2f\xfd"} {
+			if bytes.Contains(data, []byte(plain)) {
+				t.Errorf("%s shows %q", name, plain)
+			}
+		}
+		if name == backup.RootName {
+			continue
+		}
+		data[len(data)/2] ^= 1
+		if verify() == nil {
+			t.Errorf("a change to %s went unnoticed", name)
+		}
+		data[len(data)/2] ^= 1
+	}
+	must(0, s.Put(t.Context(), "points/"+ids[1]+".json", bytes.NewReader(s.memory.Objects()["points/"+ids[0]+".json"])))
+	if err := verify(); !errors.Is(err, backup.ErrInvalid) {
+		t.Errorf("an old root under a newer point's name gave %v", err)
+	}
+}

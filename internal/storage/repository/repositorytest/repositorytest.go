@@ -1,0 +1,110 @@
+// Package repositorytest adds recovery points to a repository with no cluster, for tests.
+package repositorytest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/increment"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// Tables maps names to keys to values.
+type Tables = map[string]map[string]string
+
+// Add takes the steps of a backup job, and returns the id of the new point.
+func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64) (string, error) {
+	a := repository.Addition{Store: store, Key: key, Folder: backup.NewID(), Attempt: 1}
+	if err := repository.Create(ctx, store, key); err != nil {
+		return "", err
+	}
+	parentID, err := a.Begin(ctx, false)
+	if err != nil {
+		return "", errors.Join(err, a.Release(ctx))
+	}
+	point := &backup.Point{Time: time.Now(), Parent: parentID}
+	parent, earlier, err := readParent(ctx, a, parentID)
+	if err := errors.Join(err, a.Stamp(ctx, point)); err != nil {
+		return "", err
+	}
+	id := fmt.Sprintf("%s/1/%s", a.Folder, backup.NewID())
+	manifest, err := backup.CreateWith(ctx, committer{repository.At(store, point.ID), a, point}, id, backup.Options{Key: key, Point: point, Parent: parent})
+	if err != nil {
+		return "", err
+	}
+	defer manifest.Abort()
+	data := &increment.Writer{
+		ID: id, FileSize: fileSize, Point: true, Earlier: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
+		Store: func(name string, data []byte) error {
+			key.ObjectKey().Apply(name, 0, data)
+			return store.Put(ctx, name, bytes.NewReader(data))
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		files, totals, err := data.Table(ctx, source{tables[name], slices.Sorted(maps.Keys(tables[name]))}, earlier[name])
+		if err := errors.Join(err, manifest.AddTable(name, totals, files)); err != nil {
+			return "", err
+		}
+	}
+	if err := data.Flush(); err != nil {
+		return "", err
+	}
+	if _, err := manifest.Commit(ctx); err != nil {
+		return "", err
+	}
+	return point.ID, a.Release(ctx)
+}
+
+func readParent(ctx context.Context, a repository.Addition, id string) (*backup.Backup, map[string][]backup.File, error) {
+	if id == "" {
+		return nil, nil, nil
+	}
+	b, err := backup.OpenWithKey(ctx, repository.Held(a.Store, id), a.Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	tables, err := b.Tables(ctx, backup.Selection{})
+	files := map[string][]backup.File{}
+	return b, files, errors.Join(err, b.Files(ctx, tables, func(i int, f backup.File) error {
+		files[tables[i].Name] = append(files[tables[i].Name], f)
+		return nil
+	}))
+}
+
+type committer struct {
+	repository.Store
+	addition repository.Addition
+	point    *backup.Point
+}
+
+func (c committer) PutNew(ctx context.Context, _ string, body io.ReadSeeker) error {
+	root, err := io.ReadAll(body)
+	if err == nil {
+		_, err = c.addition.Commit(ctx, c.point.ID, c.point.Parent, root)
+	}
+	return err
+}
+
+type source struct {
+	pairs map[string]string
+	keys  []string
+}
+
+func (s source) Each(start, end []byte, visit func(key, value []byte) error) error {
+	i, _ := slices.BinarySearch(s.keys, string(start))
+	for ; i < len(s.keys) && (end == nil || s.keys[i] < string(end)); i++ {
+		if err := visit([]byte(s.keys[i]), []byte(s.pairs[s.keys[i]])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (source) Files(_, _ []byte) []increment.LocalFile { return nil }

@@ -1,0 +1,48 @@
+package repository
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+// Retention says which points to keep: those that any of its rules keeps, and always the newest. Points that were
+// made with different patterns for their tables cannot stand in for each other, so each such series is counted apart.
+type Retention struct {
+	// Last keeps so many of the newest points.
+	Last int
+	// Daily keeps the newest point of each of the last so many days, in UTC, that have one.
+	Daily int
+	// Within keeps the points that are at most so much older than the newest. If backups stop, none expire.
+	Within time.Duration
+}
+
+// expired returns the ids of the points that are not kept. Both lists go from the oldest.
+func (r Retention) expired(points []*backup.Point) (ids []string) {
+	type series struct {
+		newest       time.Time
+		points, days int
+		day          string
+	}
+	all := map[string]*series{}
+	for _, p := range slices.Backward(points) {
+		selection := fmt.Sprintf("%q %q", p.Include, p.Exclude)
+		if all[selection] == nil {
+			all[selection] = &series{newest: p.Time}
+		}
+		s := all[selection]
+		s.points++
+		keep := s.points <= max(r.Last, 1) || r.Within > 0 && s.newest.Sub(p.Time) <= r.Within
+		if day := p.Time.UTC().Format(time.DateOnly); day != s.day {
+			s.day, s.days = day, s.days+1
+			keep = keep || s.days <= r.Daily
+		}
+		if !keep {
+			ids = append(ids, p.ID)
+		}
+	}
+	slices.Reverse(ids)
+	return ids
+}

@@ -1,0 +1,24 @@
+package repository
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+func TestRetention(t *testing.T) {
+	points := []*backup.Point{{ID: "the only one of its tables", Include: []string{"old/*"}}}
+	for i := range 8 { // three a day
+		points = append(points, &backup.Point{ID: fmt.Sprint(i), Time: time.Date(2027, 1, 1, 8*i, 0, 0, 0, time.UTC)})
+	}
+	for rules, want := range map[Retention]string{
+		{}: "0123456", {Last: 3}: "01234", {Last: 99}: "", {Daily: 2}: "012346", {Within: 16 * time.Hour}: "01234", {Last: 2, Daily: 9}: "0134",
+	} {
+		if got := strings.Join(rules.expired(points), ""); got != want {
+			t.Errorf("with %+v, the points %s expire, want %s", rules, got, want)
+		}
+	}
+}
