@@ -29,7 +29,10 @@ type copying struct {
 	tally    *backupjob.Tally
 	calls    map[*backupjob.Copy]*copyCall
 	troubles map[string]string // by node
-	moved    time.Time         // when bytes were last stored
+	// futile is, by piece, the most bytes that a retry stored before it failed too. A store that takes only
+	// some files lets every retry store those again, which is no progress.
+	futile map[int64]int64
+	moved  time.Time // when bytes were last stored
 }
 
 // A copyCall is one Copy call to a node.
@@ -40,6 +43,7 @@ type copyCall struct {
 	pace     *pb.CopyRequest      // the latest
 	paces    chan *pb.CopyRequest // holds the latest, until it is sent
 	tables   []*pb.CopiedTable
+	stored   int64 // bytes
 }
 
 // copyNews is a node's next message, or the error that ended the call.
@@ -62,7 +66,7 @@ func (r *backupRun) beginWork(held []*backupjob.Held) {
 	unlock()
 	r.work = &copying{
 		held: held, entries: newEntrySpool(r.FS, r.spools(), len(held)), board: backupjob.NewBoard(held), tally: backupjob.NewTally(held),
-		calls: map[*backupjob.Copy]*copyCall{}, troubles: map[string]string{}, moved: time.Now(),
+		calls: map[*backupjob.Copy]*copyCall{}, troubles: map[string]string{}, futile: map[int64]int64{}, moved: time.Now(),
 	}
 }
 
@@ -227,18 +231,25 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 	case status.Code(n.err) == codes.Unknown:
 		w.board.Fail(c, backupjob.Troubled, now)
 		w.troubles[c.Node] = words(n.err)
+		most, retried := w.futile[c.Piece]
+		if retried {
+			most = max(most, n.call.stored)
+		}
+		w.futile[c.Piece] = most
 	case n.err != nil:
 		w.board.Fail(c, backupjob.Silent, now)
 		w.troubles[c.Node] = "the node does not answer, or is catching up"
 	default:
 		w.board.Sent(c, n.Traffic.GetStoreBytes())
 		w.tally.Count(c.Piece, n.Traffic)
+		n.call.stored += n.Traffic.GetStoreBytes()
+		progressed := n.Traffic.GetStoreBytes() > 0 && n.call.stored > w.futile[c.Piece]
 		if n.Trouble != "" {
 			w.troubles[c.Node] = n.Trouble
-		} else if n.Traffic.GetStoreBytes() > 0 {
+		} else if progressed {
 			delete(w.troubles, c.Node)
 		}
-		if n.Traffic.GetStoreBytes() > 0 {
+		if progressed {
 			w.moved = now
 		}
 		if n.call.tables = append(n.call.tables, n.Tables...); !n.Done {
