@@ -291,7 +291,7 @@ func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
 
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An s3:// URL or an absolute file:// URL.
+	// An s3://, gs:// or azblob:// URL, or an absolute file:// URL.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// Other URLs of the same backup. Each file comes from the first that serves it.
 	Mirrors []string `protobuf:"bytes,140,rep,name=mirrors,proto3" json:"mirrors,omitempty"`

@@ -65,7 +65,7 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&to, "to", "", "`URL` of the new backup: s3://bucket/prefix or a folder")
+	flags.StringVar(&to, "to", "", "`URL` of the new backup: s3://, gs:// or azblob://bucket/prefix, or a folder")
 	flags.Var((*units.SizeFlag)(&options.FileSize), "file-size", "most key and value bytes in a data file")
 	flags.StringVar(&options.TempDir, "temp-dir", "", "`folder` for sorting, with room for the compressed input (default $TMPDIR)")
 	cobra.CheckErr(command.MarkFlagRequired("to"))

@@ -69,7 +69,7 @@ hold and serve a huge backup.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&to, "to", "", "`URL` of the new backup: s3://bucket/prefix or a folder")
+	flags.StringVar(&to, "to", "", "`URL` of the new backup: s3://, gs:// or azblob://bucket/prefix, or a folder")
 	config.register(flags)
 	flags.BoolVar(&manifestOnly, "manifest-only", false, "write only a manifest, with invented digests: enough for plan, not for restore")
 	cobra.CheckErr(command.MarkFlagRequired("to"))

@@ -26,7 +26,8 @@ func newRestoreCommand(env *environment) *cobra.Command {
 		Short: "Restore a backup into the cluster",
 		Long: `Restore a backup into the cluster, and follow the job to its end.
 
-URL is s3://bucket/prefix (with ?endpoint=URL&region=R if needed), file:///path or a plain path.
+URL is s3://bucket/prefix (with ?endpoint=URL&region=R if needed), gs://bucket/prefix,
+azblob://container/prefix?account=NAME, file:///path or a plain path.
 Coordinators and nodes read it themselves. Each table becomes readable, whole, as soon as
 it is loaded and verified. With --mirror, each file comes from the first URL that serves it whole.
 

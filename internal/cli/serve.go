@@ -55,7 +55,7 @@ func newServeRoleCommand(env *environment, role, short string, run runner) *cobr
 		Long: short + `.
 
 --cluster names a folder from "longshore cert issue --role node". Store credentials come from the
-standard AWS settings. Logs go to stderr as JSON, and SIGTERM stops the process, which
+cloud's standard settings. Logs go to stderr as JSON, and SIGTERM stops the process, which
 first hands its leaderships to others.`,
 		Example: "  longshore serve " + role + " --cluster /etc/longshore --data /var/lib/longshore --advertise host.example:7400 --zone a",
 		Args:    cobra.NoArgs,

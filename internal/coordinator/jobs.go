@@ -35,7 +35,7 @@ func checkJobID(id string) error {
 // normalizeURL refuses a plain path, which would be relative to the coordinator's folder and not the caller's.
 func normalizeURL(url string) (string, error) {
 	if !strings.Contains(url, "://") {
-		return "", errors.New("the backup's URL must begin with s3:// or file://")
+		return "", errors.New("the backup's URL must begin with s3://, gs://, azblob:// or file://")
 	}
 	return objstore.Normalize(url)
 }

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	_ "github.com/longshore-db/longshore/internal/cli" // so that a change to the program voids cached results
-	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
 var (
@@ -51,7 +51,7 @@ func runTests(m *testing.M) error {
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../../cmd/longshore").CombinedOutput(); err != nil {
 		return fmt.Errorf("build the program: %w\n%s", err, output)
 	}
-	for _, setting := range emulator.Environ() {
+	for _, setting := range objstoretest.Environ() {
 		name, value, _ := strings.Cut(setting, "=")
 		if err := os.Setenv(name, value); err != nil {
 			return err

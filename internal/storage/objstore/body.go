@@ -1,7 +1,6 @@
 package objstore
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"hash"
@@ -67,11 +66,11 @@ func objectSize(resp *http.Response, offset int64) (int64, error) {
 	return 0, errors.New("the store answered with another range than was asked for")
 }
 
-// checksum returns the digest of body in base64, and rewinds it.
-func checksum(sum hash.Hash, body io.ReadSeeker) (string, error) {
+// checksum returns the digest of body, and rewinds it.
+func checksum(sum hash.Hash, body io.ReadSeeker) ([]byte, error) {
 	_, readErr := io.Copy(sum, body)
 	_, seekErr := body.Seek(0, io.SeekStart)
-	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), errors.Join(readErr, seekErr)
+	return sum.Sum(nil), errors.Join(readErr, seekErr)
 }
 
 // lentBody is an upload's body for the length of one request. An HTTP client may go on reading after an early

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,27 @@ func TestSeaweedFS(t *testing.T) {
 	_, err = open(t, url).Read(t.Context(), "x", 0, -1)
 	wantError(t, err, objstore.ErrDenied)
 	wantError(t, open(t, url).Put(t.Context(), "x", strings.NewReader("x")), objstore.ErrDenied)
+}
+
+func TestEachCloudsEmulator(t *testing.T) {
+	for scheme, start := range objstoretest.Clouds {
+		t.Run(scheme, func(t *testing.T) {
+			objstoretest.SetEnv(t)
+			endpoint := start(t)
+			url := objstoretest.URL(scheme, "a prefix", endpoint)
+			testContract(t, open(t, url))
+
+			_, err := open(t, scheme+"://absent?endpoint="+endpoint).Read(t.Context(), "x", 0, -1)
+			wantError(t, err, objstore.ErrNoBucket)
+
+			if scheme == "azblob" { // the others check no signature
+				t.Setenv("AZURE_STORAGE_KEY", "d3Jvbmc=")
+				_, err = open(t, url).Read(t.Context(), "x", 0, -1)
+				wantError(t, err, objstore.ErrDenied)
+				wantError(t, open(t, url).Put(t.Context(), "x", strings.NewReader("x")), objstore.ErrDenied)
+			}
+		})
+	}
 }
 
 // testContract checks what every Store promises.
@@ -66,6 +88,16 @@ func testContract(t *testing.T, s objstore.Store) {
 			wantError(t, err, fs.ErrInvalid)
 			wantError(t, s.Put(ctx, name, strings.NewReader("x")), fs.ErrInvalid)
 			wantError(t, s.Delete(ctx, name), fs.ErrInvalid)
+		}
+	})
+	t.Run("listing", func(t *testing.T) {
+		want := []string{"list/a b+c%20", "list/d/é&=", "list/e"}
+		for _, name := range append([]string{"list.x", "lists/x"}, want...) {
+			put(t, s, name, []byte(name))
+		}
+		got, err := listed(t, s, "list")
+		if slices.Sort(got); err != nil || !slices.Equal(got, want) {
+			t.Errorf("listed %q, %v", got, err)
 		}
 	})
 	t.Run("a trial upload leaves nothing", func(t *testing.T) {

@@ -135,3 +135,15 @@ func sourceFailure(source string, status int, code, advice string) error {
 	}
 	return fmt.Errorf("%w: %s refused this process (%s): %s", ErrDenied, source, code, advice)
 }
+
+// setBearer adds a token to a request, unless it is empty.
+func setBearer(req *http.Request, tokens credentials[string]) error {
+	token, err := tokens.get(req.Context())
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	return err
+}
+
+// fetchNoToken is the source for a store that needs none.
+func fetchNoToken(context.Context) (string, time.Time, error) { return "", time.Time{}, nil }

@@ -16,7 +16,10 @@ import (
 
 const maxErrorBody = 16 << 10
 
-var codePattern = regexp.MustCompile(`^[A-Za-z.]{1,48}$`)
+var (
+	codePattern    = regexp.MustCompile(`^[A-Za-z.]{1,48}$`)
+	errCheckBucket = fmt.Errorf("%w: check the bucket's name and the endpoint", ErrNoBucket)
+)
 
 // readRefusal turns an S3 error response into an error.
 func readRefusal(resp *http.Response) error {
@@ -53,9 +56,6 @@ func errorCode(err error) string {
 // access key ids and session tokens there.
 func refusal(resp *http.Response, code string) error {
 	status := resp.StatusCode
-	if !codePattern.MatchString(code) {
-		code = http.StatusText(status)
-	}
 	if _, known := awsretry.DefaultThrottleErrorCodes[code]; known {
 		return throttled(status, code)
 	}
@@ -63,7 +63,7 @@ func refusal(resp *http.Response, code string) error {
 	case "NoSuchKey":
 		return errNoObject
 	case "NoSuchBucket":
-		return fmt.Errorf("%w: check the bucket's name and the endpoint", ErrNoBucket)
+		return errCheckBucket
 	case "ExpiredToken", "TokenRefreshRequired":
 		return fmt.Errorf("%w: renew them in this process's AWS settings", ErrExpired)
 	case "InvalidObjectState":
@@ -82,14 +82,23 @@ func refusal(resp *http.Response, code string) error {
 		return fmt.Errorf("%w: the object's name passes the store's limit: use a shorter prefix", fs.ErrInvalid)
 	case "InvalidToken":
 		status = http.StatusForbidden
-	case "ServiceUnavailable":
-		status = http.StatusInternalServerError // a 503 that fewer requests will not cure
+	case "ServiceUnavailable": // a 503 that fewer requests will not cure
+		return fmt.Errorf("the store answered %d %s", status, code)
+	}
+	return statusRefusal(status, code, "check this process's AWS credentials and the bucket's policy")
+}
+
+// statusRefusal sorts any cloud's error by its status, once its code has said nothing more exact. A status alone
+// never shows that an object is missing. The advice is for a denial.
+func statusRefusal(status int, code, advice string) error {
+	if !codePattern.MatchString(code) {
+		code = http.StatusText(status)
 	}
 	switch status {
 	case http.StatusNotFound:
-		return fmt.Errorf("404 %s, but not NoSuchKey: %w", code, errForeignAnswer)
+		return fmt.Errorf("404 %s, but not the code for a missing object: %w", code, errForeignAnswer)
 	case http.StatusUnauthorized, http.StatusForbidden:
-		return fmt.Errorf("%w (%s): check this process's AWS credentials and the bucket's policy", ErrDenied, code)
+		return fmt.Errorf("%w (%s): %s", ErrDenied, code, advice)
 	case http.StatusPreconditionFailed:
 		return fs.ErrExist
 	case http.StatusNotImplemented:
@@ -102,7 +111,7 @@ func refusal(resp *http.Response, code string) error {
 	if status/100 == 3 { // a gateway may redirect to its own page for a while, so this is no lasting refusal
 		return fmt.Errorf("the store redirects the request (%d %s): check the URL's endpoint and region", status, code)
 	}
-	err := fmt.Errorf("the store answered %d %s", resp.StatusCode, code)
+	err := fmt.Errorf("the store answered %d %s", status, code)
 	if status == http.StatusBadRequest && code != "RequestTimeout" { // S3's word for a body that did not arrive
 		return badRequestError{err}
 	}

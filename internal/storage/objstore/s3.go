@@ -182,7 +182,7 @@ func (s *s3Bucket) put(ctx context.Context, key string, body io.ReadSeeker, mode
 		if err != nil {
 			return err
 		}
-		request.ChecksumCRC32 = &sum
+		request.ChecksumCRC32 = new(base64.StdEncoding.EncodeToString(sum))
 	}
 	reply, err := s.client.PutObject(ctx, request)
 	if err == nil && hasBody(reply.ResultMetadata) {

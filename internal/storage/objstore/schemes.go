@@ -38,6 +38,10 @@ var schemes = map[string]scheme{
 		"sse":            {regexp.MustCompile(`^(AES256|aws:kms|aws:kms:dsse)$`), "AES256, aws:kms or aws:kms:dsse"},
 		"storage_class":  {regexp.MustCompile(`^[A-Z0-9_]+$`), "a name such as STANDARD_IA"},
 	}},
+	"gs": {open: openGCS},
+	"azblob": {open: openAzure, options: map[string]option{
+		"account": {regexp.MustCompile(`^[a-z0-9]{3,24}$`), "a storage account's name, of 3 to 24 small letters and digits"},
+	}},
 }
 
 // parseOptions returns the options of a URL's query that have a value.

@@ -115,9 +115,10 @@ func (t *transport) Do(req *http.Request) (*http.Response, error) {
 	}
 	resp, err := pool.RoundTrip(req)
 	if err == nil {
-		// Without TLS there is no tunnel, and a proxy's refusal arrives as if it were the store's, which is always XML.
+		// Without TLS there is no tunnel, and a proxy's refusal arrives as if it were the store's, which is XML or JSON.
 		answer := proxyAnswer{status: resp.StatusCode}
-		if answer.Unwrap() != nil && req.URL.Scheme == "http" && !strings.Contains(resp.Header.Get("Content-Type"), "xml") {
+		format := resp.Header.Get("Content-Type")
+		if answer.Unwrap() != nil && req.URL.Scheme == "http" && !strings.Contains(format, "xml") && !strings.Contains(format, "json") {
 			if answer.host = t.proxyFor(req); answer.host != "" {
 				return nil, errors.Join(answer, resp.Body.Close())
 			}

@@ -35,7 +35,7 @@ var (
 	regionPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 
 	// A refused URL may hold a secret anywhere, so these errors never quote it.
-	errURLForm    = errors.New("the backup URL is not valid: use s3://bucket/prefix, file:///path or a plain path")
+	errURLForm    = errors.New("the backup URL is not valid: use s3://bucket/prefix, gs://bucket/prefix, azblob://container/prefix, file:///path or a plain path")
 	errURLSecret  = errors.New("the backup URL holds credentials: remove them, and give them to each process through the cloud's standard settings")
 	errURLOption  = errors.New("the backup URL has an unknown or repeated option: write a ? that is part of a name as %3F")
 	errURLHash    = errors.New("the backup URL has a #: write it as %23")

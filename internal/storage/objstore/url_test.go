@@ -31,7 +31,7 @@ func TestNormalize(t *testing.T) {
 
 func TestNormalizeRefusesWithoutEchoing(t *testing.T) {
 	for _, in := range []string{
-		"", "s3://", "s3:///hunter2", "gs://hunter2/x", "file://hunter2/x", "file:///x?hunter2", "s3://b/../hunter2", "s3://b/p#hunter2",
+		"", "s3://", "s3:///hunter2", "ftp://hunter2/x", "file://hunter2/x", "file:///x?hunter2", "s3://b/../hunter2", "s3://b/p#hunter2",
 		"s3://key:hunter2@b/p", "s3://key:12/hunter2@b/p", "s3://b/p?secret=hunter2", "s3://b/p?hunter2", "s3://b/%zzhunter2",
 		"s3://b/p?endpoint=http://key:hunter2@127.0.0.1", "s3://b/p?endpoint=hunter2:9000", "s3://b/p?endpoint=http://127.0.0.1?hunter2",
 		"file:///hunter2%e9", "hunter2\xe9", "s3://b/p?region=hunter2/x", "s3://b/p?region=a&region=hunter2",

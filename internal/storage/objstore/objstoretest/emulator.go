@@ -18,8 +18,12 @@ type Emulated struct {
 	Dir      string // holds the bucket's objects as files, which the test may change
 }
 
-// A test that forgets SetEnv must fail without the AWS SDK asking a metadata address for credentials.
-func init() { _ = os.Setenv("AWS_EC2_METADATA_DISABLED", "true") }
+// A test that forgets SetEnv must fail without a cloud's library asking a metadata address for credentials.
+func init() {
+	_ = os.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	_ = os.Setenv("GCE_METADATA_HOST", "127.0.0.1:0")
+	_ = os.Setenv("AZURE_TOKEN_CREDENTIALS", "EnvironmentCredential")
+}
 
 // Emulator runs the store emulator on loopback until the test ends. Its clients need SetEnv.
 func Emulator(t testing.TB, c emulator.Config) Emulated {

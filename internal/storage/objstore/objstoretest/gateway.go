@@ -2,6 +2,7 @@ package objstoretest
 
 import (
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,15 +13,22 @@ import (
 // An Answer is what a gateway does with one request. store passes the request on.
 type Answer func(w http.ResponseWriter, r *http.Request, store http.Handler)
 
-// Gateway runs a proxy for the emulator until the test ends, and returns its URL for a prefix of the Bucket.
-// choose is called concurrently, once for each request, and returns nil to pass it on.
+// Gateway runs a [Gateway] for the emulator, and returns its URL for a prefix of the Bucket.
 func (e Emulated) Gateway(t testing.TB, prefix string, choose func(*http.Request) Answer) string {
 	t.Helper()
-	target, err := url.Parse(e.Endpoint)
+	return URL("s3", prefix, Gateway(t, e.Endpoint, choose))
+}
+
+// Gateway runs a proxy for a store's endpoint until the test ends, and returns its own endpoint.
+// choose is called concurrently, once for each request, and returns nil to pass it on.
+func Gateway(t testing.TB, endpoint string, choose func(*http.Request) Answer) string {
+	t.Helper()
+	target, err := url.Parse(endpoint)
 	if err != nil {
 		t.Fatal(err)
 	}
 	store := httputil.NewSingleHostReverseProxy(target)
+	store.ErrorLog = log.New(io.Discard, "", 0) // clients abandon requests as a matter of course
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if answer := choose(r); answer != nil {
 			answer(w, r, store)
@@ -29,7 +37,7 @@ func (e Emulated) Gateway(t testing.TB, prefix string, choose func(*http.Request
 		}
 	}))
 	t.Cleanup(server.Close)
-	return "s3://" + Bucket + "/" + prefix + "?endpoint=" + server.URL
+	return server.URL
 }
 
 // Page answers with a gateway's own page.

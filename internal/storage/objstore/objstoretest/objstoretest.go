@@ -1,4 +1,4 @@
-// Package objstoretest gives tests dummy AWS settings and a real S3 server.
+// Package objstoretest gives tests dummy credentials and a server on loopback for each cloud.
 package objstoretest
 
 import (
@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,17 +15,16 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/longshore-db/longshore/internal/base/tooltest"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 )
 
 // Bucket exists in the server that SeaweedFS starts.
 const Bucket = "backups"
 
-// SetEnv gives the test, and the processes it starts, dummy AWS settings. Like t.Setenv, it cannot be
+// SetEnv gives the test, and the processes it starts, the settings of Environ. Like t.Setenv, it cannot be
 // used in a parallel test.
 func SetEnv(t testing.TB) {
-	for _, setting := range emulator.Environ() {
+	for _, setting := range Environ() {
 		name, value, _ := strings.Cut(setting, "=")
 		t.Setenv(name, value)
 	}
@@ -36,7 +34,7 @@ func SetEnv(t testing.TB) {
 // has an empty Bucket and accepts only the credentials of SetEnv.
 func SeaweedFS(t testing.TB) string {
 	t.Helper()
-	weed, dir := tooltest.Find(t, "weed"), t.TempDir()
+	dir := t.TempDir()
 	identities := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, emulator.AccessKeyID, emulator.SecretAccessKey)
 	if err := os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600); err != nil {
@@ -50,35 +48,18 @@ func SeaweedFS(t testing.TB) string {
 	for i, service := range services {
 		args = append(args, fmt.Sprintf("-%s.port=%d", service, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*i+1]))
 	}
-	var log strings.Builder
-	ctx, kill := context.WithCancel(context.Background())
-	cmd := exec.CommandContext(ctx, weed, args...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, &log, &log
-	cmd.Env = []string{"TMPDIR=" + dir, "HOME=" + dir}
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	stop := func() {
-		kill()
-		_ = cmd.Wait() // reports the kill
+	t.Cleanup(func() {
 		for i, service := range services {
 			_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, ports[2*i+1])) // it ignores TMPDIR
 		}
-	}
-	t.Cleanup(stop)
-
+	})
 	endpoint := fmt.Sprintf("http://127.0.0.1:%d", ports[0])
-	if err := makeBucket(ctx, endpoint); err != nil {
-		stop()
-		t.Fatalf("SeaweedFS did not start: %v\n%s", err, &log)
-	}
+	runServer(t, dir, func(ctx context.Context) error { return makeBucket(ctx, endpoint) }, "weed", args...)
 	return endpoint
 }
 
 // makeBucket waits until the server has made Bucket and can store an object in it.
 func makeBucket(ctx context.Context, endpoint string) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-	defer cancel()
 	client := s3.New(s3.Options{BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(emulator.AccessKeyID, emulator.SecretAccessKey, "")})
 	bucket, key := new(Bucket), new("ready")
