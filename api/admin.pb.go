@@ -315,8 +315,14 @@ type RestoreRequest struct {
 	// Tables whose names in the backup agree up to the first of this separator open at one moment.
 	GroupBy string `protobuf:"bytes,60,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	// Let this restore fill disks to 93% of their size, not only to 85%. A repeat may set it for a running job.
-	Emergency     bool       `protobuf:"varint,40,opt,name=emergency,proto3" json:"emergency,omitempty"`
-	Prefer        Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
+	Emergency bool       `protobuf:"varint,40,opt,name=emergency,proto3" json:"emergency,omitempty"`
+	Prefer    Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
+	// In a repository: the id of the recovery point to restore.
+	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	// Or the latest time that it may have. With neither, the newest point is restored.
+	AsOfUnixMs int64 `protobuf:"varint,491,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	// Accept a backup that is not encrypted, although the coordinators have a backup key.
+	Plaintext     bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +476,27 @@ func (x *RestoreRequest) GetPrefer() Preference {
 	return Preference_PREFERENCE_CLIENTS
 }
 
+func (x *RestoreRequest) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *RestoreRequest) GetAsOfUnixMs() int64 {
+	if x != nil {
+		return x.AsOfUnixMs
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetPlaintext() bool {
+	if x != nil {
+		return x.Plaintext
+	}
+	return false
+}
+
 // Policy selects alternative designs for benchmarks. The zero value is the product.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -587,7 +614,9 @@ type RestoreResponse struct {
 	// The job existed before this command.
 	Attached bool `protobuf:"varint,3,opt,name=attached,proto3" json:"attached,omitempty"`
 	// For a new job: why each of the request's URLs that could not be read was passed over for now.
-	Unreadable    []string `protobuf:"bytes,140,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable []string `protobuf:"bytes,140,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// What else the operator should know about the job, in words.
+	Warnings      []string `protobuf:"bytes,490,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +679,13 @@ func (x *RestoreResponse) GetUnreadable() []string {
 	return nil
 }
 
+func (x *RestoreResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type Plan struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Tables      int64                  `protobuf:"varint,1,opt,name=tables,proto3" json:"tables,omitempty"`
@@ -671,7 +707,9 @@ type Plan struct {
 	// What sets the expected time, in words.
 	ExpectedLimit string `protobuf:"bytes,14,opt,name=expected_limit,json=expectedLimit,proto3" json:"expected_limit,omitempty"`
 	// Why a restore would be refused: taken names, or too little disk.
-	Refusals      []string `protobuf:"bytes,15,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals []string `protobuf:"bytes,15,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The id of the recovery point, if the backup is one.
+	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +849,13 @@ func (x *Plan) GetRefusals() []string {
 	return nil
 }
 
+func (x *Plan) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
 // Balance gives max / mean per node.
 type Balance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +927,13 @@ type BackupRequest struct {
 	// As in ChangeTableRequest.
 	Since uint64 `protobuf:"varint,100,opt,name=since,proto3" json:"since,omitempty"`
 	// Succeed even if a selected table has no data to back up, because its restore has failed or not finished.
-	AllowPartial  bool `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	AllowPartial bool `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// Add a recovery point to the repository at url, which is made if need be.
+	Repository bool `protobuf:"varint,490,opt,name=repository,proto3" json:"repository,omitempty"`
+	// Store all of the point's data anew.
+	Full bool `protobuf:"varint,491,opt,name=full,proto3" json:"full,omitempty"`
+	// Do not encrypt, although the coordinators have a backup key.
+	Plaintext     bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +1013,27 @@ func (x *BackupRequest) GetSince() uint64 {
 func (x *BackupRequest) GetAllowPartial() bool {
 	if x != nil {
 		return x.AllowPartial
+	}
+	return false
+}
+
+func (x *BackupRequest) GetRepository() bool {
+	if x != nil {
+		return x.Repository
+	}
+	return false
+}
+
+func (x *BackupRequest) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *BackupRequest) GetPlaintext() bool {
+	if x != nil {
+		return x.Plaintext
 	}
 	return false
 }
@@ -1077,7 +1149,7 @@ type Job struct {
 	Digest string `protobuf:"bytes,61,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Which tables the job was asked for: of the backup for a restore, and of the cluster for a backup.
 	Selection *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
-	// For a backup: the moment whose data it holds. Zero until it has taken its snapshot.
+	// For a backup, or the restore of a recovery point: the moment whose data it holds. Zero until it has taken its snapshot.
 	AsOfUnixMs int64 `protobuf:"varint,170,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
 	// Only in the answer to Restore or Backup: the job had ended before this command, which did nothing.
 	Repeated bool `protobuf:"varint,63,opt,name=repeated,proto3" json:"repeated,omitempty"`
@@ -1094,7 +1166,11 @@ type Job struct {
 	// For a restore that has ended: the cluster's shards that had more than one replica in a zone.
 	DoubledUp int64 `protobuf:"varint,80,opt,name=doubled_up,json=doubledUp,proto3" json:"doubled_up,omitempty"`
 	// For an emergency restore that succeeded although small disks kept the cluster from being compact and even: what was amiss.
-	PastBounds    string `protobuf:"bytes,131,opt,name=past_bounds,json=pastBounds,proto3" json:"past_bounds,omitempty"`
+	PastBounds string `protobuf:"bytes,131,opt,name=past_bounds,json=pastBounds,proto3" json:"past_bounds,omitempty"`
+	// The id of the recovery point that the job restores, or has added.
+	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	// For a backup that has added a point: what it stored. Its `bytes` are what a restore reads.
+	AddedBytes    int64 `protobuf:"varint,491,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1442,6 +1518,20 @@ func (x *Job) GetPastBounds() string {
 		return x.PastBounds
 	}
 	return ""
+}
+
+func (x *Job) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *Job) GetAddedBytes() int64 {
+	if x != nil {
+		return x.AddedBytes
+	}
+	return 0
 }
 
 // Rank is one level of priority in a restore.
@@ -4077,7 +4167,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf7\x03\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xd1\x04\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -4098,7 +4188,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05since\x18d \x01(\x04R\x05since\x12\x19\n" +
 	"\bgroup_by\x18< \x01(\tR\agroupBy\x12\x1c\n" +
 	"\temergency\x18( \x01(\bR\temergency\x120\n" +
-	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\"\xd0\x02\n" +
+	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12\"\n" +
+	"\ras_of_unix_ms\x18\xeb\x03 \x01(\x03R\n" +
+	"asOfUnixMs\x12\x1d\n" +
+	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -4107,14 +4201,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x14verify_every_replica\x18\x05 \x01(\bR\x12verifyEveryReplica\x12.\n" +
 	"\x13rewrite_small_files\x18\x06 \x01(\bR\x11rewriteSmallFiles\x12,\n" +
 	"\x12allow_small_shards\x18\a \x01(\bR\x10allowSmallShards\x12*\n" +
-	"\x11attach_tiny_files\x18\b \x01(\bR\x0fattachTinyFiles\"\x9b\x01\n" +
+	"\x11attach_tiny_files\x18\b \x01(\bR\x0fattachTinyFiles\"\xb8\x01\n" +
 	"\x0fRestoreResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.longshore.v1.JobR\x03job\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.longshore.v1.PlanR\x04plan\x12\x1a\n" +
 	"\battached\x18\x03 \x01(\bR\battached\x12\x1f\n" +
 	"\n" +
 	"unreadable\x18\x8c\x01 \x03(\tR\n" +
-	"unreadable\"\xcc\x03\n" +
+	"unreadable\x12\x1b\n" +
+	"\bwarnings\x18\xea\x03 \x03(\tR\bwarnings\"\xe3\x03\n" +
 	"\x04Plan\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -4134,12 +4229,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10expected_seconds\x18\f \x01(\x01R\x0fexpectedSeconds\x12\x14\n" +
 	"\x05notes\x18\r \x03(\tR\x05notes\x12%\n" +
 	"\x0eexpected_limit\x18\x0e \x01(\tR\rexpectedLimit\x12\x1a\n" +
-	"\brefusals\x18\x0f \x03(\tR\brefusals\"j\n" +
+	"\brefusals\x18\x0f \x03(\tR\brefusals\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\"j\n" +
 	"\aBalance\x12!\n" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
 	"leaderSkew\x12\x1b\n" +
-	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xb9\x01\n" +
+	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\x8e\x02\n" +
 	"\rBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -4148,10 +4244,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"rate_limit\x18\x04 \x01(\x03R\trateLimit\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12\x14\n" +
 	"\x05since\x18d \x01(\x04R\x05since\x12#\n" +
-	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\";\n" +
+	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\x12\x1f\n" +
+	"\n" +
+	"repository\x18\xea\x03 \x01(\bR\n" +
+	"repository\x12\x13\n" +
+	"\x04full\x18\xeb\x03 \x01(\bR\x04full\x12\x1d\n" +
+	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xb0\v\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xe9\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4208,7 +4309,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"doubled_up\x18P \x01(\x03R\tdoubledUp\x12 \n" +
 	"\vpast_bounds\x18\x83\x01 \x01(\tR\n" +
-	"pastBounds\"A\n" +
+	"pastBounds\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12 \n" +
+	"\vadded_bytes\x18\xeb\x03 \x01(\x03R\n" +
+	"addedBytes\"A\n" +
 	"\x04Rank\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x1d\n" +
 	"\n" +

@@ -159,7 +159,12 @@ type BackupRecord struct {
 	// The first few of those, by name.
 	NotRestoredNames []string `protobuf:"bytes,14,rep,name=not_restored_names,json=notRestoredNames,proto3" json:"not_restored_names,omitempty"`
 	// The command that opened the job made its data folder, which those of earlier releases did not.
-	FolderMade    bool `protobuf:"varint,15,opt,name=folder_made,json=folderMade,proto3" json:"folder_made,omitempty"`
+	FolderMade bool `protobuf:"varint,15,opt,name=folder_made,json=folderMade,proto3" json:"folder_made,omitempty"`
+	// The id of the key that encrypts the backup, if any.
+	KeyId string `protobuf:"bytes,490,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// The recovery point with which the present cut is compared, if any.
+	Parent        string `protobuf:"bytes,491,opt,name=parent,proto3" json:"parent,omitempty"`
+	AddedBytes    int64  `protobuf:"varint,492,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +302,27 @@ func (x *BackupRecord) GetFolderMade() bool {
 		return x.FolderMade
 	}
 	return false
+}
+
+func (x *BackupRecord) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *BackupRecord) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *BackupRecord) GetAddedBytes() int64 {
+	if x != nil {
+		return x.AddedBytes
+	}
+	return 0
 }
 
 // StepBackup moves a backup on, if it is still at the given attempt.
@@ -859,11 +885,13 @@ func (x *HeldPiece) GetCopied() bool {
 
 type CopyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the first message only.
+	// Only in the first message that has no entries.
 	Order  *CopyOrder `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
 	Paused bool       `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Bytes a second. Zero is no limit.
-	RateLimit     int64 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	RateLimit int64 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	// The parent point's entries that lie within the piece. Messages with these come first, and have nothing else.
+	Earlier       []*CopiedTable `protobuf:"bytes,490,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +947,13 @@ func (x *CopyRequest) GetRateLimit() int64 {
 	return 0
 }
 
+func (x *CopyRequest) GetEarlier() []*CopiedTable {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 type CopyOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cut   uint64                 `protobuf:"fixed64,1,opt,name=cut,proto3" json:"cut,omitempty"`
@@ -928,7 +963,11 @@ type CopyOrder struct {
 	Id       string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	FileSize int64  `protobuf:"varint,5,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
 	// For objstore.Options.Existing. Earlier releases send none, which means ".".
-	Existing      string `protobuf:"bytes,6,opt,name=existing,proto3" json:"existing,omitempty"`
+	Existing string `protobuf:"bytes,6,opt,name=existing,proto3" json:"existing,omitempty"`
+	// The copy is for a recovery point.
+	Point bool `protobuf:"varint,490,opt,name=point,proto3" json:"point,omitempty"`
+	// As in ManifestPart.
+	Key           []byte `protobuf:"bytes,491,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1042,20 @@ func (x *CopyOrder) GetExisting() string {
 		return x.Existing
 	}
 	return ""
+}
+
+func (x *CopyOrder) GetPoint() bool {
+	if x != nil {
+		return x.Point
+	}
+	return false
+}
+
+func (x *CopyOrder) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
 }
 
 // CopyResponse tells of progress a few times a second, and then of the result.
@@ -1211,7 +1264,8 @@ type StepBackup_Taken struct {
 	// The cluster's tables that match none of the request's patterns.
 	NotSelected int64 `protobuf:"varint,7,opt,name=not_selected,json=notSelected,proto3" json:"not_selected,omitempty"`
 	// All the cluster's tables. Zero in the commands of releases that did not count them.
-	ClusterTables int64 `protobuf:"varint,8,opt,name=cluster_tables,json=clusterTables,proto3" json:"cluster_tables,omitempty"`
+	ClusterTables int64  `protobuf:"varint,8,opt,name=cluster_tables,json=clusterTables,proto3" json:"cluster_tables,omitempty"`
+	Parent        string `protobuf:"bytes,490,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1356,13 @@ func (x *StepBackup_Taken) GetClusterTables() int64 {
 	return 0
 }
 
+func (x *StepBackup_Taken) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
 type StepBackup_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -1310,6 +1371,8 @@ type StepBackup_Commit struct {
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Totals        *Totals                `protobuf:"bytes,5,opt,name=totals,proto3" json:"totals,omitempty"`
 	Traffic       *api.Traffic           `protobuf:"bytes,6,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Point         string                 `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	AddedBytes    int64                  `protobuf:"varint,491,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,11 +1449,25 @@ func (x *StepBackup_Commit) GetTraffic() *api.Traffic {
 	return nil
 }
 
+func (x *StepBackup_Commit) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *StepBackup_Commit) GetAddedBytes() int64 {
+	if x != nil {
+		return x.AddedBytes
+	}
+	return 0
+}
+
 var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\x9c\x04\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xef\x04\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -1408,13 +1485,17 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fnot_restored\x18\r \x01(\x03R\vnotRestored\x12,\n" +
 	"\x12not_restored_names\x18\x0e \x03(\tR\x10notRestoredNames\x12\x1f\n" +
 	"\vfolder_made\x18\x0f \x01(\bR\n" +
-	"folderMade\";\n" +
+	"folderMade\x12\x16\n" +
+	"\x06key_id\x18\xea\x03 \x01(\tR\x05keyId\x12\x17\n" +
+	"\x06parent\x18\xeb\x03 \x01(\tR\x06parent\x12 \n" +
+	"\vadded_bytes\x18\xec\x03 \x01(\x03R\n" +
+	"addedBytes\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\x9e\x06\n" +
+	"COMMITTING\x10\x03\"\xf0\x06\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1427,7 +1508,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\asucceed\x18\b \x01(\bH\x00R\asucceed\x12\x14\n" +
 	"\x04fail\x18\t \x01(\tH\x00R\x04fail\x12\x16\n" +
 	"\x05leave\x18\n" +
-	" \x01(\tH\x00R\x05leave\x1a\x80\x02\n" +
+	" \x01(\tH\x00R\x05leave\x1a\x99\x02\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -1436,14 +1517,18 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fnot_restored\x18\x05 \x01(\x03R\vnotRestored\x12,\n" +
 	"\x12not_restored_names\x18\x06 \x03(\tR\x10notRestoredNames\x12!\n" +
 	"\fnot_selected\x18\a \x01(\x03R\vnotSelected\x12%\n" +
-	"\x0ecluster_tables\x18\b \x01(\x03R\rclusterTables\x1a\xc3\x01\n" +
+	"\x0ecluster_tables\x18\b \x01(\x03R\rclusterTables\x12\x17\n" +
+	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x1a\xfc\x01\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x03R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x122\n" +
 	"\x06totals\x18\x05 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x12/\n" +
-	"\atraffic\x18\x06 \x01(\v2\x15.longshore.v1.TrafficR\atrafficB\x06\n" +
+	"\atraffic\x18\x06 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12 \n" +
+	"\vadded_bytes\x18\xeb\x03 \x01(\x03R\n" +
+	"addedBytesB\x06\n" +
 	"\x04step\"\xab\x01\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x14\n" +
@@ -1474,19 +1559,22 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\awriting\x18\x01 \x01(\bR\awriting\"T\n" +
 	"\tHeldPiece\x12/\n" +
 	"\x05piece\x18\x01 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x12\x16\n" +
-	"\x06copied\x18\x02 \x01(\bR\x06copied\"y\n" +
+	"\x06copied\x18\x02 \x01(\bR\x06copied\"\xb5\x01\n" +
 	"\vCopyRequest\x123\n" +
 	"\x05order\x18\x01 \x01(\v2\x1d.longshore.internal.CopyOrderR\x05order\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x03 \x01(\x03R\trateLimit\"\x8e\x01\n" +
+	"rate_limit\x18\x03 \x01(\x03R\trateLimit\x12:\n" +
+	"\aearlier\x18\xea\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\aearlier\"\xb8\x01\n" +
 	"\tCopyOrder\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x03R\x05piece\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1b\n" +
 	"\tfile_size\x18\x05 \x01(\x03R\bfileSize\x12\x1a\n" +
-	"\bexisting\x18\x06 \x01(\tR\bexisting\"\xce\x01\n" +
+	"\bexisting\x18\x06 \x01(\tR\bexisting\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
+	"\x03key\x18\xeb\x03 \x01(\fR\x03key\"\xce\x01\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
@@ -1554,27 +1642,28 @@ var file_internal_pb_backup_proto_depIdxs = []int32{
 	4,  // 6: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
 	4,  // 7: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
 	11, // 8: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	18, // 9: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	13, // 10: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	19, // 11: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	14, // 12: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	20, // 13: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	19, // 14: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	19, // 15: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	18, // 16: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	7,  // 17: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	6,  // 18: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	10, // 19: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	6,  // 20: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	8,  // 21: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	9,  // 22: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	12, // 23: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	8,  // 24: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 9: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	18, // 10: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	13, // 11: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	19, // 12: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	14, // 13: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	20, // 14: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	19, // 15: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	19, // 16: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	18, // 17: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	7,  // 18: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	6,  // 19: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	10, // 20: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	6,  // 21: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	8,  // 22: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	9,  // 23: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	12, // 24: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	8,  // 25: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }

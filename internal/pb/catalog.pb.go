@@ -1329,7 +1329,9 @@ type JobRecord struct {
 	// Orders the jobs that have ended, for forgetting the oldest.
 	EndedRevision uint64 `protobuf:"varint,51,opt,name=ended_revision,json=endedRevision,proto3" json:"ended_revision,omitempty"`
 	// Set for a restore of a partial backup.
-	BackupLacks   *api.MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
+	BackupLacks *api.MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
+	// The recovery point that a restore reads, or that a backup adds once its root is known.
+	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,6 +1686,13 @@ func (x *JobRecord) GetBackupLacks() *api.MissingTables {
 		return x.BackupLacks
 	}
 	return nil
+}
+
+func (x *JobRecord) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
 }
 
 // Outcome is what the leading coordinator saw when a job ended.
@@ -4684,7 +4693,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\x9e\r\n" +
+	"\bRENAMING\x10\x05\"\xb5\r\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -4740,7 +4749,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x05ranks\x18C \x03(\v2\x12.longshore.v1.RankR\x05ranks\x128\n" +
 	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\x12%\n" +
 	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\x12>\n" +
-	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\">\n" +
+	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\">\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tSUCCEEDED\x10\x01\x12\n" +

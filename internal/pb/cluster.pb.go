@@ -1367,7 +1367,9 @@ type UnservedFile struct {
 	From int64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	To   int64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
 	// The file arrives, but with the wrong hash.
-	WrongHash     bool `protobuf:"varint,6,opt,name=wrong_hash,json=wrongHash,proto3" json:"wrong_hash,omitempty"`
+	WrongHash bool `protobuf:"varint,6,opt,name=wrong_hash,json=wrongHash,proto3" json:"wrong_hash,omitempty"`
+	// If positive, the request was for this one of the file's change lists, counted from 1.
+	List          int64 `protobuf:"varint,490,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1442,6 +1444,13 @@ func (x *UnservedFile) GetWrongHash() bool {
 		return x.WrongHash
 	}
 	return false
+}
+
+func (x *UnservedFile) GetList() int64 {
+	if x != nil {
+		return x.List
+	}
+	return 0
 }
 
 type Orders struct {
@@ -1856,7 +1865,9 @@ type JobOrder struct {
 	Digest []byte         `protobuf:"bytes,12,opt,name=digest,proto3" json:"digest,omitempty"`
 	Prefer api.Preference `protobuf:"varint,50,opt,name=prefer,proto3,enum=longshore.v1.Preference" json:"prefer,omitempty"`
 	// The job's replicas may fill the disk to space.Emergency, not only to space.Loads.
-	Emergency     bool `protobuf:"varint,30,opt,name=emergency,proto3" json:"emergency,omitempty"`
+	Emergency bool `protobuf:"varint,30,opt,name=emergency,proto3" json:"emergency,omitempty"`
+	// The recovery point, if the URLs are those of a repository.
+	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1975,6 +1986,13 @@ func (x *JobOrder) GetEmergency() bool {
 	return false
 }
 
+func (x *JobOrder) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
 // Probe asks a node to read a backup's root and check its digest.
 type Probe struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1985,7 +2003,9 @@ type Probe struct {
 	Sample    []*FileRange `protobuf:"bytes,4,rep,name=sample,proto3" json:"sample,omitempty"`
 	MostBytes int64        `protobuf:"varint,5,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
 	// If set, the node only checks that the store answers within this time. Without a digest, no backup need be there.
-	PatienceMs    int64 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	PatienceMs int64 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// As in JobOrder.
+	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2080,13 @@ func (x *Probe) GetPatienceMs() int64 {
 		return x.PatienceMs
 	}
 	return 0
+}
+
+func (x *Probe) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
 }
 
 type FileRange struct {
@@ -2319,8 +2346,10 @@ func (x *ManifestRequest) GetEpoch() uint64 {
 // ManifestPart lists tables in id order. A table's files may go on in the
 // next part, under the same id.
 type ManifestPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*TableFiles          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*TableFiles          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// A backup.ObjectKey, if the backup is encrypted. It must stay in memory.
+	Key           []byte `protobuf:"bytes,490,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2358,6 +2387,13 @@ func (*ManifestPart) Descriptor() ([]byte, []int) {
 func (x *ManifestPart) GetTables() []*TableFiles {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *ManifestPart) GetKey() []byte {
+	if x != nil {
+		return x.Key
 	}
 	return nil
 }
@@ -2426,12 +2462,18 @@ func (x *TableFiles) GetFiles() []*File {
 }
 
 type File struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Sha256        []byte                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	FirstKey      []byte                 `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
-	LastKey       []byte                 `protobuf:"bytes,5,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size     int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Sha256   []byte                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	FirstKey []byte                 `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey  []byte                 `protobuf:"bytes,5,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// Where it begins, if the object is a bundle.
+	Offset int64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	// What applies on top of it. The fields above describe the data file alone.
+	Changes *Changes `protobuf:"bytes,7,opt,name=changes,proto3" json:"changes,omitempty"`
+	// Its hash list, which only a backup needs.
+	Hashes        *File `protobuf:"bytes,8,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2501,6 +2543,106 @@ func (x *File) GetLastKey() []byte {
 	return nil
 }
 
+func (x *File) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *File) GetChanges() *Changes {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *File) GetHashes() *File {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+type Changes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the oldest to the newest.
+	Lists []*File `protobuf:"bytes,1,rep,name=lists,proto3" json:"lists,omitempty"`
+	// Without the changes, and with them.
+	Base    *Totals `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
+	Changed *Totals `protobuf:"bytes,3,opt,name=changed,proto3" json:"changed,omitempty"`
+	// These cover the data file and every list.
+	FirstKey      []byte `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey       []byte `protobuf:"bytes,5,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Changes) GetLists() []*File {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *Changes) GetBase() *Totals {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *Changes) GetChanged() *Totals {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *Changes) GetFirstKey() []byte {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *Changes) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
 type ChecksumRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2514,7 +2656,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2668,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[26]
+	mi := &file_internal_pb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2681,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChecksumRequest) GetShard() uint64 {
@@ -2572,7 +2714,7 @@ type ChecksumResponse struct {
 
 func (x *ChecksumResponse) Reset() {
 	*x = ChecksumResponse{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2726,7 @@ func (x *ChecksumResponse) String() string {
 func (*ChecksumResponse) ProtoMessage() {}
 
 func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[27]
+	mi := &file_internal_pb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2739,7 @@ func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
@@ -2622,7 +2764,7 @@ type ReplicaSums struct {
 
 func (x *ReplicaSums) Reset() {
 	*x = ReplicaSums{}
-	mi := &file_internal_pb_cluster_proto_msgTypes[28]
+	mi := &file_internal_pb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2776,7 @@ func (x *ReplicaSums) String() string {
 func (*ReplicaSums) ProtoMessage() {}
 
 func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_cluster_proto_msgTypes[28]
+	mi := &file_internal_pb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2789,7 @@ func (x *ReplicaSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSums.ProtoReflect.Descriptor instead.
 func (*ReplicaSums) Descriptor() ([]byte, []int) {
-	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaSums) GetNode() string {
@@ -2821,7 +2963,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04LINK\x10\x03\x12\b\n" +
 	"\x04DISK\x10\x04\x12\r\n" +
 	"\tPROCESSOR\x10\x05\x12\v\n" +
-	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15J\x04\b5\x106\"\x93\x01\n" +
+	"\aCLIENTS\x10\x06J\x04\b\x14\x10\x15J\x04\b5\x106\"\xa8\x01\n" +
 	"\fUnservedFile\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x14\n" +
@@ -2829,7 +2971,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12\x1d\n" +
 	"\n" +
-	"wrong_hash\x18\x06 \x01(\bR\twrongHash\"\x8f\x06\n" +
+	"wrong_hash\x18\x06 \x01(\bR\twrongHash\x12\x13\n" +
+	"\x04list\x18\xea\x03 \x01(\x03R\x04list\"\x8f\x06\n" +
 	"\x06Orders\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x19\n" +
@@ -2864,7 +3007,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"\x86\x03\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\"\x9d\x03\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x19\n" +
@@ -2878,7 +3021,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\rfirst_pending\x18\b \x01(\bR\ffirstPending\x12\x16\n" +
 	"\x06digest\x18\f \x01(\fR\x06digest\x120\n" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
-	"\temergency\x18\x1e \x01(\bR\temergency\"\xb8\x01\n" +
+	"\temergency\x18\x1e \x01(\bR\temergency\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\"\xcf\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -2887,7 +3031,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"most_bytes\x18\x05 \x01(\x03R\tmostBytes\x12\x1f\n" +
 	"\vpatience_ms\x18\x06 \x01(\x03R\n" +
-	"patienceMs\"O\n" +
+	"patienceMs\x12\x15\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\"O\n" +
 	"\tFileRange\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2902,18 +3047,28 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"allServing\"=\n" +
 	"\x0fManifestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"F\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"Y\n" +
 	"\fManifestPart\x126\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1e.longshore.internal.TableFilesR\x06tables\"\x84\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1e.longshore.internal.TableFilesR\x06tables\x12\x11\n" +
+	"\x03key\x18\xea\x03 \x01(\fR\x03key\"\x84\x01\n" +
 	"\n" +
 	"TableFiles\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\bexpected\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\bexpected\x12.\n" +
-	"\x05files\x18\x03 \x03(\v2\x18.longshore.internal.FileR\x05files\"~\n" +
+	"\x05files\x18\x03 \x03(\v2\x18.longshore.internal.FileR\x05files\"\xff\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x1b\n" +
+	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey\x12\x19\n" +
+	"\blast_key\x18\x05 \x01(\fR\alastKey\x12\x16\n" +
+	"\x06offset\x18\x06 \x01(\x03R\x06offset\x125\n" +
+	"\achanges\x18\a \x01(\v2\x1b.longshore.internal.ChangesR\achanges\x120\n" +
+	"\x06hashes\x18\b \x01(\v2\x18.longshore.internal.FileR\x06hashes\"\xd7\x01\n" +
+	"\aChanges\x12.\n" +
+	"\x05lists\x18\x01 \x03(\v2\x18.longshore.internal.FileR\x05lists\x12.\n" +
+	"\x04base\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x04base\x124\n" +
+	"\achanged\x18\x03 \x01(\v2\x1a.longshore.internal.TotalsR\achanged\x12\x1b\n" +
 	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\x05 \x01(\fR\alastKey\"O\n" +
 	"\x0fChecksumRequest\x12\x14\n" +
@@ -2951,7 +3106,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
@@ -2982,24 +3137,25 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*ManifestPart)(nil),         // 26: longshore.internal.ManifestPart
 	(*TableFiles)(nil),           // 27: longshore.internal.TableFiles
 	(*File)(nil),                 // 28: longshore.internal.File
-	(*ChecksumRequest)(nil),      // 29: longshore.internal.ChecksumRequest
-	(*ChecksumResponse)(nil),     // 30: longshore.internal.ChecksumResponse
-	(*ReplicaSums)(nil),          // 31: longshore.internal.ReplicaSums
-	nil,                          // 32: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                          // 33: longshore.internal.ReplicaSums.TablesEntry
-	(*api.Versions)(nil),         // 34: longshore.v1.Versions
-	(*Totals)(nil),               // 35: longshore.internal.Totals
-	(*KeySpan)(nil),              // 36: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 37: longshore.v1.Traffic
-	(*Fork)(nil),                 // 38: longshore.internal.Fork
-	(*Shard)(nil),                // 39: longshore.internal.Shard
-	(api.Source)(0),              // 40: longshore.v1.Source
-	(*api.Policy)(nil),           // 41: longshore.v1.Policy
-	(api.Preference)(0),          // 42: longshore.v1.Preference
+	(*Changes)(nil),              // 29: longshore.internal.Changes
+	(*ChecksumRequest)(nil),      // 30: longshore.internal.ChecksumRequest
+	(*ChecksumResponse)(nil),     // 31: longshore.internal.ChecksumResponse
+	(*ReplicaSums)(nil),          // 32: longshore.internal.ReplicaSums
+	nil,                          // 33: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                          // 34: longshore.internal.ReplicaSums.TablesEntry
+	(*api.Versions)(nil),         // 35: longshore.v1.Versions
+	(*Totals)(nil),               // 36: longshore.internal.Totals
+	(*KeySpan)(nil),              // 37: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 38: longshore.v1.Traffic
+	(*Fork)(nil),                 // 39: longshore.internal.Fork
+	(*Shard)(nil),                // 40: longshore.internal.Shard
+	(api.Source)(0),              // 41: longshore.v1.Source
+	(*api.Policy)(nil),           // 42: longshore.v1.Policy
+	(api.Preference)(0),          // 43: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	34, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	35, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
 	3,  // 2: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	10, // 3: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	6,  // 4: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
@@ -3009,16 +3165,16 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	0,  // 8: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	9,  // 9: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 10: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	35, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	36, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	12, // 12: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	11, // 13: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	32, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	36, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	37, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	33, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	37, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	38, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 17: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
 	14, // 18: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	38, // 19: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	39, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	39, // 19: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	40, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
 	18, // 21: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
 	19, // 22: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
 	20, // 23: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
@@ -3026,31 +3182,36 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	16, // 25: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
 	4,  // 26: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
 	18, // 27: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	40, // 28: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	41, // 29: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	42, // 30: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	41, // 28: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	42, // 29: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	43, // 30: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
 	21, // 31: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
 	27, // 32: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	35, // 33: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	36, // 33: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
 	28, // 34: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	31, // 35: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	33, // 36: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	35, // 37: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 38: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 39: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 40: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 41: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	29, // 42: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	15, // 43: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 44: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 45: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 46: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	30, // 47: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	43, // [43:48] is the sub-list for method output_type
-	38, // [38:43] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	29, // 35: longshore.internal.File.changes:type_name -> longshore.internal.Changes
+	28, // 36: longshore.internal.File.hashes:type_name -> longshore.internal.File
+	28, // 37: longshore.internal.Changes.lists:type_name -> longshore.internal.File
+	36, // 38: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	36, // 39: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	32, // 40: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	34, // 41: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	36, // 42: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 43: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 44: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 45: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 46: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	30, // 47: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	15, // 48: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 49: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 50: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 51: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	31, // 52: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	48, // [48:53] is the sub-list for method output_type
+	43, // [43:48] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -3065,7 +3226,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
