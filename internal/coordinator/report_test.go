@@ -185,6 +185,24 @@ func TestACancelKeepsAnUnreportedGroupUnavailableUntilItsReport(t *testing.T) {
 	l.checkShown("when the replicas know", job, api.TableReady, 0)
 }
 
+func TestACancelledJobCountsTheTablesThatWillStillOpen(t *testing.T) {
+	l := newTestLeader(t)
+	job, shards := l.publishGroup()
+	l.cancelJob(job)
+	l.failOver()
+	want := fmt.Sprintf("%d more of its %[1]d tables were restored before the cancel, and will open", len(groupTables))
+	if status := l.describe(l.view.Job(job.Number)); status.TablesDone != 0 || !strings.Contains(status.Reason, want) {
+		t.Errorf("after the cancel, the job is %v", status)
+	}
+	for _, s := range shards {
+		l.hearStored(s, catalog.Copies)
+	}
+	l.turn()
+	if status := l.describe(l.view.Job(job.Number)); status.TablesDone != int64(len(groupTables)) || status.Reason != "" {
+		t.Errorf("once they have opened, the job is %v", status)
+	}
+}
+
 // loseFirstShard breaks two replicas of a published group's first shard. Its other shard has stored the publishing.
 func (l testLeader) loseFirstShard(shards []*pb.Shard) {
 	l.hearStored(shards[1], catalog.Copies)

@@ -45,6 +45,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With the coordinators down, a damaged replica kept leading](damaged-leader-without-catalog.md)
 - [A separate data volume could fill unnoticed](data-volume-fills.md)
 - [Callers with short deadlines kept a dead connection for 20 s](dead-connection-kept.md)
+- [Losing a zone after a node had died left shards unavailable](dead-witness-kept.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](deadline-not-matched.md)
 - [Reading a manifest left up to 4 MiB in use for each core](decoder-keeps-page-buffers.md)
 - [A job that waited for a thaw hid all later trouble with the store](deferred-job-hides-trouble.md)
@@ -234,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Status forgot a broken path to the store if its node and the leader restarted together](store-path-forgotten-by-both.md)
 - [A store that sent no Content-Length could not be read](store-without-length.md)
 - [A leader whose data could not be written kept the lead, if its log could](stuck-data-keeps-the-lead.md)
+- [A restore succeeded on what was planned, and not on what was so](success-judged-by-the-plan.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](success-past-the-bounds.md)
 - [Followers can serve no reads if their disks stall without warning and the leader then fails (open)](sudden-stall-stops-follower-reads.md)
 - [After `recover --shard`, a dropped or renamed table was served again](survivor-lacks-fences.md)

@@ -45,7 +45,7 @@ once joined for an unfilled successor, and showed the leaving replica in its pla
 
 Undoing it used to wait for an idle cluster, so for hours during a large restore. It now runs before merges and evening, and once a second while a job loads.
 That second pass counts all shards and the census only those of finished jobs, so they never run at the same time; one could otherwise undo the other.
-A job's end does not wait for copies to a node that it found slow or absent. Its summary counts the shards instead.
+At first a job's end did not wait for copies to a node that it found slow or absent. [That was wrong](../bugs/success-judged-by-the-plan.md).
 
 ## Waiting for a zone
 

@@ -6,6 +6,7 @@ Each rule is followed by the bugs that taught it.
   - [A job called a table restored before its replicas had stored that, and a rebuild deleted it](../bugs/job-counts-a-table-not-yet-stored.md)
   - [A job counted a table whose shard was lost between its publishing and its report](../bugs/lost-shard-counts-as-restored.md)
   - [A restore succeeded on a cluster that was neither compact nor balanced](../bugs/success-past-the-bounds.md)
+  - [A restore succeeded on what was planned, and not on what was so](../bugs/success-judged-by-the-plan.md)
 - **A listing is complete, or an error.** Callers overlook a flag that says "incomplete".
   - [The tables of a new restore were left out with no word](../bugs/unlisted-tables.md)
 - **A refusal is final, and a retry acts once.** Record the answer under the request's token, and bind the request to its target's identity.

@@ -30,7 +30,7 @@ func (w *world) churn(job *pb.JobRecord, zones int) {
 	}
 }
 
-// A job does not wait for replicas to move to nodes that it found absent, so those moves begin as it ends.
+// A job does not wait for every move, such as those of a drain, so some go on after it ends.
 func TestLeadersStayWithinTheBoundJustAfterAJob(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for _, seed := range []uint64{47, 52, 61, 112, 155, 157, 193, 200, 260, 305, 356, 380} {

@@ -32,6 +32,8 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 			"(run `longshore cert issue` again, and restart the node)", Stuck, breach, units.Some(expired))
 	case len(v.Unplaced) == 0 && len(v.FailingNotes()) > 0:
 		verdict.Pending = Stuck + breach + ", and no other node can take the place of a failing one; repair that, or add a node"
+	case len(v.Unplaced) == 0 && needsRepair < 0 && len(c.draining) > 0: // its next copies are about to be ordered, or it waits for absent nodes
+		verdict.Pending = "waiting for a drain: " + breach
 	case len(v.Unplaced) > 0 || needsRepair < 0:
 		verdict.Pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
 		verdict.NoRoom = breach
@@ -67,6 +69,12 @@ func (b *Balancer) replaceAbsent(c *census) {
 	}
 }
 
+// standingCounts are the counts that P5 bounds: what nodes have now, whatever is planned for them.
+var standingCounts = []struct {
+	words string
+	metric
+}{{"holds %d replicas", holding}, {"leads %d shards", leading}}
+
 // breach says, with the numbers, how the census breaks P4 or P5, or is empty. A node under the minimum
 // counts only if an absent node may be the reason: otherwise the balancer has given it all that it can take.
 func (c *census) breach(small int64) string {
@@ -74,18 +82,15 @@ func (c *census) breach(small int64) string {
 		return fmt.Sprintf("%d shards are under 1 MiB, and the bound is %d", small, most)
 	}
 	absent := len(c.absentHolders()) > 0
-	for _, count := range []struct {
-		words string
-		metric
-	}{{"%s holds %d replicas", holding}, {"%s leads %d shards", leading}} {
+	for _, count := range standingCounts {
 		b := c.required(count.metric)
 		for _, m := range c.members {
 			if n := count.of(m); n > b.most || absent && b.under(m, n) && slices.Contains(c.sharing(count.metric), m) {
-				return fmt.Sprintf(count.words+", and the bounds are %d to %d", m.Name, n, b.least, b.most)
+				return fmt.Sprintf("%s "+count.words+", and the bounds are %d to %d", m.Name, n, b.least, b.most)
 			}
 		}
 	}
-	return ""
+	return c.drainingBreach()
 }
 
 // smallHaveNeighbours reports whether some small shard could ever be merged before another job ends.

@@ -57,6 +57,8 @@ type census struct {
 	members []*member
 	leaders []*member // the members that may lead
 	byName  map[string]*member
+	// draining holds, by name, the live draining nodes that still have replicas. Only holding and leading are counted for them.
+	draining map[string]*member
 	// settling means that a job waits for the bounds, so only moves that they need are made.
 	settling bool
 	// quiet means that a job has just ended. Only what cannot wait is done, and no leader's replica is moved by choice:
@@ -76,7 +78,7 @@ type census struct {
 
 func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	v := r.View
-	c := &census{Round: r, yield: yield, byName: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
+	c := &census{Round: r, yield: yield, byName: map[string]*member{}, draining: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
 	for _, t := range r.Targets {
 		c.byName[t.Name] = &member{Target: t, exempt: c.settling && exempt(settling, t.Name)}
 		c.members = append(c.members, c.byName[t.Name])
@@ -105,8 +107,9 @@ func (c *census) add(s *pb.Shard) {
 		c.unheard = s
 	}
 	leader, _ := v.Leader(s)
-	if e.lead = c.byName[leader.GetNode()]; e.lead != nil {
-		e.lead.leading++
+	e.lead = c.byName[leader.GetNode()]
+	if m := c.holder(leader.GetNode()); m != nil {
+		m.leading++
 	}
 	for _, r := range s.Replicas {
 		m := c.byName[r.Node]
@@ -122,7 +125,7 @@ func (c *census) add(s *pb.Shard) {
 		}
 	}
 	for _, r := range v.Holders(s) {
-		if m := c.byName[r.Node]; m != nil {
+		if m := c.holder(r.Node); m != nil {
 			m.holding++
 		}
 	}
@@ -201,15 +204,19 @@ func (c *census) exceeds(count metric) bool {
 	return slices.ContainsFunc(c.members, func(m *member) bool { return count.of(m) > most })
 }
 
+// skew returns the largest amount on a live node, as a multiple of the mean.
 func (c *census) skew(amount metric) float64 {
-	most := 0
+	skew, most := 1.0, 0
 	for _, m := range c.members {
 		most = max(most, amount.of(m))
 	}
-	if most == 0 {
-		return 1
+	if most > 0 {
+		skew = float64(most) / c.mean(amount)
 	}
-	return float64(most) / c.mean(amount)
+	if m, mean := c.busiestDraining(amount); m != nil && mean > 0 {
+		skew = max(skew, float64(amount.of(m))/mean)
+	}
+	return skew
 }
 
 // Verdict is how compact and even a cluster is.
@@ -264,7 +271,8 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 		c.join(pairs, b.resting)
 		return fmt.Sprintf("waiting to hear how shard %d stands", c.unheard.Id)
 	}
-	even := c.within(replicas) && c.within(leading) && c.within(leads)
+	// A job needs the bounds to hold as the cluster stands, and also once the orders under way are done.
+	even := c.within(replicas) && c.within(leading) && c.within(leads) && (!c.settling || c.within(holding))
 	// Zones come first. Merges and splits change the counts, so they come next.
 	resizing := c.settling && !even && !c.repairing && c.resize()
 	pairs, merging := c.pairSmall()

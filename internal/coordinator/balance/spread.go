@@ -100,7 +100,7 @@ func (c *census) pinned(e *entry, m *member) bool { return c.quiet && e.lead == 
 func (c *census) exemptFull() {
 	least := c.required(replicas).least
 	for _, m := range c.members {
-		if m.count < least && !slices.ContainsFunc(c.entries, func(e *entry) bool { return c.Fits(e.Shard, nil, m.Target) }) {
+		if min(m.count, m.holding) < least && !slices.ContainsFunc(c.entries, func(e *entry) bool { return c.Fits(e.Shard, nil, m.Target) }) {
 			c.Exempt(m.Name)
 		}
 	}

@@ -11,10 +11,19 @@ import (
 
 // spreadZones moves apart replicas that are in one zone, and reports whether any such move is under way or still to
 // come. Where the counts leave no room, it makes room with moves that cost no zone. Every step leaves fewer replicas
-// doubled up, so it comes to an end. A job does not wait for copies to the nodes that it found slow or absent.
+// doubled up, so it comes to an end. The nodes that a job found slow, absent or new are the last choice,
+// but the job waits for them too: they may be the only ones in their zone that are under the bound.
 func (c *census) spreadZones() (pending bool) {
-	order := slices.SortedStableFunc(slices.Values(c.members), func(a, b *member) int { return a.count - b.count })
-	order = slices.DeleteFunc(order, func(m *member) bool { return m.exempt })
+	order := slices.SortedStableFunc(slices.Values(c.members), func(a, b *member) int {
+		switch {
+		case a.exempt == b.exempt:
+			return a.count - b.count
+		case a.exempt:
+			return 1
+		}
+		return -1
+	})
+	order = slices.DeleteFunc(order, func(m *member) bool { return c.View.Failing(m.Name) })
 	search := roomSearch{census: c, order: order, most: c.required(replicas).most, failures: 256 + 4*len(order)}
 	for _, e := range c.entries {
 		pending = pending || c.movingApart(e)
@@ -47,7 +56,7 @@ func (c *census) movingApart(e *entry) bool {
 	}
 	return !slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool {
 		m, report := c.byName[r.Node], v.Report(e.Shard, r)
-		return m == nil || m.exempt && v.Unfilled(e.Shard, r) || c.Clashes(e.Shard, r, m.Zone) > 0 ||
+		return m == nil || v.Failing(r.Node) && v.Unfilled(e.Shard, r) || c.Clashes(e.Shard, r, m.Zone) > 0 ||
 			len(report.GetStuckCopies()) > 0 || report.GetAwaitsNeighbours()
 	})
 }
@@ -70,7 +79,7 @@ func (h *hop) chain() []*hop {
 // roomSearch finds chains of moves that put no node past the most replicas that it may have.
 type roomSearch struct {
 	*census
-	order    []*member // the nodes that may take replicas, emptiest first
+	order    []*member // the nodes that may take replicas, best first
 	most     int
 	failures int // how many more pairs of nodes may prove to have no move, which is slow to find out where zones are simply uneven
 }

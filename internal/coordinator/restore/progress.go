@@ -49,6 +49,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		p.Reason = fmt.Sprintf("%d of %d tables failed: %s; put the right files back, then run `longshore job resume %s`",
 			job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id)
 	}
+	if job.State == pb.JobRecord_CANCELLED {
+		p.Reason = keptReason(v, job)
+	}
 	if job.State != pb.JobRecord_RUNNING {
 		return p
 	}

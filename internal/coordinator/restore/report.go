@@ -53,6 +53,21 @@ func lostReason(v *health.View, job *pb.JobRecord) string {
 	return ""
 }
 
+// keptReason counts the tables that a cancel has kept and that have yet to open; or is empty.
+func keptReason(v *health.View, job *pb.JobRecord) string {
+	var kept int64
+	for _, u := range v.Unreported() {
+		if u.Job == job.Number {
+			kept += u.Tables
+		}
+	}
+	if kept == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d more of its %d tables were restored before the cancel, and will open once their nodes have stored that; "+
+		"`longshore job tables %s` lists them", kept, job.Tables, job.Id)
+}
+
 // omitUnreported takes the tables that are only published out of a job's counts.
 func omitUnreported(v *health.View, job *pb.JobRecord, p *api.Job) {
 	for _, u := range v.Unreported() {

@@ -1,0 +1,42 @@
+package balance
+
+import (
+	"fmt"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A draining node takes no replicas, so it is no member of a census. But it serves what it still has, so P5's maximum holds for it too.
+
+// holder returns the counts of a node that has a replica now: a member's, or a live draining node's. It returns nil for any other.
+func (c *census) holder(node string) *member {
+	if m := c.byName[node]; m != nil || c.View.Node(node).GetState() != pb.NodeRecord_DRAINING || c.View.Away(node) > 0 {
+		return m
+	}
+	if c.draining[node] == nil {
+		c.draining[node] = &member{Target: &Target{Name: node}}
+	}
+	return c.draining[node]
+}
+
+// busiestDraining returns the draining node with the highest count, or nil, and the mean over those nodes and the members.
+func (c *census) busiestDraining(count metric) (busiest *member, mean float64) {
+	sum := count.sum(c.members)
+	for _, m := range c.draining {
+		sum += count.of(m)
+		if busiest == nil || count.of(m) > count.of(busiest) || count.of(m) == count.of(busiest) && m.Name < busiest.Name {
+			busiest = m
+		}
+	}
+	return busiest, float64(sum) / float64(max(1, len(c.members)+len(c.draining)))
+}
+
+// drainingBreach says, with the numbers, which draining node is over P5's maximum, or is empty.
+func (c *census) drainingBreach() string {
+	for _, count := range standingCounts {
+		if m, mean := c.busiestDraining(count.metric); m != nil && count.of(m) > Most(mean, MaxSkew) {
+			return fmt.Sprintf("%s is draining and still "+count.words+", and the bound is %d", m.Name, count.of(m), Most(mean, MaxSkew))
+		}
+	}
+	return ""
+}
