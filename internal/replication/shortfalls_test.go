@@ -3,10 +3,12 @@ package replication
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
 // These histories are within the promises, and telling clones apart has not met them.
@@ -49,10 +51,38 @@ func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
 	knownbug.Expect(t, rebootBesideALostZone, "does not serve", err)
 }
 
-func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
-	if _, failure := simulate(8074229, nil); failure != "" {
-		knownbug.Expect(t, "A node's change of witnesses can stay unfinished while a zone is away", "some disk was not proven after", errors.New(failure))
+// rebootAWitnessWithoutAZone loses a zone, and reboots one of n's witnesses once n would usually have noticed.
+// It fails unless every disk then has its stamps witnessed, and ends its change to six witnesses.
+func (w *world) rebootAWitnessWithoutAZone(n *simNode, zone string) {
+	witnesses := n.process.host.stamps.witnesses
+	present := witnesses[slices.IndexFunc(witnesses, func(witness *wire.Witness) bool { return w.node(witness.Name).zone != zone })]
+	w.keepZoneAway(zone)
+	w.runFor((overdueBeats + 2*refreshBeats) * defaultBeat)
+	w.restart(w.node(present.Name))
+	w.runFor(time.Minute)
+	if !w.runUntil(servesWithin, w.witnessed) {
+		w.failf("some disk is not witnessed; %s relies on %v", n.name, n.process.host.Witnesses())
 	}
+	for _, n := range w.nodes {
+		n.absent = false
+	}
+}
+
+func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
+	playScript(t, 9, func(w *world, _ *simRecord) { w.rebootAWitnessWithoutAZone(pick(w, w.zone("1")...), "0") })
+}
+
+// The calls that were lost in the cut hang, so the node hears from too few witnesses to withdraw the zone's before the reboot.
+func TestAWitnessMayRebootBeforeANodeThatWasCutOffHasNoticedALostZone(t *testing.T) {
+	t.Parallel()
+	err := tryScript(9, func(w *world, _ *simRecord) {
+		n := pick(w, w.zone("1")...)
+		w.setApart(n)
+		w.runFor(2 * refreshBeats * defaultBeat)
+		clear(w.cuts)
+		w.rebootAWitnessWithoutAZone(n, "0")
+	})
+	knownbug.Expect(t, rebootBesideALostZone, "some disk is not witnessed", err)
 }
 
 func TestReadsGoOnWithoutAMemberAndThreeWitnesses(t *testing.T) {

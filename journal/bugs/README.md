@@ -28,7 +28,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup that was cancelled while its share was away left its objects](cancel-without-the-mount.md)
 - [`recover --catalog --dry-run` accepted any folder](catalog-dry-run-checks-nothing.md)
 - [A full disk filled itself to the last byte when another node crashed](catching-up-fills-a-disk.md)
-- [A change of witnesses can stay unfinished while a zone is away (open)](change-of-witnesses-stays-unfinished.md)
+- [A change of witnesses that stayed unfinished was the wait after a reboot (open)](change-of-witnesses-stays-unfinished.md)
 - [`inspect --check` called a sound file damaged](check-blames-sound-files.md)
 - [A clean stop beside paused peers failed, and blamed the disk](clean-stop-blames-the-disk.md)
 - [A clean stop cut off a write that arrived late](clean-stop-cuts-off-a-late-write.md)
