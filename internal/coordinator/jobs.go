@@ -73,8 +73,8 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 		status.Reason = fmt.Sprintf("%d of %d groups stay hidden, so %s", job.GroupsFailed, job.Groups, status.Reason)
 	}
 	if job.State == pb.JobRecord_CANCELLED && job.TablesFailed > 0 {
-		status.Reason = fmt.Sprintf("%d of %d tables had failed: %s; `longshore job tables %s --failed` lists them",
-			job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id)
+		status.Reason = strings.TrimPrefix(fmt.Sprintf("%s; %d of %d tables had failed: %s; `longshore job tables %s --failed` lists them",
+			status.Reason, job.TablesFailed, job.Tables, strings.Join(job.Damage, "; "), job.Id), "; ")
 	}
 	if job.State == pb.JobRecord_CANCELLED && restore.Outdated(job) {
 		status.Reason = "an earlier release began its plan, which this one cannot finish; it restored nothing, so start the restore again"

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
@@ -193,6 +195,11 @@ func TestACancelledJobCountsTheTablesThatWillStillOpen(t *testing.T) {
 	want := fmt.Sprintf("%d more of its %[1]d tables were restored before the cancel, and will open", len(groupTables))
 	if status := l.describe(l.view.Job(job.Number)); status.TablesDone != 0 || !strings.Contains(status.Reason, want) {
 		t.Errorf("after the cancel, the job is %v", status)
+	}
+	damaged := proto.CloneOf(l.view.Job(job.Number))
+	damaged.TablesFailed = 1
+	if reason := l.describe(damaged).Reason; !strings.Contains(reason, want) || !strings.Contains(reason, "had failed") {
+		t.Errorf("with a failed table too, the reason is %q", reason)
 	}
 	for _, s := range shards {
 		l.hearStored(s, catalog.Copies)
