@@ -18,6 +18,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 const (
@@ -49,6 +50,9 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 	status := describe(job)
 	status.Digest, status.EndedUnixMs, status.Selection = hex.EncodeToString(job.Digest), job.EndedMs, selectionOf(job)
 	status.Prefer, status.Url = job.Prefer, objstore.Typed(status.Url)
+	if job.Point != "" && (job.Backup == nil || job.State == pb.JobRecord_SUCCEEDED) {
+		status.Point, status.AsOfUnixMs = job.Point, repository.TimeOf(job.Point).UnixMilli()
+	}
 	status.Reason, status.Bottleneck = sendable(status.Reason), sendable(status.Bottleneck)
 	if job.State == pb.JobRecord_RUNNING {
 		status.Warnings = append(l.networkWarnings(), l.storeWarnings()...)

@@ -114,6 +114,9 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	for _, job := range c.catalog.Running() {
 		l.startRun(job.Number, nil)
 	}
+	for _, job := range c.catalog.Jobs() {
+		l.releaseWhenDone(job)
+	}
 	l.startBackups()
 	c.mu.Unlock()
 	l.began = time.Now()

@@ -49,6 +49,9 @@ func checkRestore(r *api.RestoreRequest) error {
 	if r.ShardSize < 0 || r.RateLimit < 0 {
 		return errors.New("sizes and rates cannot be negative")
 	}
+	if r.Point != "" && r.AsOfUnixMs != 0 {
+		return errors.New("a recovery point is chosen by its id or by a time, not both")
+	}
 	r.Token = tokenOrNew(r.Token)
 	return checkJobID(r.Id)
 }
@@ -75,6 +78,15 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	if r.DryRun {
 		return l.dryRun(ctx, r, m, found)
 	}
+	defer func() {
+		if m != nil && m.Point != "" {
+			go l.releaseUnlessOpened(r, found.urls)
+		}
+	}()
+	warnings, err := l.holdPoint(ctx, r, found.root, found.urls)
+	if err != nil {
+		return nil, err
+	}
 
 	l.planning.Lock()
 	defer l.planning.Unlock()
@@ -86,7 +98,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	}
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
 	job.SubmittedMs, job.Claims = submitted.UnixMilli(), catalog.Claims(r.Prefix, m.Tables)
-	job.Selection = describeSelection(r, m)
+	job.Selection, job.Point = describeSelection(r, m), m.Point
 	if m.Missing.Count > 0 {
 		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
 	}
@@ -98,6 +110,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 	job, _ = l.findJob(r, nil)
 	l.Log.Info("a restore has begun", "job", job.Id, "tables", job.Tables, "shards", job.Shards, "bytes", job.Bytes)
 	l.startRun(job.Number, m)
+	l.releaseWhenDone(job)
 	unlock()
 	owned := m
 	m = nil
@@ -106,7 +119,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 		l.Log.Warn("a plan was interrupted", "job", job.Id, "error", err)
 	}
 	defer l.rlock()()
-	return &api.RestoreResponse{Job: l.describe(job), Unreadable: found.unreadable}, nil
+	return &api.RestoreResponse{Job: l.describe(job), Unreadable: found.unreadable, Warnings: warnings}, nil
 }
 
 // describeSelection records for the job's report which of the backup's tables it leaves out.
@@ -156,7 +169,7 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest, found locat
 			nodes, catalog.Copies, units.Some(absent))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return l.checkAccess(ctx, r, found.urls, found.digest) })
+	group.Go(func() error { return l.checkAccess(ctx, r, found) })
 	group.Go(func() (err error) {
 		m, err = l.loadManifest(ctx, r, found, nodes)
 		return err

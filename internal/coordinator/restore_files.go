@@ -52,6 +52,9 @@ func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamin
 	err = sendFiles(m, s, tables, func(part *pb.ManifestPart) error {
 		<-l.listing
 		defer func() { l.listing <- struct{}{} }()
+		if m != nil {
+			part.Key = m.ObjectKey()
+		}
 		return stream.Send(part)
 	})
 	<-l.listing

@@ -8,11 +8,13 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // A backup is identified by its root's digest, so a restore may read it from several locations. Whatever is read
@@ -39,26 +41,31 @@ func normalizeLocations(r *api.RestoreRequest) (err error) {
 type located struct {
 	urls       []string
 	digest     []byte
-	unreadable []string // a sentence for each location that is left out of urls
+	point      string         // its id, if it is a recovery point
+	root       *backup.Backup // as in manifest.Identity
+	unreadable []string       // a sentence for each location that is left out of urls
 }
 
 // locateBackup finds which of a request's locations can be read. It fails if none can, or if two hold different backups.
 func (l *leader) locateBackup(ctx context.Context, r *api.RestoreRequest) (found located, _ error) {
 	var firstErr error
-	for _, at := range manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: l.Dial}) {
+	for _, at := range manifest.Identify(ctx, requestURLs(r), objstore.Options{Dial: l.Dial}, l.backupKey(r.Plaintext), l.choosePoint(r)) {
 		switch {
 		case at.Err != nil:
 			firstErr = cmp.Or(firstErr, at.Err)
 			found.unreadable = append(found.unreadable, sendable(fmt.Sprintf("cannot read the backup at %s: %v", objstore.Typed(at.URL), at.Err)))
-		case found.digest != nil && !bytes.Equal(at.Digest, found.digest):
+		case found.digest != nil && !bytes.Equal(at.Backup.Digest[:], found.digest):
 			return located{}, fmt.Errorf("%s holds a different backup than %s: its digest is %x, not %x; a mirror must be an exact copy",
-				objstore.Typed(at.URL), objstore.Typed(found.urls[0]), at.Digest, found.digest)
+				objstore.Typed(at.URL), objstore.Typed(found.urls[0]), at.Backup.Digest[:], found.digest)
 		default:
-			found.urls, found.digest = append(found.urls, at.URL), at.Digest
+			found.urls, found.digest, found.root = append(found.urls, at.URL), at.Backup.Digest[:], at.Backup
 		}
 	}
 	if found.digest == nil {
 		return located{}, firstErr
+	}
+	if found.root.Point != nil {
+		found.point = found.root.Point.ID
 	}
 	return found, nil
 }
@@ -74,20 +81,28 @@ func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.
 	if r.From, err = normalizeURL(r.From); err != nil {
 		return invalid(err)
 	}
-	switch digest, err := l.rootDigest(ctx, r.From); {
-	case err != nil:
-		return fmt.Errorf("cannot read the backup at %s, so job %s is unchanged: %w", objstore.Typed(r.From), job.Id, err)
-	case !bytes.Equal(digest, job.Digest):
+	unlock := l.rlock()
+	request, urls := job.Request, []string{r.From}
+	unlock()
+	at := manifest.Identify(ctx, urls, objstore.Options{Dial: l.Dial}, l.backupKey(request.Plaintext), repository.Choice{ID: job.Point})[0]
+	switch {
+	case at.Err != nil:
+		return fmt.Errorf("cannot read the backup at %s, so job %s is unchanged: %w", objstore.Typed(r.From), job.Id, at.Err)
+	case !bytes.Equal(at.Backup.Digest[:], job.Digest):
 		return fmt.Errorf("%s holds a different backup than job %s restores: its digest is %x, not %x; the job is unchanged",
-			objstore.Typed(r.From), job.Id, digest, job.Digest)
+			objstore.Typed(r.From), job.Id, at.Backup.Digest, job.Digest)
 	}
 	if err := l.informed(ctx); err != nil {
 		return err
 	}
-	unlock := l.rlock()
-	request := job.Request
-	unlock()
-	return l.checkAccess(ctx, request, []string{r.From}, job.Digest)
+	if err := l.checkAccess(ctx, request, located{urls: urls, digest: job.Digest, point: job.Point}); err != nil {
+		return err
+	}
+	warnings, err := l.holdPoint(ctx, request, at.Backup, urls)
+	for _, warning := range warnings {
+		l.Log.Warn(warning, "job", job.Id)
+	}
+	return err
 }
 
 // resume returns the commands that let a restore go on, from another location unless that is empty. The caller holds the lock.

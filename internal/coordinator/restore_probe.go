@@ -78,9 +78,9 @@ func (p *survey) passed() bool {
 
 // checkAccess fails unless enough nodes can read a backup at one of its URLs. Nodes that cannot will copy from their peers,
 // so a majority is enough, unless the request forbids that. A dry run reports every such node, while there is time to mend it.
-func (l *leader) checkAccess(ctx context.Context, r *api.RestoreRequest, urls []string, digest []byte) (firstErr error) {
-	for _, url := range urls {
-		p := newSurvey(&pb.Probe{Url: url, Digest: digest}, func(string) bool { return true })
+func (l *leader) checkAccess(ctx context.Context, r *api.RestoreRequest, at located) (firstErr error) {
+	for _, url := range at.urls {
+		p := newSurvey(&pb.Probe{Url: url, Digest: at.digest, Point: at.point}, func(string) bool { return true })
 		p.majority = r.Source != api.Source_SOURCE_STORE && !r.DryRun
 		end := l.beginSurvey(p)
 		_, err := l.awaitSurvey(ctx, p)

@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // restoreRun is the leader's part in a restore: it holds the manifest for the
@@ -107,7 +108,7 @@ func (l *leader) reloadManifest(job *pb.JobRecord, urls []string) (*manifest.Man
 		_ = l.await(ctx, func() bool { return !slices.Equal(job.URLs(), urls) }) // it fails once the reading has ended
 		cancel()
 	})
-	return l.loadManifest(ctx, job.Request, located{urls: urls, digest: job.Digest}, int(job.PlannedNodes))
+	return l.loadManifest(ctx, job.Request, located{urls: urls, digest: job.Digest, point: job.Point}, int(job.PlannedNodes))
 }
 
 // writePlan writes what is missing of a job's fine plan, placing the shards
@@ -156,7 +157,7 @@ func (l *leader) loadManifest(ctx context.Context, r *api.RestoreRequest, at loc
 	}
 	began := time.Now()
 	m, err := manifest.Load(ctx, manifest.Request{
-		URL: at.urls[0], Mirrors: at.urls[1:], Digest: at.digest,
+		URL: at.urls[0], Mirrors: at.urls[1:], Digest: at.digest, Point: repository.Choice{ID: at.point}, Key: l.backupKey(r.Plaintext),
 		Selection: backup.Selection{Include: r.Tables, Exclude: r.Exclude}, First: r.First, GroupBy: r.GroupBy,
 		Split: restore.SplitOptions(r, nodes), Dial: l.Dial,
 		SpoolFS: l.FS, SpoolPath: l.FS.PathJoin(l.spools(), fmt.Sprintf("%016x", rand.Uint64())),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
@@ -26,5 +27,6 @@ type Config struct {
 	// CleanStop has the process hand its work over when its context ends. Without it the process
 	// stops at once, which tests use for a crash.
 	CleanStop bool
-	CacheSize int64 // of a node's block cache, in bytes; 0 for the default
+	BackupKey *backup.Key // a coordinator's, or nil
+	CacheSize int64       // of a node's block cache, in bytes; 0 for the default
 }

@@ -21,7 +21,9 @@ const listTimeout = 30 * time.Second
 type content struct {
 	epoch   uint64
 	tables  []table // in id order
-	entries []entry // in key order
+	entries []entry // the data files in key order, and then their change lists
+	lists   int     // how many of the entries are change lists
+	key     backup.ObjectKey
 	size    int64
 	bounds  int64 // the bytes of the entries' first and last keys
 	digest  []byte
@@ -36,6 +38,8 @@ type table struct {
 type entry struct {
 	*pb.File
 	table uint64
+	// For a change list: the position of its data file among the entries, and its own among that file's lists, from 1.
+	owner, list int
 }
 
 // list returns the shard's content. It fails only when ctx ends.
@@ -58,6 +62,7 @@ func (l *Loader) list(ctx context.Context, r *replica, o order) (*content, error
 			l.Log.Warn("cannot get a shard's files from the coordinator; will try again", "shard", r.shardID, "error", err)
 		}
 	}
+	c.addLists()
 	c.digest = c.sum()
 	return c, nil
 }
@@ -81,6 +86,7 @@ func (l *Loader) receive(ctx context.Context, shard uint64, c *content) error {
 }
 
 func (c *content) add(part *pb.ManifestPart) error {
+	c.key = part.Key
 	for _, t := range part.Tables {
 		if n := len(c.tables); n == 0 || c.tables[n-1].id < t.Id {
 			c.tables = append(c.tables, table{id: t.Id, first: len(c.entries)})
@@ -96,7 +102,7 @@ func (c *content) add(part *pb.ManifestPart) error {
 			if f.Size <= 0 || len(f.Sha256) != sha256.Size {
 				return fmt.Errorf("the entry of %s has no size or no hash", f.Name)
 			}
-			c.entries = append(c.entries, entry{f, t.Id})
+			c.entries = append(c.entries, entry{File: f, table: t.Id})
 			c.size += f.Size
 			c.bounds += int64(len(f.FirstKey) + len(f.LastKey))
 		}

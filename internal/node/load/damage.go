@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 const (
@@ -108,7 +109,7 @@ func (l *Loader) checkRoot(ctx context.Context, at *location, order *pb.JobOrder
 	if err != nil {
 		return err
 	}
-	body, err := objstore.Patient(store).Get(ctx, backup.RootName)
+	body, err := repository.Held(objstore.Patient(store), order.Point).Get(ctx, backup.RootName)
 	if err != nil {
 		return err
 	}
@@ -128,7 +129,9 @@ func explain(ctx context.Context, store objstore.Store, f *file, err error) erro
 	// Every range of a cut file must give the same flaw, on either side of the cut.
 	if errors.Is(err, objstore.ErrOutOfRange) {
 		object, err := store.Read(ctx, f.Name, 0, -1)
-		if err != nil {
+		if errors.Is(err, objstore.ErrOutOfRange) && backup.IsBundle(f.Name) { // the bundle ends before the file begins
+			return wrongSize(f, 0)
+		} else if err != nil {
 			return err
 		}
 		_ = object.Close()

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
 // download is the fetching of one content into one pack.
@@ -142,6 +144,9 @@ func newDownload(c *content) *download {
 	d := &download{content: c, pack: &pack{}, files: make([]file, len(c.entries)), left: len(c.entries), ended: make(chan struct{})}
 	var offset int64
 	for i, e := range c.entries {
+		if i == len(c.dataFiles()) && e.Size < engine.PartSize {
+			d.pack.parts = append(d.pack.parts, 0) // so that the lists' room is freed with the pack
+		}
 		d.files[i] = file{entry: e, index: i, offset: offset, beginsPart: d.pack.parts.Add(e.Size)}
 		offset += e.Size
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 const bufferSize = 128 << 10
@@ -121,6 +122,7 @@ func (l *Loader) read(ctx context.Context, q *request) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	store = repository.AsObject(store, f.File, d.key)
 	length := q.to - q.from
 	if q.to == f.Size {
 		length = -1

@@ -24,6 +24,7 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // ErrNotLoaded means that the node does not hold a replica's content.
@@ -230,11 +231,11 @@ func (l *Loader) probe(ctx context.Context, probe *pb.Probe) error {
 		return err
 	}
 	defer func() { _ = store.Close() }()
-	b, err := backup.Open(ctx, objstore.Patient(store))
+	digest, err := backup.ReadDigest(ctx, repository.Held(objstore.Patient(store), probe.Point))
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(b.Digest[:], probe.Digest) {
+	if !bytes.Equal(digest, probe.Digest) {
 		return fmt.Errorf("%s is a different backup here than on the coordinator; give every process the same store or mount", probe.Url)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -11,13 +12,14 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // What one node sees is not a fact about the backup: its mount, its cache or its policy may be at fault. So before
@@ -114,8 +116,8 @@ func (l *Loader) askPeers(q *request, addresses map[string]string) (found findin
 	answers := make(chan answer)
 	for node, address := range addresses {
 		go func() {
-			query := fmt.Sprintf("&location=%s&name=%s&size=%d&sha256=%x", url.QueryEscape(q.at.url), url.QueryEscape(f.Name), f.Size, f.Sha256)
-			answers <- answer{node, l.askRecheck(ctx, d.peerURL(address, recheckPath)+query)}
+			query := fmt.Sprintf("&location=%s&name=%s&offset=%d&size=%d&sha256=%x", url.QueryEscape(q.at.url), url.QueryEscape(f.Name), f.Offset, f.Size, f.Sha256)
+			answers <- answer{node, l.askRecheck(ctx, d.peerURL(address, recheckPath)+query, d.key)}
 		}()
 	}
 	for range addresses {
@@ -132,12 +134,12 @@ func (l *Loader) askPeers(q *request, addresses map[string]string) (found findin
 }
 
 // askRecheck waits for a peer's answer for as long as the peer is reading. It returns "" if there is none.
-func (l *Loader) askRecheck(ctx context.Context, url string) string {
+func (l *Loader) askRecheck(ctx context.Context, url string, key backup.ObjectKey) string {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(recheckSilence, cancel)
 	defer silence.Stop()
-	body, err := l.ask(ctx, url, nil)
+	body, err := l.ask(ctx, url, bytes.NewReader(key))
 	if err != nil {
 		return ""
 	}
@@ -150,10 +152,10 @@ func (l *Loader) askRecheck(ctx context.Context, url string) string {
 }
 
 // serveRecheck reads a file of a shard's backup from the store, and says whether it has the size and SHA-256 in the query.
-func (l *Loader) serveRecheck(ctx context.Context, w http.ResponseWriter, shard uint64, query url.Values) {
+func (l *Loader) serveRecheck(ctx context.Context, w http.ResponseWriter, shard uint64, query url.Values, key backup.ObjectKey) {
 	answer := make(chan string, 1)
 	go func() {
-		switch intact, err := l.storedIntact(ctx, shard, query); {
+		switch intact, err := l.storedIntact(ctx, shard, query, key); {
 		case err != nil:
 			answer <- "cannot tell"
 		case intact:
@@ -175,7 +177,7 @@ func (l *Loader) serveRecheck(ctx context.Context, w http.ResponseWriter, shard 
 }
 
 // storedIntact fails if this node cannot tell, which includes any wrong answer from a store that does not serve the backup's root.
-func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Values) (bool, error) {
+func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Values, key backup.ObjectKey) (bool, error) {
 	var at *location
 	var order *pb.JobOrder
 	l.locked(func() {
@@ -190,10 +192,14 @@ func (l *Loader) storedIntact(ctx context.Context, shard uint64, query url.Value
 	if err != nil {
 		return false, err
 	}
-	switch size, sum, err := hashStored(ctx, store, query.Get("name")); {
-	case err == nil && strconv.FormatInt(size, 10) == query.Get("size") && sum == query.Get("sha256"):
+	f := &pb.File{Name: query.Get("name")}
+	if _, err := fmt.Sscan(query.Get("offset")+" "+query.Get("size"), &f.Offset, &f.Size); err != nil {
+		return false, err
+	}
+	switch size, sum, err := hashStored(ctx, repository.AsObject(store, f, key), f.Name); {
+	case err == nil && size == f.Size && sum == query.Get("sha256"):
 		return true, nil
-	case err == nil || missing(err):
+	case err == nil || missing(err) || errors.Is(err, objstore.ErrOutOfRange):
 		return false, l.checkRoot(ctx, at, order)
 	default:
 		return false, err

@@ -22,7 +22,8 @@ import (
 //     whether the watcher cannot read the store.
 //   - A read lists ranges of checked files in its body, each as three varints: the file's position,
 //     the start and the end. The answer is their bytes, one range after another.
-//   - A recheck names a file, its size and its SHA-256, and the answer says whether the store gives the peer that file.
+//   - A recheck names a file, its offset, size and SHA-256, and has any key in its body. The answer says
+//     whether the store gives the peer that file.
 const (
 	// PeerPattern is where a node serves its Loader to other nodes.
 	PeerPattern = "POST " + peerPath
@@ -123,7 +124,10 @@ func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		err = sendPieces(w, d, pieces)
 	case recheckPath:
-		l.serveRecheck(ctx, w, q.shard, query)
+		var key []byte
+		if key, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxReadBody)); err == nil {
+			l.serveRecheck(ctx, w, q.shard, query, key)
+		}
 	default:
 		http.NotFound(w, r)
 	}

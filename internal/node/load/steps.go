@@ -40,7 +40,7 @@ type order struct {
 
 // rewrites reports whether a shard's files are copied into one, or else attached where they lie.
 func (o order) rewrites(c *content) bool {
-	files := int64(len(c.entries))
+	files := int64(len(c.dataFiles()))
 	if files > 1 && c.bounds > max(files*longBounds, c.size/boundsRatio) {
 		return true
 	}
@@ -88,6 +88,12 @@ func (l *Loader) load(ctx context.Context, r *replica, o order, c *content) erro
 			return err
 		}
 		if err := l.attach(ctx, r, o, d); err != nil {
+			return l.handleVerifyFailure(ctx, r, err)
+		}
+		if err := l.applyChanges(ctx, r.lease, d); err != nil {
+			if errors.Is(err, errLocalCopy) {
+				l.discard(r)
+			}
 			return l.handleVerifyFailure(ctx, r, err)
 		}
 		rewritten = rewritten || d.foreign
@@ -141,8 +147,8 @@ func (l *Loader) attach(ctx context.Context, r *replica, o order, d *download) e
 	if len(d.files) == 0 {
 		return nil
 	}
-	files := make([]engine.File, len(d.files))
-	for i := range d.files {
+	files := make([]engine.File, len(d.dataFiles()))
+	for i := range files {
 		f := &d.files[i]
 		files[i] = engine.File{Table: f.table, Offset: f.offset, Size: f.Size, FirstKey: f.FirstKey, LastKey: f.LastKey}
 	}

@@ -50,8 +50,12 @@ func (j *job) unserved(now time.Time) (files []*pb.UnservedFile) {
 				continue
 			}
 			i, _ := slices.BinarySearchFunc(d.tables, f.table, func(t table, id uint64) int { return cmp.Compare(t.id, id) })
+			position := f.index
+			if f.list > 0 {
+				position = f.owner
+			}
 			files = append(files, &pb.UnservedFile{
-				Shard: d.replica.shardID, Table: f.table, Index: int64(f.index - d.tables[i].first),
+				Shard: d.replica.shardID, Table: f.table, Index: int64(position - d.tables[i].first), List: int64(f.list),
 				From: stuck.last.from, To: stuck.last.to, WrongHash: whole,
 			})
 			if len(files) == maxUnserved {

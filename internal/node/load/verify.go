@@ -94,7 +94,7 @@ func (l *Loader) sumSections(ctx context.Context, lease *engine.Lease, c *conten
 // so a pair that belongs to no file is read too.
 func (c *content) sections(span keys.Span) (sections []keys.Span) {
 	var size int64
-	for _, e := range c.entries {
+	for _, e := range c.dataFiles() {
 		if size >= sectionSize {
 			cut := keys.Encode(e.table, e.FirstKey)
 			sections = append(sections, keys.Span{Start: span.Start, End: cut})
@@ -172,12 +172,13 @@ func (d *download) plain(ctx context.Context, t table) bool {
 		}
 		sum += records
 	}
-	return sum == t.expected.Keys
+	return sum == d.baseTotals(t).Keys
 }
 
 // inspectTable says what is wrong with those of a table's files that are checked or damaged, if anything.
 func (d *download) inspectTable(ctx context.Context, t table) (string, error) {
-	var reasons []string
+	reasons := d.listDamage(t)
+	t.expected = d.baseTotals(t)
 	var totals backup.Totals
 	whole := true
 	for i := t.first; i < t.end && ctx.Err() == nil; i++ {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // laggardTimeout is how long Identify waits for the other locations once one has answered.
@@ -50,12 +51,29 @@ func (unopened) Close() error { return nil }
 // An Identity says which backup a location holds, or why that is not known.
 type Identity struct {
 	URL    string
-	Digest []byte
+	Backup *backup.Backup // only for what its root says: its store is closed
 	Err    error
 }
 
-// Identify reads the backup's root at each of urls, all at once.
-func Identify(ctx context.Context, urls []string, options objstore.Options) []Identity {
+// Identify reads the backup's root at each of urls, all at once. In copies of a repository, the choice
+// is made among the points of all, so a copy that lags gives an error and not an older point.
+func Identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice) []Identity {
+	found := identify(ctx, urls, options, key, choice)
+	var ids []string
+	for _, at := range found {
+		if at.Err == nil && at.Backup.Point != nil {
+			ids = append(ids, at.Backup.Point.ID)
+		}
+	}
+	for i, at := range found {
+		if at.Err == nil && at.Backup.Point != nil && at.Backup.Point.ID != slices.Max(ids) {
+			found[i].Err = fmt.Errorf("%w: %s", repository.ErrNoPoint, slices.Max(ids))
+		}
+	}
+	return found
+}
+
+func identify(ctx context.Context, urls []string, options objstore.Options, key *backup.Key, choice repository.Choice) []Identity {
 	stores, closeAll := OpenAll(ctx, urls, options)
 	defer closeAll()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -64,37 +82,33 @@ func Identify(ctx context.Context, urls []string, options objstore.Options) []Id
 	var reads sync.WaitGroup
 	for i, store := range stores {
 		reads.Go(func() {
-			digest, err := rootDigest(ctx, store)
+			b, err := repository.Choose(ctx, objstore.Patient(store), key, choice)
 			if err == nil {
 				time.AfterFunc(laggardTimeout, func() { cancel(errLaggard) })
 			} else if ctx.Err() != nil {
 				err = context.Cause(ctx)
 			}
-			found[i] = Identity{urls[i], digest, err}
+			found[i] = Identity{urls[i], b, err}
 		})
 	}
 	reads.Wait()
 	return found
 }
 
-func rootDigest(ctx context.Context, store objstore.Store) ([]byte, error) {
-	b, err := backup.Open(ctx, objstore.Patient(store))
-	if err != nil {
-		return nil, err
-	}
-	return b.Digest[:], nil
-}
-
-// checkRoot fails unless a store holds the backup with the given digest.
-func checkRoot(ctx context.Context, store objstore.Store, digest []byte) error {
-	_, err := openPinned(ctx, objstore.Patient(store), digest)
+// checkRoot fails unless a store holds the manifest's backup.
+func (m *Manifest) checkRoot(ctx context.Context, store objstore.Store) error {
+	_, err := openPinned(ctx, []objstore.Store{store}, Request{Digest: m.Digest[:], Key: m.key, Point: repository.Choice{ID: m.Point}})
 	return err
 }
 
-// openPinned opens a backup, which must have the given digest unless that is empty.
-func openPinned(ctx context.Context, source backup.Source, digest []byte) (*backup.Backup, error) {
-	b, err := backup.Open(ctx, source)
-	if err == nil && len(digest) > 0 && !bytes.Equal(digest, b.Digest[:]) {
+// openPinned opens the requested backup at the first store. If the request has a digest, the backup must have it,
+// and pages may also come from the other stores.
+func openPinned(ctx context.Context, stores []objstore.Store, r Request) (*backup.Backup, error) {
+	if len(r.Digest) == 0 {
+		return repository.Choose(ctx, objstore.Patient(stores[0]), r.Key, r.Point)
+	}
+	b, err := backup.OpenWithKey(ctx, fallbackSource{stores, r.Point.ID}, r.Key)
+	if err == nil && !bytes.Equal(r.Digest, b.Digest[:]) {
 		return nil, fmt.Errorf("%w; put the original %s back, name another copy with `longshore job resume ID --from URL`, "+
 			"or cancel the job and restore again", ErrChanged, backup.RootName)
 	}
@@ -103,7 +117,7 @@ func openPinned(ctx context.Context, source backup.Source, digest []byte) (*back
 
 // readAny calls read with the backup at each location that has the right root, in the order in which they
 // answer, until a call succeeds. So a location that hangs delays nothing.
-func readAny(ctx context.Context, stores []objstore.Store, digest []byte, read func(*backup.Backup) error) error {
+func readAny(ctx context.Context, stores []objstore.Store, r Request, read func(*backup.Backup) error) error {
 	type opened struct {
 		index  int
 		backup *backup.Backup
@@ -116,7 +130,7 @@ func readAny(ctx context.Context, stores []objstore.Store, digest []byte, read f
 	results := make(chan opened, len(stores))
 	for i := range stores {
 		opening.Go(func() {
-			b, err := openPinned(ctx, fallbackSource(slices.Concat(stores[i:], stores[:i])), digest)
+			b, err := openPinned(ctx, slices.Concat(stores[i:], stores[:i]), r)
 			results <- opened{i, b, err}
 		})
 	}
@@ -140,12 +154,15 @@ type pageError struct{ error }
 func (e pageError) Unwrap() error { return e.error }
 
 // fallbackSource reads the root from its first store, and each page from the first store that has it.
-type fallbackSource []objstore.Store
+type fallbackSource struct {
+	stores []objstore.Store
+	point  string
+}
 
 func (s fallbackSource) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, err := objstore.Patient(s[0]).Get(ctx, name)
-	if err != nil && len(s) > 1 && name != backup.RootName {
-		if body, otherErr := s[1:].Get(ctx, name); otherErr == nil {
+	body, err := repository.Held(objstore.Patient(s.stores[0]), s.point).Get(ctx, name)
+	if err != nil && len(s.stores) > 1 && name != backup.RootName {
+		if body, otherErr := (fallbackSource{s.stores[1:], s.point}).Get(ctx, name); otherErr == nil {
 			return body, nil
 		}
 	}

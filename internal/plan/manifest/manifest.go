@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/plan/probe"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // ErrChanged means that the backup at a URL is not the one that a job pinned.
@@ -33,8 +34,11 @@ type Request struct {
 	GroupBy string
 	// Digest, if set, is what the root's digest must be.
 	Digest []byte
-	Split  plan.Options
-	Dial   func(ctx context.Context, network, addr string) (net.Conn, error)
+	// Point picks a recovery point, if the URL is a repository's. With Digest, it must have the point's id.
+	Point repository.Choice
+	Key   *backup.Key
+	Split plan.Options
+	Dial  func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	// SpoolPath, if set, names a file on SpoolFS, in a folder that exists, to hold
 	// the file entries until Close. Manifest.Files needs it.
@@ -46,6 +50,8 @@ type Request struct {
 // concurrent use.
 type Manifest struct {
 	Digest [32]byte
+	// Point is the id of the recovery point, if the backup is one.
+	Point string
 	// Missing is what the backup lacks, if it is partial.
 	Missing backup.Missing
 	// BackupTables counts all the backup's tables, selected or not.
@@ -59,7 +65,11 @@ type Manifest struct {
 	Sample probe.Sampler
 
 	spool *spool
+	key   *backup.Key
 }
+
+// ObjectKey returns what decrypts the backup's files.
+func (m *Manifest) ObjectKey() backup.ObjectKey { return m.key.ObjectKey() }
 
 // Load reads, validates and splits a backup's manifest. The same request gives
 // the same result for as long as the backup is the same.
@@ -71,7 +81,7 @@ func Load(ctx context.Context, r Request) (*Manifest, error) {
 	stores, closeAll := OpenAll(ctx, slices.Concat([]string{r.URL}, r.Mirrors), objstore.Options{Dial: r.Dial})
 	defer closeAll()
 	var m *Manifest
-	err = readAny(ctx, stores, r.Digest, func(b *backup.Backup) (err error) {
+	err = readAny(ctx, stores, r, func(b *backup.Backup) (err error) {
 		m, err = load(ctx, b, r, first)
 		return err
 	})
@@ -90,7 +100,10 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 		return nil, err
 	}
 
-	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded}
+	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded, key: r.Key}
+	if b.Point != nil {
+		m.Point = b.Point.ID
+	}
 	if r.SpoolPath != "" {
 		if m.spool, err = createSpool(r.SpoolFS, r.SpoolPath); err != nil {
 			return nil, err
@@ -132,7 +145,7 @@ func describe(tables []backup.Table, first plan.Ranking, separator string) ([]pl
 func (m *Manifest) split(ctx context.Context, b *backup.Backup, tables []backup.Table, splitter *plan.Splitter) (plan.Split, error) {
 	current := -1
 	err := b.Files(ctx, tables, func(table int, f backup.File) error {
-		splitter.Add(table, plan.File{Stored: f.Size, Logical: int64(f.Bytes), FirstKey: f.FirstKey, LastKey: f.LastKey})
+		splitter.Add(table, plan.File{Stored: f.StoredBytes(), Logical: int64(f.Bytes), FirstKey: f.FirstKey, LastKey: f.LastKey})
 		m.Sample.Add(f.Name, f.Size)
 		if m.spool == nil {
 			return nil

@@ -26,6 +26,9 @@ type query struct {
 	hashed bool
 }
 
+// withLists returns a data file and then its change lists.
+func withLists(f *pb.File) []*pb.File { return append([]*pb.File{f}, f.Changes.GetLists()...) }
+
 func firstByte(f *pb.File) query { return query{File: f, to: 1} }
 
 // send makes one request as a node would, and returns the longest time for which the store was silent.

@@ -12,9 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 const (
@@ -53,16 +55,16 @@ type Prober struct {
 	manifest *Manifest
 
 	mu               sync.Mutex
-	control          *pb.File         // the last file that was served, if any
-	location         int              // that served it
-	slowest          time.Duration    // of the answers that served a file
-	unserved         map[string]query // by file, the request that showed it
-	next, nextUrgent int              // the tables at which FindServed's sweeps go on
+	control          *pb.File                // the last file that was served, if any
+	location         int                     // that served it
+	slowest          time.Duration           // of the answers that served a file
+	unserved         map[backup.Extent]query // by file, the request that showed it
+	next, nextUrgent int                     // the tables at which FindServed's sweeps go on
 }
 
 // NewProber returns a prober of m's files.
 func (m *Manifest) NewProber() *Prober {
-	return &Prober{manifest: m, unserved: map[string]query{}, next: rand.N(len(m.Tables) + 1)}
+	return &Prober{manifest: m, unserved: map[backup.Extent]query{}, next: rand.N(len(m.Tables) + 1)}
 }
 
 // A Round is a series of a Prober's requests. Begin it with FindServed. It is safe for concurrent use.
@@ -81,7 +83,7 @@ type Round struct {
 func (p *Prober) Round(ctx context.Context, stores []objstore.Store, stretch int) *Round {
 	r := &Round{Prober: p, stores: stores, stretch: stretch, slots: semaphore.NewWeighted(ParallelProbes)}
 	for _, store := range stores {
-		r.roots = append(r.roots, sync.OnceValue(func() error { return checkRoot(ctx, store, p.manifest.Digest[:]) }))
+		r.roots = append(r.roots, sync.OnceValue(func() error { return p.manifest.checkRoot(ctx, store) }))
 	}
 	return r
 }
@@ -94,8 +96,13 @@ func (r *Round) Served(ctx context.Context, firstFile, n int64) (served int64, _
 		files, _, err := r.manifest.Files(firstFile+served, min(blockFiles, n-served, served+1))
 		if err == nil {
 			err = parallel.Ordered(ctx, len(files), ParallelProbes,
-				func(ctx context.Context, i int) (struct{}, error) {
-					return struct{}{}, r.probe(ctx, firstByte(files[i]))
+				func(ctx context.Context, i int) (_ struct{}, err error) {
+					for _, f := range withLists(files[i]) {
+						if err == nil {
+							err = r.probe(ctx, firstByte(f))
+						}
+					}
+					return struct{}{}, err
 				},
 				func(int, struct{}) error { served++; return nil })
 		}
@@ -112,10 +119,12 @@ func (r *Round) Repeat(ctx context.Context, position int64, report *pb.UnservedF
 	if err != nil {
 		return err
 	}
+	all := withLists(files[0])
+	f := all[min(max(report.List, 0), int64(len(all)-1))]
 	if report.WrongHash {
-		return r.probe(ctx, query{File: files[0], to: files[0].Size, hashed: true})
+		return r.probe(ctx, query{File: f, to: f.Size, hashed: true})
 	}
-	return r.probe(ctx, query{File: files[0], from: report.From, to: report.To})
+	return r.probe(ctx, query{File: f, from: report.From, to: report.To})
 }
 
 // probe returns nil if a file is served or damaged, an UnservedError if it is unserved, and another error if it cannot tell.
@@ -125,7 +134,7 @@ func (r *Round) probe(ctx context.Context, q query) error {
 	}
 	defer r.slots.Release(1)
 	r.mu.Lock()
-	earlier, known := r.unserved[q.Name]
+	earlier, known := r.unserved[repository.ExtentOf(q.File)]
 	r.mu.Unlock()
 	needed := proofWeight
 	if known {
@@ -135,9 +144,9 @@ func (r *Round) probe(ctx context.Context, q query) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err == nil {
-		delete(r.unserved, q.Name)
+		delete(r.unserved, repository.ExtentOf(q.File))
 	} else if Unserved(err) {
-		r.unserved[q.Name] = q
+		r.unserved[repository.ExtentOf(q.File)] = q
 	}
 	return err
 }
@@ -187,7 +196,7 @@ func (r *Round) attemptWithin(ctx context.Context, q query, stall time.Duration)
 	for n := range r.stores {
 		i := (first + n) % len(r.stores)
 		r.Requests.Add(1)
-		silence, err := q.send(ctx, r.stores[i], stall)
+		silence, err := q.send(ctx, repository.AsObject(r.stores[i], q.File, r.manifest.ObjectKey()), stall)
 		if err == nil {
 			r.mu.Lock()
 			r.control, r.location, r.slowest = q.File, i, max(r.slowest, silence)

@@ -10,9 +10,11 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 const (
@@ -27,7 +29,7 @@ var ErrSpool = errors.New("cannot use the local copy of the manifest")
 // spool keeps file entries in a local file, so that they cost no memory. It is
 // never synced, because a restarted coordinator reads the manifest again.
 //
-// An entry is its size, its totals, its SHA-256, and its name and keys, each written as
+// An entry is its size and offset, its totals, its SHA-256, its changes as a message, and its name and keys, each written as
 // the number of bytes shared with the one before it in the block, and the rest.
 type spool struct {
 	fs     vfs.FS
@@ -68,16 +70,21 @@ func (s *spool) add(f *backup.File) error {
 	if last := s.blocks[len(s.blocks)-1]; last.files == blockFiles {
 		s.beginBlock(last.position + blockFiles)
 	}
-	name := []byte(f.Name)
+	changes, err := proto.Marshal(repository.ChangesMessage(f))
+	if err != nil {
+		return err
+	}
+	name, base := []byte(f.Name), f.Base()
 	entry := binary.AppendUvarint(s.entry[:0], uint64(f.Size))
-	for _, total := range []uint64{f.Keys, f.Bytes, f.Checksum} {
-		entry = binary.AppendUvarint(entry, total)
+	for _, number := range []uint64{uint64(f.Offset), f.Keys, f.Bytes, f.Checksum} {
+		entry = binary.AppendUvarint(entry, number)
 	}
 	entry = append(entry, f.SHA256[:]...)
+	entry = append(binary.AppendUvarint(entry, uint64(len(changes))), changes...)
 	entry = appendAfter(entry, s.name, name)
-	entry = appendAfter(entry, s.lastKey, f.FirstKey)
-	entry = appendAfter(entry, f.FirstKey, f.LastKey)
-	s.entry, s.name, s.lastKey = entry, name, f.LastKey
+	entry = appendAfter(entry, s.lastKey, base.FirstKey)
+	entry = appendAfter(entry, base.FirstKey, base.LastKey)
+	s.entry, s.name, s.lastKey = entry, name, base.LastKey
 
 	b := &s.blocks[len(s.blocks)-1]
 	b.files++
@@ -130,9 +137,15 @@ func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 		}
 		for range take {
 			d.next(&e)
-			files = append(files, &pb.File{
-				Name: string(e.name), Size: e.size, Sha256: slices.Clone(e.sha256), FirstKey: slices.Clone(e.firstKey), LastKey: slices.Clone(e.lastKey),
-			})
+			f := &pb.File{
+				Name: string(e.name), Offset: e.offset, Size: e.size, Sha256: slices.Clone(e.sha256), FirstKey: slices.Clone(e.firstKey), LastKey: slices.Clone(e.lastKey),
+			}
+			if files = append(files, f); len(e.changes) > 0 {
+				f.Changes = new(pb.Changes)
+				if err := proto.Unmarshal(e.changes, f.Changes); err != nil {
+					return nil, nil, fmt.Errorf("%w: %w", ErrSpool, err)
+				}
+			}
 			sum.Add(pb.TotalsOf(e.Totals))
 		}
 		position, n = position+take, n-take
@@ -142,9 +155,9 @@ func (s *spool) read(position, n int64) ([]*pb.File, *pb.Totals, error) {
 
 // spooled is an entry, whose buffers the next one reuses.
 type spooled struct {
-	size int64
+	size, offset int64
 	backup.Totals
-	sha256, name, firstKey, lastKey []byte
+	sha256, changes, name, firstKey, lastKey []byte
 }
 
 func (s *spool) readBlock(i int) (decoder, error) {
@@ -182,9 +195,10 @@ func (d *decoder) after(buffer, previous []byte) []byte {
 
 // next turns e into the entry that follows it. A zero one comes before a block's first.
 func (d *decoder) next(e *spooled) {
-	e.size = int64(d.number())
+	e.size, e.offset = int64(d.number()), int64(d.number())
 	e.Totals = backup.Totals{Keys: d.number(), Bytes: d.number(), Checksum: d.number()}
 	e.sha256 = d.take(32)
+	e.changes = d.take(d.number())
 	e.name = d.after(e.name, e.name)
 	e.firstKey = d.after(e.firstKey, e.lastKey)
 	e.lastKey = d.after(e.lastKey, e.firstKey)

@@ -14,9 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 const (
@@ -92,7 +94,7 @@ func (m *Manifest) CheckStore(ctx context.Context, url string, options objstore.
 // readFileAnywhere is readFile for the first store, unless another has nothing wrong with the file.
 func readFileAnywhere(ctx context.Context, stores []objstore.Store, f *pb.File) (problem string, err error) {
 	for i, store := range stores {
-		if found, failed := readFile(ctx, objstore.Patient(store), f); found == "" && failed == nil {
+		if found, failed := readFile(ctx, objstore.Patient(repository.AsObject(store, f, nil)), f); found == "" && failed == nil {
 			return "", nil
 		} else if i == 0 {
 			problem, err = found, failed
@@ -119,7 +121,7 @@ func readFile(ctx context.Context, store objstore.PatientStore, f *pb.File) (pro
 	return "", nil
 }
 
-// allFiles yields the entries of the selected files. An error ends it.
+// allFiles yields the entries of the selected files and their change lists. An error ends it.
 func (m *Manifest) allFiles() iter.Seq2[*pb.File, error] {
 	return func(yield func(*pb.File, error) bool) {
 		for _, t := range m.Tables {
@@ -130,8 +132,10 @@ func (m *Manifest) allFiles() iter.Seq2[*pb.File, error] {
 					return
 				}
 				for _, f := range files {
-					if !yield(f, nil) {
-						return
+					for _, part := range withLists(f) {
+						if !yield(part, nil) {
+							return
+						}
 					}
 				}
 			}
@@ -141,8 +145,9 @@ func (m *Manifest) allFiles() iter.Seq2[*pb.File, error] {
 
 // listing is the set of objects that a store lists as ready to read, at 8 bytes each.
 type listing struct {
-	seed   maphash.Seed
-	hashes []uint64 // sorted
+	seed    maphash.Seed
+	hashes  []uint64         // sorted
+	bundles map[string]int64 // their sizes, which no entry gives
 }
 
 func (l *listing) hash(name string, size int64) uint64 {
@@ -150,13 +155,16 @@ func (l *listing) hash(name string, size int64) uint64 {
 }
 
 func (l *listing) has(f *pb.File) bool {
+	if backup.IsBundle(f.Name) {
+		return repository.ExtentOf(f).Fits(l.bundles[f.Name])
+	}
 	_, found := slices.BinarySearch(l.hashes, l.hash(f.Name, f.Size))
 	return found
 }
 
 // list lists the range of names in which the selected files lie. What the store does not list is left out.
 func (m *Manifest) list(ctx context.Context, store objstore.PatientStore) (*listing, error) {
-	l := &listing{seed: maphash.MakeSeed()}
+	l := &listing{seed: maphash.MakeSeed(), bundles: map[string]int64{}}
 	var first, last string
 	files := 0
 	for f, err := range m.allFiles() {
@@ -188,6 +196,9 @@ func (m *Manifest) list(ctx context.Context, store objstore.PatientStore) (*list
 					mu.Lock()
 					defer mu.Unlock()
 					l.hashes = append(l.hashes, l.hash(e.Name, e.Size))
+					if backup.IsBundle(e.Name) {
+						l.bundles[e.Name] = e.Size
+					}
 				}
 			})
 		})

@@ -15,6 +15,7 @@ const notableSize = 16 << 20
 // which the plan falls short of a compact, balanced and zone-safe cluster.
 func Summary(m *Manifest, nodes []plan.Node, placement plan.Placement) *api.Plan {
 	p := &api.Plan{
+		Point:       m.Point,
 		Tables:      int64(len(m.Tables)),
 		Shards:      int64(len(m.Split.Shards)),
 		SmallShards: int64(m.Split.SmallShards()),

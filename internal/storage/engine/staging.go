@@ -57,7 +57,9 @@ type tableCutter struct {
 	length  int // bytes of pairs in current
 }
 
-func (c *tableCutter) add(key, value []byte) error {
+func (c *tableCutter) add(key, value []byte) error { return c.addRecord(key, value, false) }
+
+func (c *tableCutter) addRecord(key, value []byte, deleted bool) (err error) {
 	const maxLength = 64 << 20
 	if c.current == nil {
 		destination, err := c.create()
@@ -66,7 +68,12 @@ func (c *tableCutter) add(key, value []byte) error {
 		}
 		c.current, c.length = sstable.NewWriter(destination, c.options), 0
 	}
-	if err := c.current.Set(key, value); err != nil {
+	if deleted {
+		err = c.current.Delete(key)
+	} else {
+		err = c.current.Set(key, value)
+	}
+	if err != nil {
 		return err
 	}
 	if c.length += len(key) + len(value); c.length >= maxLength {

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// A restore of a recovery point holds it against pruning until the job has succeeded or been cancelled.
+// It must work without the right to write, so a hold that cannot be stored gives only a warning.
+
+// holdTimeout bounds a try at taking or releasing a restore's holds.
+const holdTimeout = 5 * time.Second
+
+var releaseBackoff = parallel.Backoff{First: time.Second, Most: time.Hour}
+
+// backupKey returns the key for a request that does or does not ask for plain text. It may be nil.
+func (l *leader) backupKey(plaintext bool) *backup.Key {
+	if plaintext {
+		return nil
+	}
+	return l.BackupKey
+}
+
+// choosePoint returns which point a request means. One that repeats a job's choice means the job's point, though
+// newer ones may have been added since.
+func (l *leader) choosePoint(r *api.RestoreRequest) repository.Choice {
+	defer l.rlock()()
+	if job, _ := l.findJob(r, nil); job.GetPoint() != "" && r.Point == job.Request.Point && r.AsOfUnixMs == job.Request.AsOfUnixMs {
+		return repository.Choice{ID: job.Point}
+	}
+	choice := repository.Choice{ID: r.Point}
+	if r.AsOfUnixMs != 0 {
+		choice.AsOf = time.UnixMilli(r.AsOfUnixMs)
+	}
+	return choice
+}
+
+func restoreHold(r *api.RestoreRequest) repository.Hold {
+	return repository.Hold{Kind: repository.RestoreHold, Owner: fmt.Sprintf("%016x", r.Token)}
+}
+
+// atEach calls use for all the stores at once, and returns their errors.
+func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Context, objstore.PatientStore) error) []error {
+	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
+	defer cancel()
+	errs := make([]error, len(urls))
+	var calls sync.WaitGroup
+	for i, url := range urls {
+		calls.Go(func() {
+			options := objstore.Options{Dial: l.Dial, Existing: ".", Waiting: func(error) {}}
+			errs[i] = useStore(ctx, url, options, func(store objstore.PatientStore) error { return use(ctx, store) })
+		})
+	}
+	calls.Wait()
+	return errs
+}
+
+// holdPoint holds b at each of urls, if it is a recovery point. It fails only if the point has been pruned at all of them.
+func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
+	if b.Point == nil {
+		return nil, nil
+	}
+	pruned := 0
+	errs := l.atEach(ctx, urls, func(ctx context.Context, store objstore.PatientStore) error {
+		return restoreHold(r).Take(ctx, store, b)
+	})
+	for i, err := range errs {
+		if errors.Is(err, repository.ErrNoPoint) {
+			pruned++
+		}
+		if err != nil {
+			warnings = append(warnings, sendable(fmt.Sprintf("the job cannot hold its point at %s, so prune nothing there until it has ended: %v", objstore.Typed(urls[i]), err)))
+		}
+	}
+	if pruned == len(urls) {
+		return nil, errs[0]
+	}
+	return warnings, nil
+}
+
+// releaseHolds reports whether another try could release more.
+func (l *leader) releaseHolds(r *api.RestoreRequest, urls []string) (again bool) {
+	for _, err := range l.atEach(l.ctx, urls, func(ctx context.Context, store objstore.PatientStore) error {
+		return restoreHold(r).Release(ctx, store)
+	}) {
+		again = again || err != nil && !objstore.Lasting(err)
+	}
+	return again
+}
+
+// releaseUnlessOpened releases the holds of a try that has opened no job. Another try of the same command may still do
+// so, and shares them, so it waits for the catalog to have the command's answer.
+func (l *leader) releaseUnlessOpened(r *api.RestoreRequest, urls []string) {
+	ctx, cancel := context.WithTimeout(l.ctx, time.Hour)
+	defer cancel()
+	for l.answer(r.Token) == nil {
+		if !parallel.Sleep(ctx, tick) {
+			return
+		}
+	}
+	unlock := l.rlock()
+	job, _ := l.findJob(r, nil)
+	unlock()
+	if job.GetRequest().GetToken() != r.Token {
+		l.releaseHolds(r, urls)
+	}
+}
+
+// releaseWhenDone releases the holds of a restore, if it has any, once it can no longer go on. The catalog
+// does not record that, so each new leader does it again. The caller holds the lock.
+func (l *leader) releaseWhenDone(job *pb.JobRecord) {
+	if job.Point == "" || job.Backup != nil || l.ctx.Err() != nil {
+		return
+	}
+	l.tasks.Go(func() {
+		var urls []string
+		err := l.await(l.ctx, func() bool {
+			done := job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED
+			if done {
+				urls = job.URLs()
+			}
+			return done
+		})
+		for tries := 0; err == nil && l.releaseHolds(job.Request, urls) && parallel.Sleep(l.ctx, releaseBackoff.After(tries)); {
+			tries++
+		}
+	})
+}

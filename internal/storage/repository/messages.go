@@ -1,0 +1,56 @@
+package repository
+
+import (
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Message returns a file entry as processes send it to each other.
+func Message(f *backup.File) *pb.CopiedFile {
+	base, m := f.Base(), extentMessage(f.Extent())
+	m.FirstKey, m.LastKey, m.Changes = base.FirstKey, base.LastKey, ChangesMessage(f)
+	if f.Hashes != nil {
+		m.Hashes = extentMessage(*f.Hashes)
+	}
+	return &pb.CopiedFile{File: m, Totals: pb.TotalsOf(f.Totals)}
+}
+
+// ChangesMessage returns the part of [Message] that describes the file's changes, or nil if it has none.
+func ChangesMessage(f *backup.File) *pb.Changes {
+	if f.Changes == nil {
+		return nil
+	}
+	m := &pb.Changes{Base: pb.TotalsOf(f.Changes.BaseTotals), Changed: pb.TotalsOf(f.Totals), FirstKey: f.FirstKey, LastKey: f.LastKey}
+	for _, list := range f.Changes.Lists {
+		m.Lists = append(m.Lists, extentMessage(list))
+	}
+	return m
+}
+
+func extentMessage(e backup.Extent) *pb.File {
+	return &pb.File{Name: e.Name, Offset: e.Offset, Size: e.Size, Sha256: e.SHA256[:]}
+}
+
+// Entry undoes [Message].
+func Entry(m *pb.CopiedFile) backup.File {
+	e := ExtentOf(m.File)
+	f := backup.File{Name: e.Name, Offset: e.Offset, Size: e.Size, SHA256: e.SHA256, FirstKey: m.File.FirstKey, LastKey: m.File.LastKey, Totals: m.Totals.Plain()}
+	if m.File.Hashes != nil {
+		f.Hashes = new(ExtentOf(m.File.Hashes))
+	}
+	if c := m.File.Changes; c != nil {
+		f.Changes = &backup.Changes{BaseFirstKey: f.FirstKey, BaseLastKey: f.LastKey, BaseTotals: c.Base.Plain()}
+		f.FirstKey, f.LastKey = c.FirstKey, c.LastKey
+		for _, list := range c.Lists {
+			f.Changes.Lists = append(f.Changes.Lists, ExtentOf(list))
+		}
+	}
+	return f
+}
+
+// ExtentOf returns where a data file or list is stored.
+func ExtentOf(m *pb.File) backup.Extent {
+	e := backup.Extent{Name: m.Name, Offset: m.Offset, Size: m.Size}
+	copy(e.SHA256[:], m.Sha256)
+	return e
+}
