@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 // Files are checked in memory, as many at once as fit the budget. A larger file
@@ -24,10 +26,11 @@ func (b *Backup) Check(ctx context.Context, tables []Table, report func(table in
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checks, checkCtx := errgroup.WithContext(ctx)
-	budget := semaphore.NewWeighted(checkBudget)
+	room := limits.Buffer(checkBudget)
+	budget := semaphore.NewWeighted(room)
 	var reporting sync.Mutex
 	err := b.Files(ctx, tables, func(table int, f File) error {
-		cost := min(max(f.StoredBytes(), checkBudget/parallelChecks), checkBudget)
+		cost := min(max(f.StoredBytes(), room/parallelChecks), room)
 		if budget.Acquire(checkCtx, cost) != nil {
 			return context.Cause(checkCtx)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
@@ -40,7 +41,7 @@ func readPages[E any](ctx context.Context, b *Backup, pages []*page, parse func(
 	window := int64(fetchAhead)
 	mayParse := make([]chan struct{}, len(pages))
 	for i, p := range pages {
-		window = min(window, fetchAheadBytes/p.Size)
+		window = min(window, limits.Buffer(fetchAheadBytes)/p.Size)
 		if mayParse[i] = make(chan struct{}); i < parseAhead {
 			close(mayParse[i])
 		}

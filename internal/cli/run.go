@@ -17,6 +17,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 const (
@@ -30,6 +32,7 @@ func Main() int {
 	// A panic would exit with status 2, which service managers are told means bad usage and no
 	// restart. This makes it end the process with SIGABRT instead.
 	debug.SetTraceback("crash")
+	limits.FitRuntime()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)

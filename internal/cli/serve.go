@@ -99,7 +99,6 @@ func (f *serveFlags) complete() error {
 func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (err error) {
 	local.KeepLock()
 	syscall.Umask(0o077) // Pebble makes its files with the widest mode that the umask allows
-	limits.FitRuntime()
 	if err := limits.CheckDescriptors(); err != nil {
 		return err
 	}

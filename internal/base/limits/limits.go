@@ -22,15 +22,22 @@ const (
 	memoryPerCore = 128 << 20
 )
 
-// Memory returns the bytes that the process may use: its container's limit, or else the machine's memory.
+// Memory returns the bytes that the process may use: the lowest limit of its container, or else the machine's memory.
 var Memory = sync.OnceValue(func() int64 {
 	machine, _ := memlimit.FromSystem()
 	bytes := cmp.Or(machine, assumedMemory)
 	if container, err := memlimit.FromCgroup(); err == nil {
 		bytes = min(bytes, container)
 	}
-	return int64(bytes)
+	return int64(min(bytes, throttledAbove("/proc")))
 })
+
+// Buffer returns how many bytes of data one stage of a command may hold: ample, or less if that is a large part of Memory.
+// It leaves room for the other stages, and for the copies that decoding and encoding make. It lowers nothing below 16 MiB.
+func Buffer(ample int64) int64 {
+	const memoryPerByte = 8
+	return min(ample, max(Memory(), memoryPerCore)/memoryPerByte)
+}
 
 // Descriptors returns how many files and connections the process may have open now.
 func Descriptors() int {
@@ -49,16 +56,20 @@ func CheckDescriptors() error {
 	return nil
 }
 
-// FitRuntime keeps a server process within Memory. Most buffers and worker pools are sized by
+// FitRuntime keeps a process within Memory. Most buffers and worker pools are sized by
 // GOMAXPROCS, so it lowers that to the number of cores that the memory can feed. It also has the garbage
 // collector hold Go's heap to half of the memory, unless GOMEMLIMIT is set. The other half is for
-// Pebble's caches, which lie outside that heap, and for the page cache.
+// Pebble's caches, which lie outside that heap, and for the page cache. Unless GOGC is set, it also keeps
+// large buffers from being matched by as much garbage.
 func FitRuntime() {
 	if cores := usableCores(Memory()); cores < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cores)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(Memory() / 2)
+	}
+	if os.Getenv("GOGC") == "" {
+		paceCollector(0)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 	"github.com/longshore-db/longshore/internal/transport/route"
 )
@@ -74,7 +75,7 @@ type exporter struct {
 // them was read to its end. Otherwise out has received a prefix of the export.
 func Write(ctx context.Context, c *client.Client, out io.Writer, o Options) error {
 	group, ctx := errgroup.WithContext(ctx)
-	e := &exporter{client: c, group: group, gate: newGate(), budget: semaphore.NewWeighted(readAhead), parts: make(chan *part, readAhead/partLeast)}
+	e := &exporter{client: c, group: group, gate: newGate(), budget: semaphore.NewWeighted(limits.Buffer(readAhead)), parts: make(chan *part, readAhead/partLeast)}
 	group.Go(func() error {
 		defer close(e.parts)
 		return e.list(ctx, o)

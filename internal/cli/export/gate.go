@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 const (
@@ -94,7 +96,7 @@ func (g *gate) change(f func()) {
 	for f(); len(g.waiting) > 0; g.waiting = g.waiting[1:] {
 		t := g.waiting[0]
 		size := max(t.reserved, g.expected)
-		if t.part != g.printing && (g.reading >= g.window || g.held+size > readAhead) {
+		if t.part != g.printing && (g.reading >= g.window || g.held+size > limits.Buffer(readAhead)) {
 			return
 		}
 		t.reserved, t.began, t.narrow = size, time.Now(), g.narrow

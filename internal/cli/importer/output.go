@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
@@ -44,7 +45,7 @@ type output struct {
 // write stores every data file and gives the manifest its entries.
 func (o *output) write(ctx context.Context, sorted *sorter) error {
 	o.workers, ctx = errgroup.WithContext(ctx)
-	o.memory = semaphore.NewWeighted(fileBudget)
+	o.memory = semaphore.NewWeighted(limits.Buffer(fileBudget))
 	o.steps = make(chan func() error, 8*parallelFiles)
 	o.workers.Go(func() error {
 		for step := range o.steps {
@@ -108,7 +109,7 @@ func (o *output) endFile(ctx context.Context) error {
 	if gathered.bytes == 0 {
 		return nil
 	}
-	cost := min(max(gathered.bytes, fileBudget/parallelFiles), fileBudget)
+	cost := min(max(gathered.bytes, fileBudget/parallelFiles), limits.Buffer(fileBudget))
 	if err := o.memory.Acquire(ctx, cost); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
@@ -43,7 +44,7 @@ func (s *sorter) read(ctx context.Context, in io.Reader) (err error) {
 		return err
 	}
 	sorts, sortCtx := errgroup.WithContext(ctx)
-	budget := int64(s.chunkSize * (min(runtime.GOMAXPROCS(0), maxSorters) + 1))
+	budget := limits.Buffer(int64(s.chunkSize * (min(runtime.GOMAXPROCS(0), maxSorters) + 1)))
 	memory := semaphore.NewWeighted(budget)
 	for reader := jsonl.NewReader(in); err == nil; {
 		var chunk jsonl.Chunk
