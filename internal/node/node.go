@@ -108,6 +108,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DB: n.engine.LogDB(), LockID: n.engine.LockID(), Server: n.server, Pool: n.pool, Log: cfg.Log,
 		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: shard.IsPut,
+		Format:   n.engine.Format,
 		OnTooOld: n.versions.Stop,
 		Frozen:   n.takesNoWrites,
 		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },

@@ -38,6 +38,8 @@ type Config struct {
 	DiskName string
 	// DB holds the logs, under keys that start with 'r', and stamps and runs, under 'w'. It needs its WAL.
 	DB *pebble.DB
+	// Format, if set, returns the format that the data folder is marked with. Nothing of a later one is stored.
+	Format func() uint32
 	// OnFailedRead, if set, is called when DB cannot be read, and must not block. The replica that was reading
 	// stops, and loses nothing. The owner should close the Host, and open it again once DB can be read.
 	OnFailedRead func(error)

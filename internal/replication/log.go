@@ -26,12 +26,15 @@ type raftLog struct {
 	slots   []slot // slots[i] describes entry record.BaseIndex+1+i
 	bytes   int64  // the sum of the slots' sizes
 	evicted uint64 // no entry up to this index is cached
+	// unloaded is how many pieces of the last entry are still to come, while the log is read from the disk.
+	unloaded byte
 }
 
 type slot struct {
 	term   uint64
 	size   int32
 	config bool
+	pieces byte // how many keys it is stored under
 	cached *raftpb.Entry
 }
 
@@ -79,7 +82,7 @@ func (l *raftLog) entry(index uint64) *raftpb.Entry {
 }
 
 // append adds entries, replacing any at or after the first one's index.
-func (l *raftLog) append(b *pebble.Batch, entries []*raftpb.Entry) {
+func (l *raftLog) append(b *pebble.Batch, entries []*raftpb.Entry, piecesOf func(*raftpb.Entry) byte) {
 	if len(entries) == 0 {
 		return
 	}
@@ -87,9 +90,10 @@ func (l *raftLog) append(b *pebble.Batch, entries []*raftpb.Entry) {
 	l.drop(b, kept+1, l.last().index)
 	l.slots = l.slots[:kept-l.record.BaseIndex]
 	l.evicted = min(l.evicted, kept)
+	reserve(b, entries)
 	for _, e := range entries {
-		l.putEntry(b, e)
-		s := slot{term: e.GetTerm(), size: int32(entryHeader + len(e.Data)), config: isConfig(e)}
+		s := slot{term: e.GetTerm(), size: int32(entryHeader + len(e.Data)), config: isConfig(e), pieces: piecesOf(e)}
+		l.putEntry(b, e, s.pieces)
 		if l.cache.take(int64(s.size) + itemOverhead) {
 			s.cached = e
 		}
@@ -108,7 +112,9 @@ func (l *raftLog) truncate(b *pebble.Batch, index uint64) {
 
 func (l *raftLog) drop(b *pebble.Batch, first, last uint64) {
 	for i := first; i <= last; i++ {
-		must(b.Delete(l.entryKey(i), nil))
+		for piece := range l.slot(i).pieces {
+			must(b.Delete(l.pieceKey(i, piece, l.slot(i).pieces), nil))
+		}
 		l.bytes -= int64(l.slot(i).size)
 		l.uncache(l.slot(i))
 	}

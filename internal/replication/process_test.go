@@ -91,6 +91,7 @@ func (c *cluster) start(node string, fs *vfs.MemFS, lockID string) *process {
 			}
 			return c.resolve(other)
 		},
+		Format: func() uint32 { return piecesFormat },
 		Frozen: p.frozen.Load, Full: p.full.Load, Grows: func(command []byte) bool { return bytes.Contains(command, []byte(growing)) },
 		SyncData: func() error {
 			p.dataStall.RLock()

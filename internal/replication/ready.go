@@ -64,7 +64,7 @@ func (r *replica) flush() bool {
 		r.install(ready.Snapshot.Metadata, hard)
 	case ready.MustSync:
 		r.write(pebble.Sync, func(b *pebble.Batch) {
-			r.log.append(b, ready.Entries)
+			r.log.append(b, ready.Entries, r.host.config.piecesOf)
 			r.log.hard = hard
 			r.log.putHard(b)
 		})

@@ -3,14 +3,12 @@ package replication
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
 
-// A key is 'r', the group, the replica and a kind. An entry's ends in its index.
+// A key is 'r', the group, the replica and a kind. An entry's goes on with its index: see pieceKey.
 const (
 	keyPrefix = 'r'
 	kindAt    = 1 + 8 + 8
@@ -91,7 +89,7 @@ func readLogsIn(d disk, cache *budget, lower, upper []byte) ([]*raftLog, error) 
 		return nil, err
 	}
 	for _, l := range logs {
-		if l.hard.commit > l.last().index || l.record.Applied > l.hard.commit {
+		if l.unloaded > 0 || l.hard.commit > l.last().index || l.record.Applied > l.hard.commit {
 			l.record.Broken = "its stored log ends early"
 		}
 	}
@@ -104,11 +102,7 @@ func (l *raftLog) load(kind byte, rest, value []byte) error {
 		return proto.Unmarshal(value, l.record)
 	case kind == kindHard && len(value) == 24:
 		l.hard = hardState{bigEndian.Uint64(value), bigEndian.Uint64(value[8:]), bigEndian.Uint64(value[16:])}
-	case kind == kindEntry && len(rest) == 8 && len(value) >= entryHeader && bigEndian.Uint64(rest) == l.last().index+1:
-		l.slots = append(l.slots, slot{
-			term: bigEndian.Uint64(value), size: int32(len(value)), config: value[8] != byte(raftpb.EntryNormal),
-		})
-		l.bytes += int64(len(value))
+	case kind == kindEntry && l.loadPiece(rest, value):
 	default:
 		return fmt.Errorf("unexpected item %c%x", kind, rest)
 	}
@@ -127,29 +121,6 @@ func (l *raftLog) putHard(b *pebble.Batch) {
 func (l *raftLog) putRecord(b *pebble.Batch) {
 	must(b.Set(l.key(kindRecord), encode(l.record), nil))
 	l.putHard(b)
-}
-
-func (l *raftLog) putEntry(b *pebble.Batch, e *raftpb.Entry) {
-	key := l.entryKey(e.GetIndex())
-	op := b.SetDeferred(len(key), entryHeader+len(e.Data))
-	copy(op.Key, key)
-	bigEndian.PutUint64(op.Value, e.GetTerm())
-	op.Value[8] = byte(e.GetType())
-	copy(op.Value[entryHeader:], e.Data)
-	must(op.Finish())
-}
-
-func (l *raftLog) readEntry(index uint64) (entry *raftpb.Entry) {
-	err := l.disk.read(l.entryKey(index), func(value []byte) {
-		entry = &raftpb.Entry{
-			Index: new(index), Term: new(bigEndian.Uint64(value)),
-			Type: raftpb.EntryType(value[8]).Enum(), Data: slices.Clone(value[entryHeader:]),
-		}
-	})
-	if err != nil {
-		must(fmt.Errorf("read log entry %d: %w", index, err))
-	}
-	return entry
 }
 
 // erase deletes every key of the replica, whatever state it is in. Range deletions

@@ -42,6 +42,9 @@ func runTests(m *testing.M) error {
 		m.Run() // every test skips itself, so the program is not built
 		return nil
 	}
+	if memory := os.Getenv(memoryVariable); memory != "" {
+		return runWithMemory(memory)
+	}
 	dir, err := os.MkdirTemp("", "longshore-e2e-")
 	if err != nil {
 		return err

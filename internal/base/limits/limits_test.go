@@ -1,10 +1,14 @@
 package limits
 
 import (
+	"io/fs"
+	"math"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"syscall"
 	"testing"
+	"testing/fstest"
 )
 
 func TestASmallContainerGetsFewCoresAndASmallHeap(t *testing.T) {
@@ -26,5 +30,43 @@ func TestDescriptorsFollowsTheLimit(t *testing.T) {
 	defer func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &before) }()
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 200, Max: before.Max}); err != nil || Descriptors() != 200 {
 		t.Errorf("a limit of 200 gives %d descriptors: %v", Descriptors(), err)
+	}
+}
+
+func TestTheLowestMemoryHighOfAnyAncestorCounts(t *testing.T) {
+	for _, c := range []struct {
+		root, group string
+		want        uint64
+	}{
+		{"/", "/slice/unit", 2000},
+		{"/", "/slice/tight", 1000},
+		{"/", "/", 3000},
+		{"/pod", "/pod/slice/unit", 2000},
+		{"/pod", "/elsewhere", math.MaxUint64},
+	} {
+		dir := t.TempDir()
+		err := os.CopyFS(dir, fstest.MapFS{
+			"self":                           {Data: []byte("7"), Mode: fs.ModeSymlink},
+			"7/cgroup":                       {Data: []byte("3:cpu:/slice/tight\n0::" + c.group + "\n")},
+			"7/mountinfo":                    {Data: []byte("30 20 0:26 " + c.root + " " + dir + "/groups rw - cgroup2 cgroup2 rw\n")},
+			"groups/memory.high":             {Data: []byte("3000\n")},
+			"groups/slice/memory.high":       {Data: []byte("2000\n")},
+			"groups/slice/unit/memory.high":  {Data: []byte("max\n")},
+			"groups/slice/tight/memory.high": {Data: []byte("1000\n")},
+		})
+		if got := throttledAbove(dir); err != nil || got != c.want {
+			t.Errorf("%+v gives %d: %v", c, got, err)
+		}
+	}
+}
+
+func TestBuffersDoNotDoubleTheHeap(t *testing.T) {
+	for _, c := range []struct {
+		live, scanned uint64
+		want          int
+	}{{0, 0, 100}, {leastGarbage, 1 << 20, 100}, {1 << 30, 512 << 20, 100}, {4 * leastGarbage, 1 << 20, 25}, {8 << 30, 1 << 20, 10}} {
+		if got := growthPercent(c.live, c.scanned); got != c.want {
+			t.Errorf("%+v gives %d", c, got)
+		}
 	}
 }

@@ -15,11 +15,12 @@ import (
 	"io"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
-// Bounds of [Options.FileSize]. A file's pairs are gathered in memory.
+// Bounds of [Options.FileSize]. A file's pairs are gathered in memory, so a process with little of that writes smaller files.
 const (
 	DefaultFileSize = 32 << 20
 	MaxFileSize     = 1 << 30
@@ -70,7 +71,7 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 	if err := a.begin(ctx); err != nil {
 		return nil, err
 	}
-	out := &output{store: store, manifest: manifest, id: a.id, fileSize: cmp.Or(o.FileSize, DefaultFileSize)}
+	out := &output{store: store, manifest: manifest, id: a.id, fileSize: limits.Buffer(cmp.Or(o.FileSize, DefaultFileSize))}
 	err = out.write(ctx, sorted)
 	if err == nil && out.totals != sorted.totals {
 		err = fmt.Errorf("sorting changed the data (%v became %v); check the disk that holds temporary files", sorted.totals, out.totals)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -31,8 +30,7 @@ type sorter struct {
 	chunkSize, fanIn int
 
 	mu     sync.Mutex
-	spill  *os.File
-	end    int64 // of the spill file's runs
+	spill  *spillFile
 	runs   []*io.SectionReader
 	totals backup.Totals // of every pair read, to prove that none is lost
 	bad    *jsonl.LineError
@@ -67,7 +65,7 @@ func (s *sorter) read(ctx context.Context, in io.Reader) (err error) {
 		return sortErr
 	case !errors.Is(err, io.EOF):
 		return fmt.Errorf("read the input: %w", err)
-	case s.end == 0:
+	case s.spill.size == 0:
 		return errors.New("the input has no records")
 	}
 	return nil
@@ -116,8 +114,7 @@ func (s *sorter) sortChunk(chunk jsonl.Chunk) error {
 	defer s.mu.Unlock()
 	s.totals.Add(totals)
 	size, err := run.WriteTo(s.spill)
-	s.runs = append(s.runs, io.NewSectionReader(s.spill, s.end, size))
-	s.end += size
+	s.runs = append(s.runs, io.NewSectionReader(s.spill.file, s.spill.size-size, size))
 	return spillError(err)
 }
 
@@ -138,47 +135,23 @@ func (s *sorter) mergePass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer old.Close()
-	s.spill, s.end, s.runs = spill, 0, nil
+	defer old.file.Close()
+	s.spill, s.runs = spill, nil
 	for group := range slices.Chunk(oldRuns, s.fanIn) {
-		w := newRunWriter(spill)
+		start, w := spill.size, newRunWriter(spill)
 		if err := merge(ctx, group, func(r *record) error { return spillError(w.add(r)) }); err != nil {
 			return err
 		}
 		if err := w.close(); err != nil {
 			return spillError(err)
 		}
-		end, err := spill.Seek(0, io.SeekCurrent)
-		if err != nil {
-			return spillError(err)
-		}
-		s.runs = append(s.runs, io.NewSectionReader(spill, s.end, end-s.end))
-		s.end = end
+		s.runs = append(s.runs, io.NewSectionReader(spill.file, start, spill.size-start))
 	}
 	return nil
 }
 
 func (s *sorter) close() {
 	if s.spill != nil {
-		_ = s.spill.Close() // its contents are no longer needed
+		_ = s.spill.file.Close() // its contents are no longer needed
 	}
-}
-
-// createSpill returns a temporary file that has no name, and so ends with the process.
-func createSpill(dir string) (*os.File, error) {
-	f, err := os.CreateTemp(dir, "longshore-import-")
-	if err != nil {
-		return nil, spillError(err)
-	}
-	if err := os.Remove(f.Name()); err != nil {
-		return nil, errors.Join(spillError(err), f.Close())
-	}
-	return f, nil
-}
-
-func spillError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("use a temporary file: %w; --temp-dir names another folder", err)
 }

@@ -45,7 +45,20 @@ func (l *Lease) Get(key []byte) (value []byte, found bool, err error) {
 // Put sets key's value. It is durable after SyncData.
 func (l *Lease) Put(key, value []byte) error {
 	l.engine.written.add(key)
-	return l.write(key, len(key)-keys.PrefixLen+len(value), func() error { return l.engine.data.Set(key, value, pebble.NoSync) })
+	return l.write(key, len(key)-keys.PrefixLen+len(value), func() error { return set(l.engine.data, key, value) })
+}
+
+// set is db.Set without a sync. That rounds its batch up to a power of two, which would double the largest value.
+func set(db *pebble.DB, key, value []byte) error {
+	const framing = 64
+	b := db.NewBatchWithSize(len(key) + len(value) + framing)
+	if err := b.Set(key, value, nil); err != nil {
+		return err
+	}
+	if err := b.Commit(pebble.NoSync); err != nil {
+		return err // Pebble may still hold the batch
+	}
+	return b.Close()
 }
 
 // Delete removes key, if it is there. It is durable after SyncData.

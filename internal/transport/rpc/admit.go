@@ -61,10 +61,7 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, _ func(any) error,
 	}
 	t := b.newTicket(from.share)
 	receive := func(request any) error {
-		err := receiveRequest(ctx, request, func(size int64) bool { return t.toReceive(ctx, size) })
-		if err == nil && !m.admit(ctx, t, request) {
-			err = ErrBusy
-		}
+		err := m.receive(ctx, t, request)
 		if err != nil {
 			m.server.calls.WithLabelValues(m.name, status.Code(err).String()).Inc()
 		}
@@ -89,9 +86,18 @@ func (m *admittedMethod) serve(impl any, ctx context.Context, _ func(any) error,
 	return held, nil
 }
 
-// admit takes room to work on a request that has arrived. A read's bytes stay counted as moving until it takes room for its reply.
-func (m *admittedMethod) admit(ctx context.Context, t *ticket, request any) bool {
-	return t.toCall(ctx) && (m.replies != nil || t.toWork(ctx, sizeOf(request)))
+// receive reads a request, and takes room to work on it before it decodes it, which makes a copy.
+// A read's bytes stay counted as moving until it takes room for its reply.
+func (m *admittedMethod) receive(ctx context.Context, t *ticket, request any) error {
+	data, err := receiveRequest(ctx, func(size int64) bool { return t.toReceive(ctx, size) })
+	if err != nil {
+		return err
+	}
+	if !t.toCall(ctx) || m.replies == nil && !t.toWork(ctx, int64(len(data))) {
+		return ErrBusy
+	}
+	t.arrived()
+	return notReceived(proto.Unmarshal(data, request.(proto.Message)))
 }
 
 // read runs a read's handler, and leaves t with room to send the reply.

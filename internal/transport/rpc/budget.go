@@ -10,11 +10,14 @@ import (
 )
 
 const (
-	// memoryShare is the part of the process's memory that one budget counts. A write is copied about
-	// six times on its way through Raft and the engine, and the garbage collector doubles that.
+	// memoryShare is the part of the process's memory that one budget counts.
 	memoryShare = 64
 	leastBudget = MaxMessage
 	maxBudget   = 128 << 20
+
+	// writeCopies is how often a write is in memory at once: as a request, as a log entry and in a database's batch.
+	// So writes get only that part of a budget, though always room for the largest.
+	writeCopies = 3
 
 	// allowance is what every call may hold without drawing on the bytes that large calls compete for.
 	allowance = 32 << 10
@@ -42,6 +45,9 @@ type budget struct {
 	calls   *semaphore.Weighted // one for each call that is worked on, which covers its allowance
 	moving  *semaphore.Weighted // twice the limit
 	working *semaphore.Weighted // the limit
+	// Requests take arriving before moving, and writes take writing before working. These follow writeLimit as those follow limit.
+	writeLimit        int64
+	arriving, writing *semaphore.Weighted
 	// fetches has one for each read that is bringing values into memory. One with a large reply also has one of largeFetches.
 	fetches, largeFetches *semaphore.Weighted
 
@@ -52,49 +58,59 @@ type budget struct {
 
 func newBudget(memory int64) *budget {
 	limit := min(max(memory/memoryShare, leastBudget), maxBudget)
+	writeLimit := max(limit/writeCopies, leastBudget)
 	return &budget{
 		limit: limit, calls: semaphore.NewWeighted(limit / allowance),
 		moving: semaphore.NewWeighted(2 * limit), working: semaphore.NewWeighted(limit),
+		writeLimit: writeLimit, arriving: semaphore.NewWeighted(2 * writeLimit), writing: semaphore.NewWeighted(writeLimit),
 		fetches:      semaphore.NewWeighted(fetchBudgets * limit / largestValue),
 		largeFetches: semaphore.NewWeighted((fetchBudgets - 1) * limit / largestValue),
 	}
 }
 
 // A share counts what one connection has of a budget.
-type share struct{ calls, moving *semaphore.Weighted }
+type share struct{ calls, moving, arriving *semaphore.Weighted }
 
 func (b *budget) newShare() share {
-	return share{calls: semaphore.NewWeighted(b.limit / allowance / 2), moving: semaphore.NewWeighted(b.limit)}
+	return share{
+		calls:  semaphore.NewWeighted(b.limit / allowance / 2),
+		moving: semaphore.NewWeighted(b.limit), arriving: semaphore.NewWeighted(b.writeLimit),
+	}
 }
 
 // A ticket is one call's part of a budget.
 type ticket struct {
-	budget                *budget
-	call, moving, working hold
-	fetch, largeFetch     hold
-	ownCall, ownMoving    hold // of its connection's share
+	budget                          *budget
+	call, moving, working           hold
+	arriving, writing               hold
+	fetch, largeFetch               hold
+	ownCall, ownMoving, ownArriving hold // of its connection's share
 }
 
 func (b *budget) newTicket(own share) *ticket {
 	return &ticket{
 		budget: b, call: hold{of: b.calls}, moving: hold{of: b.moving}, working: hold{of: b.working},
+		arriving: hold{of: b.arriving}, writing: hold{of: b.writing},
 		fetch: hold{of: b.fetches}, largeFetch: hold{of: b.largeFetches},
-		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving},
+		ownCall: hold{of: own.calls}, ownMoving: hold{of: own.moving}, ownArriving: hold{of: own.arriving},
 	}
 }
 
 // toReceive takes room for a request to arrive. Like the steps that follow, it reports whether there was room soon.
 func (t *ticket) toReceive(ctx context.Context, size int64) bool {
-	return t.await(ctx, size, beyondAllowance(size), &t.ownMoving, &t.moving) && t.await(ctx, size, 1, &t.ownCall)
+	return t.await(ctx, size, beyondAllowance(size), &t.ownArriving, &t.arriving, &t.ownMoving, &t.moving) && t.await(ctx, size, 1, &t.ownCall)
 }
 
 // toCall takes one of the calls for a request that has arrived.
 func (t *ticket) toCall(ctx context.Context) bool { return t.await(ctx, 0, 1, &t.call) }
 
-// toWork exchanges the room of a request that has arrived for room to work on it.
+// toWork exchanges the room of a write that has arrived for room to work on it.
 func (t *ticket) toWork(ctx context.Context, size int64) bool {
-	return t.await(ctx, 0, beyondAllowance(size), &t.working) && resize(0, &t.ownMoving, &t.moving)
+	return t.await(ctx, 0, beyondAllowance(size), &t.writing, &t.working) && resize(0, &t.ownMoving, &t.moving)
 }
+
+// arrived follows toCall, or for a write toWork. It lets the next request arrive.
+func (t *ticket) arrived() { resize(0, &t.ownArriving, &t.arriving) }
 
 // toRead takes room to build a reply of the expected size, and to send the bytes that it is known to need.
 // A mere guess must not wait for the moving bytes, which other callers can hold for as long as they like.
@@ -114,11 +130,12 @@ func (t *ticket) toSend(size int64) bool {
 }
 
 // endWork gives back all but what an unsent reply needs.
-func (t *ticket) endWork() { resize(0, &t.call, &t.working) }
+func (t *ticket) endWork() { resize(0, &t.call, &t.writing, &t.working) }
 
 // release gives everything back.
 func (t *ticket) release() {
-	resize(0, &t.call, &t.ownCall, &t.ownMoving, &t.moving, &t.working, &t.fetch, &t.largeFetch)
+	t.arrived()
+	resize(0, &t.call, &t.ownCall, &t.ownMoving, &t.moving, &t.writing, &t.working, &t.fetch, &t.largeFetch)
 }
 
 // await sets each of the holds to n, or to zero if there is no room soon. unread is how much of the

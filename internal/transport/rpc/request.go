@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,34 +18,37 @@ type messageStream interface {
 	Read(n int) (mem.BufferSlice, error)
 }
 
-// receiveRequest reads the request of the unary call that ctx belongs to. It gives admit the length
+// receiveRequest reads the encoded request of the unary call that ctx belongs to. It gives admit the length
 // first, and returns ErrBusy, with the rest unread, if that refuses.
-func receiveRequest(ctx context.Context, request any, admit func(size int64) bool) error {
+func receiveRequest(ctx context.Context, admit func(size int64) bool) ([]byte, error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(messageStream)
 	var header [5]byte // a flag for compression, and the length
 	if err := stream.ReadMessageHeader(header[:]); err != nil {
-		return notReceived(err)
+		return nil, notReceived(err)
 	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	switch {
 	case header[0] != 0:
-		return status.Error(codes.Unimplemented, "compressed requests are not accepted")
+		return nil, status.Error(codes.Unimplemented, "compressed requests are not accepted")
 	case size > MaxMessage:
-		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes, and may have %d", size, MaxMessage)
+		return nil, status.Errorf(codes.ResourceExhausted, "the request has %d bytes, and may have %d", size, MaxMessage)
 	case !admit(size):
-		return ErrBusy
+		return nil, ErrBusy
 	}
-	data, err := stream.Read(int(size))
-	if err != nil {
-		return notReceived(err)
+	// gRPC's pool keeps the buffers that it reads into, so they are given back a window at a time.
+	request := make([]byte, size)
+	for part := range slices.Chunk(request, connectionWindow) {
+		data, err := stream.Read(len(part))
+		if err != nil {
+			return nil, notReceived(err)
+		}
+		data.CopyTo(part)
+		data.Free()
 	}
-	defer data.Free()
-	if err := newReplyCodec().Unmarshal(data, request); err != nil {
-		return notReceived(err)
-	}
-	return nil
+	return request, nil
 }
 
+// notReceived turns an error, if there is one, into a gRPC status.
 func notReceived(err error) error {
 	if _, ok := status.FromError(err); ok {
 		return err
