@@ -61,4 +61,8 @@ check_e2e() { go test -race -timeout 30m ./test/e2e; }
 check_chaos() { go test -race -timeout 30m ./internal/lab/chaos; }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
-check_large() { go test ./internal/lab/chaos -run '^TestLarge$' -large; }
+# It also runs the tests that measure memory, which skip under the race detector.
+check_large() {
+  go test ./internal/lab/chaos -run '^TestLarge$' -large &&
+    go test ./test/e2e -parallel 1 -run 'StaysNearTheBudget|StayWithinASmall'
+}

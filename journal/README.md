@@ -59,6 +59,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Twins: two runs under one name](cluster/twins.md)
 - [Simulating replication](cluster/replication-simulation.md)
 - [Raft's memory](cluster/raft-memory.md)
+- [Holding every process to its memory](cluster/large-writes.md)
 - [Full, frozen and damaged disks](cluster/full-disks.md)
 - [Holes in a database](cluster/holes.md)
 - [Finding and repairing damage that nobody reads](cluster/damage-at-rest.md)

@@ -61,7 +61,7 @@ func (r *replica) live(id uint64) bool {
 func (r *replica) seatLive(s *wire.Seat) bool { return r.live(s.Id) }
 
 // send reports whether the envelope was queued.
-func (r *replica) send(to uint64, e *wire.Envelope) bool {
+func (r *replica) send(to uint64, e *wire.Envelope, entries ...*raftpb.Entry) bool {
 	node, ok := r.nodes[to]
 	if !ok {
 		return false
@@ -72,7 +72,7 @@ func (r *replica) send(to uint64, e *wire.Envelope) bool {
 	}
 	e.Group, e.From, e.To = r.log.group, r.id, to
 	r.describeCommit(e)
-	return p.send(e)
+	return p.send(e, entries...)
 }
 
 // sendAll sends Raft messages, and returns the members whose entries it could not send.
@@ -86,14 +86,18 @@ func (r *replica) sendAll(messages []*raftpb.Message) (unreachable []uint64) {
 		withheld := r.leadership != nil && r.seat(m.GetTo()) != nil && (!r.live(m.GetTo()) || !r.live(r.id) || r.skips(m))
 		if m.GetType() == raftpb.MsgSnap {
 			r.beginSnapshot(m.GetTo())
-		} else if (withheld || !r.send(m.GetTo(), r.wrap(m))) && len(m.Entries) > 0 {
+		} else if (withheld || !r.send(m.GetTo(), r.wrap(m), m.Entries...)) && len(m.Entries) > 0 {
 			unreachable = append(unreachable, m.GetTo())
 		}
 	}
 	return unreachable
 }
 
+// wrap puts a message in an envelope, except for its entries, which send adds.
 func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
+	entries := m.Entries
+	m.Entries = nil
+	defer func() { m.Entries = entries }()
 	e := &wire.Envelope{Raft: encode(m), Run: r.run, LogOnly: r.logOnly(), Damaged: r.damaged(), Promoted: r.seat(m.GetTo()).GetPromoted()}
 	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp {
 		e.Stamp = r.host.stamps.next()

@@ -3,11 +3,12 @@ package replication
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -138,13 +139,15 @@ func (p *peer) judgeLocked(lost, restarted bool) {
 	}
 }
 
-// send queues an envelope without blocking, and reports whether it did.
-func (p *peer) send(e *wire.Envelope) bool {
+// send queues an envelope without blocking, and reports whether it did. Any entries are added to its Raft message.
+func (p *peer) send(e *wire.Envelope, entries ...*raftpb.Entry) bool {
+	rest := encodeEntries(entries)
 	if p.local() {
+		e.Raft = append(e.Raft, slices.Concat(rest...)...)
 		p.host.deliver(p, e)
 		return true
 	}
-	size := proto.Size(e)
+	size := proto.Size(e) + rest.size()
 	p.mu.Lock()
 	refused := size > bulkSize && p.queued >= p.queueLimitLocked()
 	dropped := !p.connectedLocked() || !refused && p.queued >= fullQueue
@@ -153,9 +156,8 @@ func (p *peer) send(e *wire.Envelope) bool {
 	if refused || dropped {
 		return false
 	}
-	data := protowire.AppendVarint(make([]byte, 0, protowire.SizeVarint(uint64(size))+size), uint64(size))
-	data, err := proto.MarshalOptions{}.MarshalAppend(data, e)
-	if err != nil {
+	var data []byte
+	if catch(func() { data = encodeEnvelope(e, rest.size()) }) != nil {
 		return false
 	}
 	p.mu.Lock()
@@ -163,8 +165,8 @@ func (p *peer) send(e *wire.Envelope) bool {
 	if p.ctx.Err() != nil {
 		return false // the peer is forgotten, and nothing would empty its queue
 	}
-	p.queue = append(p.queue, data)
-	p.countQueuedLocked(len(data))
+	p.queue = append(append(p.queue, data), rest...)
+	p.countQueuedLocked(len(data) + rest.size())
 	p.wake.Send()
 	return true
 }

@@ -22,7 +22,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A burst of puts filled a log volume for good](burst-fills-log-volume.md)
 - [A burst of table changes ended with `outcome unknown` on a healthy cluster](burst-of-table-changes-ends-unknown.md)
 - [Large puts can still fill a very small volume (open)](burst-outruns-compactions.md)
-- [A burst of large values took a node's memory far past its budget (open for writes)](bursts-of-large-values.md)
+- [A burst of large values took a node's memory far past its budget](bursts-of-large-values.md)
+- [Reports that misled](misleading-reports.md)
 - [A busy volume hid a frozen one](busy-volume-hides-frozen-one.md)
 - [With the coordinators down, cached routes did not always work](cached-routes-need-the-catalog.md)
 - [A backup that was cancelled while its share was away left its objects](cancel-without-the-mount.md)

@@ -21,7 +21,7 @@ An independent reading of the journal, the manual and the history listed these. 
 | Cut input imports as a whole backup | [Fixed for exports](cut-export-imports.md). Other programs' input has no end mark |
 | An import deletes an earlier backup | [Fixed](import-sweeps-earlier-backup.md) |
 | A failed sync stops the process | Not a bug: nothing that it confirmed is lost, and it starts again |
-| Memory under bursts of large values | [Fixed for reads, and open for writes](bursts-of-large-values.md) |
+| Memory under bursts of large values | [Fixed](bursts-of-large-values.md) |
 | Repair stalls on four nodes | [Fixed](second-failure-stalls-repair.md) |
 | A drained witness is stopped too early | [Fixed](safe-to-stop-ignored-witnesses.md) |
 | A second zone fails just after the first returns | [Fixed](needless-waits-for-witnesses.md) |

@@ -85,7 +85,7 @@ func TestARestoreCountsOnSpaceThatIsComingBack(t *testing.T) {
 	o.run("table", "drop", s.largest(), "--yes")
 	o.fail("restore", s.url, "--prefix", "again-").says("dropped", "nightly")
 
-	o.run("job", "cancel", "nightly", "--yes")
+	o.run("job", "cancel", "nightly")
 	again := o.startRestore(s.url, "--prefix", "again-")
 	if o.poll(2*time.Second, func() error { return unless(!again.running(), "it waits") }) == nil {
 		o.Fatalf("the restore did not wait for the space: %s", again)
