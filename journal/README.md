@@ -43,6 +43,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Groups, ranks and a time for each table](restore/groups-and-ranks.md)
 - [Saying when a restore will end](restore/expected-time.md)
 - [Reading from S3](restore/store-client.md)
+- [Google Cloud Storage and Azure](restore/other-clouds.md)
+- [Stores that fail files, change or are lost](restore/failing-stores.md)
 - [Keeping node memory flat](restore/node-memory.md)
 
 ## The cluster

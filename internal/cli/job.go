@@ -148,6 +148,9 @@ func (env *environment) controlsJob(request *api.ControlJobRequest, command *cob
 		if job.Ended() && job.Reason != "" {
 			env.logf("Note: %s.", printable(job.Reason))
 		}
+		if request.Action == api.ControlJobRequest_ACTION_RESUME && job.State == api.JobPaused {
+			env.logf("Note: the job is resumed, and goes on by itself as soon as it can. Until then it shows its last trouble: %s.", printable(job.Reason))
+		}
 		return env.result(objectOf(job), "Job %s: %s%s.", printable(job.Id), job.State, limit)
 	})
 	return command

@@ -25,6 +25,8 @@ Each rule is followed by the bugs that taught it.
 - **Compatible stores differ.** Rely on the manifest's hashes, and as little as possible on headers and status codes.
   - [A restore from `rclone serve s3` never ended](../bugs/range-with-status-200.md)
   - [A store that sent no Content-Length could not be read](../bugs/store-without-length.md)
+- **Work that is thrown away is not progress.** A retry counts only once it gets further than the last.
+  - [A backup whose large files were refused ran for ever with no reason](../restore/other-clouds.md#what-the-tests-found)
 - **Report the current cause.** Silence must not hide an error, and progress must clear one.
   - [A moment's silence hid why the store refused a restore](../bugs/stall-hid-denial.md)
   - [A restore kept blaming credentials that had been mended](../bugs/stale-store-error.md)

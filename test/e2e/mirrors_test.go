@@ -55,6 +55,17 @@ func TestAJobGoesOnFromAnotherCopyOfALostBackup(t *testing.T) {
 	}
 }
 
+func TestResumingAJobThatTheStoreHoldsUpSaysThatItGoesOn(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", medium)
+	o.up(3)
+	o.startHeld(s)
+	o.store.SetFaults(emulator.Faults{Denied: true})
+	o.run("job", "limit", "j", "0")
+	o.awaitJob("j", pausedFor("denied"))
+	o.run("job", "resume", "j").says("goes on by itself", "denied")
+}
+
 func TestMirrorsMakeUpForEachOther(t *testing.T) {
 	o := newOperator(t)
 	s, other := o.generate("b", medium), o.importData("other", tiny)

@@ -131,7 +131,7 @@ func azureRefusal(err error) error {
 	case "ContainerNotFound", "ContainerBeingDeleted":
 		return errCheckBucket
 	case "BlobAlreadyExists":
-		return fs.ErrExist
+		return errConditionFailed
 	case "BlobArchived", "BlobBeingRehydrated":
 		return fmt.Errorf("%w: rehydrate it to an online tier first", ErrArchived)
 	case "OperationTimedOut": // with status 500, from a partition at its limit

@@ -34,7 +34,7 @@ type putMode int
 
 const (
 	putAlways   putMode = iota
-	putIfAbsent         // fails with fs.ErrExist if the key is taken
+	putIfAbsent         // fails with errConditionFailed if the key is taken
 	putCorrupt          // sends a wrong checksum, so that the store refuses the body after reading it
 )
 
@@ -163,6 +163,9 @@ func (s *cloudStore) put(ctx context.Context, name string, body io.ReadSeeker, m
 		defer lent.takeBack()
 		return s.bucket.put(ctx, s.key(name), lent, mode)
 	})
+	if mode == putIfAbsent && errors.Is(err, errConditionFailed) {
+		err = fs.ErrExist
+	}
 	return s.describe("write", name, err)
 }
 

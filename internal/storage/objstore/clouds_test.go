@@ -78,13 +78,19 @@ func TestEachCloudsErrorsAreSorted(t *testing.T) {
 			cloudError(c.scheme, c.status, c.code)(w, r)
 		})))
 		_, readErr := s.Read(t.Context(), "x", 0, -1)
-		for _, err := range []error{readErr, s.PutNew(t.Context(), "x", strings.NewReader("x")), s.Delete(t.Context(), "x")} {
+		for call, err := range map[string]error{
+			"Read": readErr, "PutNew": s.PutNew(t.Context(), "x", strings.NewReader("x")), "Delete": s.Delete(t.Context(), "x"),
+		} {
+			want := c.want
+			if errors.Is(want, fs.ErrExist) && call != "PutNew" { // the others set no condition
+				want = nil
+			}
 			if err == nil || strings.Contains(err.Error(), "hunter2") {
 				t.Fatalf("%+v gave %v", c, err)
 			}
 			for _, cause := range causes {
-				if errors.Is(err, cause) != errors.Is(c.want, cause) {
-					t.Errorf("%+v gave %v", c, err)
+				if errors.Is(err, cause) != errors.Is(want, cause) {
+					t.Errorf("%+v: %s gave %v", c, call, err)
 				}
 			}
 		}

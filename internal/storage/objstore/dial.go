@@ -175,6 +175,8 @@ type storeConn struct {
 	// retired makes writes fail, after which the pool closes the connection. Closing it directly could
 	// lose the answer to a request that has taken it from the pool meanwhile.
 	retired atomic.Bool
+	// refused is set by such a write. Failed reads then give its error, as the pool reports whichever comes first.
+	refused atomic.Bool
 }
 
 // otherAddresses looks up the connection's name again. It returns none if that fails.
@@ -187,6 +189,7 @@ func (c *storeConn) otherAddresses(ctx context.Context) []string {
 
 func (c *storeConn) Write(p []byte) (int, error) {
 	if c.retired.Load() {
+		c.refused.Store(true)
 		return 0, errRetired
 	}
 	if c.watched && c.asked.Load() == nil {
@@ -199,6 +202,9 @@ func (c *storeConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.asked.Store(nil)
+	}
+	if err != nil && c.refused.Load() {
+		err = errRetired
 	}
 	return n, err
 }

@@ -101,3 +101,18 @@ func TestAnAbandonedUploadIsNotSentOn(t *testing.T) {
 		t.Errorf("the connection ended with %v, and not with a reset", err)
 	}
 }
+
+// The HTTP client closes a connection whose write fails, and may then return its reader's error instead.
+func TestAReadAfterARefusedWriteGivesTheSameError(t *testing.T) {
+	for _, wrote := range []bool{false, true} {
+		near, _ := net.Pipe()
+		conn := &storeConn{Conn: near}
+		if conn.retired.Store(true); wrote {
+			_, _ = conn.Write([]byte("x"))
+		}
+		_ = conn.Close()
+		if _, err := conn.Read(make([]byte, 1)); errors.Is(err, errRetired) != wrote {
+			t.Errorf("after a write: %t, a read gave %v", wrote, err)
+		}
+	}
+}

@@ -19,6 +19,8 @@ const maxErrorBody = 16 << 10
 var (
 	codePattern    = regexp.MustCompile(`^[A-Za-z.]{1,48}$`)
 	errCheckBucket = fmt.Errorf("%w: check the bucket's name and the endpoint", ErrNoBucket)
+	// errConditionFailed means that a name is taken only as the answer to putIfAbsent.
+	errConditionFailed = errors.New("the store answered that a precondition failed")
 )
 
 // readRefusal turns an S3 error response into an error.
@@ -100,7 +102,7 @@ func statusRefusal(status int, code, advice string) error {
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return fmt.Errorf("%w (%s): %s", ErrDenied, code, advice)
 	case http.StatusPreconditionFailed:
-		return fs.ErrExist
+		return errConditionFailed
 	case http.StatusNotImplemented:
 		return badRequestError{fmt.Errorf("%w: the store does not implement this request", fs.ErrInvalid)}
 	case http.StatusRequestedRangeNotSatisfiable:
