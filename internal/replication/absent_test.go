@@ -62,6 +62,7 @@ func TestACleanStopMakesARestartedWitnessSure(t *testing.T) {
 }
 
 func TestACleanStopMakesARebootedWitnessSure(t *testing.T) {
+	t.Parallel() // the expected failure takes a whole timeout
 	knownbug.Expect(t, rebootBesideALostZone, "a is proven", stopCleanlyAfterAWitness(t, (*cluster).restart))
 }
 

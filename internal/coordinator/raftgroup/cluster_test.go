@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -110,6 +111,7 @@ func check(t testing.TB, err error) {
 }
 
 func newCluster(t *testing.T, size int) *cluster {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := &cluster{T: t}
 	var addresses []string
