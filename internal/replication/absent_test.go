@@ -108,6 +108,7 @@ func stopCleanlyAfterAWitness(t *testing.T, restart func(*cluster, string)) erro
 // the promised second, and another for the proof after a reboot. Requests have the witnesses called sooner than on idle
 // nodes, but they also keep a call under way, which hangs if it meets the crash.
 func TestNodesMayCrashSoonAfterEachOtherWhileAZoneIsAway(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for what, c := range map[string]struct {
 		restart func(*world, *simNode)
 		gap     time.Duration
@@ -172,6 +173,7 @@ func TestAZoneMayFailSoonAfterANodeOfAnotherDied(t *testing.T) {
 }
 
 func TestAWitnessMayFailDuringALongOutageOfAZone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 9, func(w *world, r *simRecord) {
 		w.setApart(w.zone("0")...)
 		w.runFor(30 * time.Second)
@@ -181,6 +183,7 @@ func TestAWitnessMayFailDuringALongOutageOfAZone(t *testing.T) {
 }
 
 func TestAProcessMayCrashAsItTakesASixthWitness(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 7, func(w *world, r *simRecord) {
 		members := w.shuffledMembers(r)
 		n := members[slices.IndexFunc(members, func(n *simNode) bool { return n.zone == "1" })]

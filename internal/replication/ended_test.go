@@ -10,6 +10,7 @@ import (
 
 // The clone works with one zone. Its witness forgets that, and then vouches for the original to the other zone.
 func TestTwinsBesideARolledBackWitnessLoseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 6, func(w *world, r *simRecord) {
 		original, witness := w.witnessedApart(r)
 		if original == nil {

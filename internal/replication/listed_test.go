@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // The write's stamps reach a, b, f and a clone of e. Then only c, d and the original e are left to judge b's old disk,
@@ -208,6 +210,7 @@ func TestACopyFromJustAfterARebootIsNotProvenByThree(t *testing.T) {
 
 // Calls to a silent zone hang, so its witnesses still count as answering long after their runs were withdrawn.
 func TestSilentWitnessesAreNotListedAgainWhenAThirdStops(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, gap := range []time.Duration{4 * time.Second, 6 * time.Second, 8 * time.Second} {
 		t.Run(gap.String(), func(t *testing.T) {
 			playScript(t, 6, func(w *world, r *simRecord) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 )
 
 // These histories are too rare among the simulation's random faults, so each is played by a script.
@@ -141,6 +143,7 @@ func TestANewMemberRefusesARunThatWasSupersededBeforeItJoined(t *testing.T) {
 
 // The second copy names witnesses that never heard of the run from the first.
 func TestADiskIsNotProvenByWitnessesThatARunNeverReached(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 9, func(w *world, r *simRecord) {
 		members := w.leaderFirst(r)
 		holder, victim, behind := members[0], members[1], members[2]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/decide"
@@ -213,6 +214,7 @@ func TestAShardSplitsWhileItsTablesAreSteadilyDropped(t *testing.T) {
 
 // Nodes and leaders fail for a while. The flow never stops.
 func TestSteadyChangesThroughFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range append(firstSeeds(*seeds), 2294) { // that one once doubled a shard up as a merge made room
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

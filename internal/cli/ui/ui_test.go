@@ -12,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/base/tooltest"
 )
 
@@ -93,6 +94,7 @@ func TestANameIsFoundAmongManyThatContainIt(t *testing.T) {
 }
 
 func TestThePageInABrowser(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	chromium := tooltest.Find(t, "chromium")
 	node := tooltest.Node(t, "playwright-core")
 	cluster := &fakeCluster{nodes: 1000, tables: 1_000_000}

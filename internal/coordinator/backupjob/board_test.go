@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -72,6 +73,7 @@ func simulate(t *testing.T, held []*Held, speed map[string]float64, fault func(*
 }
 
 func TestBoardKeepsEveryLinkBusy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const nodes = 30
 	healthy := func(*Copy) (Failure, bool) { return 0, false }
 	failing := func(why Failure) func(*Copy) (Failure, bool) {

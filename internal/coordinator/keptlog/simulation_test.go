@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 )
 
@@ -23,6 +24,7 @@ var (
 // The real leader's code meets the worst that coordinators' disks allow. A new group may start at any time from a copy of
 // any earlier one, however old, and no group stops. One keeper is rolled back again and again, and messages are lost and delayed.
 func TestSimulation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { simulate(newWorld(t, seed, 8)) }) })
 	}

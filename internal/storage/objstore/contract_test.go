@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
@@ -20,6 +21,7 @@ import (
 func TestDirectory(t *testing.T) { testContract(t, open(t, t.TempDir()+"/new dir/backup")) }
 
 func TestSeaweedFS(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	objstoretest.SetEnv(t)
 	endpoint := objstoretest.SeaweedFS(t)
 	url := "s3://" + objstoretest.Bucket + "/a prefix?endpoint=" + endpoint

@@ -268,6 +268,7 @@ func TestAWaitEndsOnlyWhenEveryTableIsReady(t *testing.T) {
 }
 
 func TestAWaitThatCannotSucceedFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		happen func(*rig)
 		want   api.Reason

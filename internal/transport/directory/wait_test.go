@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -42,6 +43,7 @@ var endings = map[string]struct {
 }
 
 func TestAWaitSucceedsOnlyIfEveryTableThatItSawRestoringOpens(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, ending := range endings {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -58,6 +60,7 @@ func TestAWaitSucceedsOnlyIfEveryTableThatItSawRestoringOpens(t *testing.T) {
 }
 
 func TestAWaitRemembersItsTablesBetweenCalls(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, ending := range endings {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
