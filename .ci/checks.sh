@@ -4,13 +4,14 @@
 cores=$(nproc)
 
 # pure lists the packages whose tests start no goroutines, so that the race detector would only
-# slow them down. Every package that is not named in this file is tested with it.
+# slow them down. Every other package is tested with it.
 pure=(./test/simulation ./internal/plan ./internal/pace)
 
-# raced prints the packages of check_race.
-raced() {
-  go list ./... | grep -vxF "$(go list "${pure[@]}" ./test/e2e ./internal/lab/chaos)"
-}
+# processes lists the packages whose test binary starts copies of itself as a cluster.
+# Under the race detector, each package fills about eight cores.
+processes=(./internal/lab/chaos ./internal/coordinator/backupjob)
+
+test_with_race() { go test -race -parallel $((cores < 8 ? cores : 8)) -timeout 30m "$@"; }
 
 check_generated() {
   sums() { find . -name '*.pb.go' -not -path '*/node_modules/*' -exec cksum {} + | sort; }
@@ -51,14 +52,17 @@ check_compile() {
 # check_quick runs the README's test command.
 check_quick() { go test -short ./...; }
 
+# check_race tests every package that has no other check. The longest start first.
 check_race() {
-  raced | xargs go test -race -p $(((cores + 7) / 8)) -parallel $((cores < 8 ? cores : 8)) -timeout 30m
+  longest=(./internal/replication ./internal/node ./internal/storage/engine ./test/formats)
+  list=$(go list "${longest[@]}" ./... | grep -vxF "$(go list "${pure[@]}" "${processes[@]}" ./test/e2e)")
+  mapfile -t packages <<<"$list"
+  test_with_race -p $(((cores + 7) / 8)) "${packages[@]}"
 }
 
-# The next two packages each limit how many clusters they run at once.
-check_e2e() { go test -race -timeout 30m ./test/e2e; }
+check_processes() { test_with_race -p 1 "${processes[@]}"; }
 
-check_chaos() { go test -race -timeout 30m ./internal/lab/chaos; }
+check_e2e() { test_with_race ./test/e2e; }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
 # It also runs the tests that measure memory, which skip under the race detector.
