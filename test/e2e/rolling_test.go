@@ -45,7 +45,8 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 		}
 		o.must(cluster.Stop(o.ctx, p.Name))
 		if node {
-			o.awaitProblems("node_maintenance", "shard_short_of_copy").exits(0)
+			// With two nodes a zone, no other can take its place as a witness.
+			o.awaitProblems("node_maintenance", "shard_short_of_copy", "zone_needed").exits(0)
 		}
 		o.up(6, "--zones", "3")
 		if node {
