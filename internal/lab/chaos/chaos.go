@@ -58,7 +58,7 @@ type Options struct {
 
 // FaultKinds returns the names of the kinds of fault.
 func FaultKinds() (names []string) {
-	for _, k := range slices.Compact(slices.Concat(kinds, trialKinds)) {
+	for _, k := range slices.Compact(slices.Concat(kinds, extraKinds, trialKinds)) {
 		names = append(names, string(k))
 	}
 	return names
@@ -155,6 +155,9 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	}
 	t := o.trial()
 	s := t.adapt(newSchedule(o.Seed, o.Duration, only), o.Seed)
+	if !o.Plain && len(only) == 0 {
+		s = withExtraFaults(s, o.Seed)
+	}
 	r.Trial, config.Grow, config.SlowFailover, config.LateBytes = t.name, t.grow, t.slowFailover, t.lateBytes
 	c, err := startCluster(ctx, dir, o.Binary, s.nodes, t.storeLinked, o.Seed)
 	if err != nil {

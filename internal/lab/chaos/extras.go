@@ -33,6 +33,17 @@ func newExtras(seed uint64, nodes int) extras {
 	}
 }
 
+// withExtraFaults adds a fault of one of the extraKinds to two rounds in three, and leaves the rest of the schedule as it is.
+func withExtraFaults(s schedule, seed uint64) schedule {
+	random := rand.New(rand.NewPCG(seed, 23))
+	for i, r := range s.rounds {
+		if random.IntN(3) > 0 && r.faults[0].kind != ambush { // an ambush needs its processes to itself
+			s.rounds[i].faults = append(r.faults, drawFault(extraKinds[random.IntN(len(extraKinds))], random))
+		}
+	}
+	return s
+}
+
 // usualFaults is how the store behaves between its faults.
 func (e extras) usualFaults() emulator.Faults {
 	if !e.Stalls {

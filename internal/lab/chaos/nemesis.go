@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/chaos/history"
 	"github.com/longshore-db/longshore/internal/lab/chaos/workload"
+	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/powercut"
 	"github.com/longshore-db/longshore/internal/process/local"
@@ -64,7 +65,10 @@ func (n *nemesis) run(ctx context.Context) {
 }
 
 func (n *nemesis) inflict(ctx context.Context, f *fault) error {
-	if f.kind == storeFault {
+	if f.kind == unservable {
+		f.store = emulator.Faults{Unservable: float64(1+f.choice%4) / 10}
+	}
+	if f.kind == storeFault || f.kind == unservable {
 		n.store.SetFaults(f.store)
 		n.record.Addf(history.Fault, "store %+v for %v", f.store, f.lasts)
 		parallel.Sleep(ctx, f.lasts)
@@ -94,9 +98,6 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 	targets = n.hold(targets)
 	defer n.release(targets)
 	n.excuse(f.kind, targets)
-	inData := func(do func(string) error) error {
-		return each(targets, func(name string) error { return do(n.DataDir(name)) })
-	}
 	switch {
 	case len(targets) == 0:
 		return nil
@@ -110,10 +111,10 @@ func (n *nemesis) inflict(ctx context.Context, f *fault) error {
 		return n.crash(targets, wipeDisk, wait)
 	case f.kind == corrupt:
 		return n.crash(targets, func(dir string) error { return n.spoil(dir, f.choice) }, wait)
-	case f.kind == freeze:
-		return errors.Join(inData(powercut.Freeze), wait(), inData(powercut.Thaw))
+	case f.kind == freeze || f.kind == slowSyncs || f.kind == crashLoop:
+		return n.impair(f, targets, wait)
 	case f.kind == fill:
-		return errors.Join(inData(powercut.Fill), wait(), inData(powercut.Free))
+		return errors.Join(n.inData(targets, powercut.Fill), wait(), n.inData(targets, powercut.Free))
 	case f.kind == rollBack:
 		return errors.Join(n.crash(targets, saveImage, nil), wait(), n.crash(targets, restoreImage, nil))
 	default:
@@ -158,6 +159,11 @@ func (n *nemesis) crash(names []string, change func(dir string) error, wait func
 	}
 	time.Sleep(50 * time.Millisecond) // A killed process gives up its lock just before its port.
 	return errors.Join(err, each(names, n.Start))
+}
+
+// inData calls do with the data folder of each process.
+func (n *nemesis) inData(names []string, do func(dir string) error) error {
+	return each(names, func(name string) error { return do(n.DataDir(name)) })
 }
 
 func each(names []string, do func(string) error) error {

@@ -27,6 +27,11 @@ const (
 	ambush     kind = "ambush"
 	storeFault kind = "store"
 
+	// These leave a process or the store up, but of little use. A seed has them among its extras.
+	slowSyncs  kind = "slow syncs"
+	crashLoop  kind = "crash loop"       // killed again soon after each start
+	unservable kind = "unservable files" // the store refuses some files every time, and serves the rest
+
 	// A seed has these only from its trial, or if Options.Faults names them.
 	freeze kind = "freeze" // the disk's writes and syncs do not return
 	forget kind = "forget" // every open connection falls silent
@@ -75,6 +80,7 @@ type schedule struct {
 
 var (
 	kinds      = []kind{kill, kill, powerCut, powerCut, powerCut, pause, pause, partition, partition, deaf, mute, bridge, wipe, rollBack, ambush, storeFault, corrupt, fill}
+	extraKinds = []kind{slowSyncs, crashLoop, unservable}
 	trialKinds = []kind{freeze, forget, swap}
 	aims       = []aim{oneNode, oneNode, oneNode, oneCoordinator, leader, leader, leader, oneZone, oneZone, several, several, allNodes, allCoordinators, everything}
 

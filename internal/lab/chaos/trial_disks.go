@@ -23,7 +23,7 @@ import (
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
 
-// These are the trials of disks that are small, frozen or rotting.
+// These are the trials of disks that are small or rotting.
 
 const (
 	smallDisk = 512 << 20
@@ -32,7 +32,6 @@ const (
 	// A restore must keep every disk under restoreFill. It starts with one disk just under where restores stop.
 	restoreFill, brimFill = 90, 84
 
-	frozenTime = 12 * time.Second
 	rejoinTime = 30 * time.Second
 
 	rotBytes = 16 << 10
@@ -87,22 +86,6 @@ func (n *nemesis) restoreOnSmallDisks(ctx context.Context, random *rand.Rand, w 
 		return err
 	}
 	return each(nodes, func(name string) error { return powercut.SetSize(n.DataDir(name), 0, 0) })
-}
-
-// restoreBesideFrozenDisk checks that tables serve and a job ends while one node's disk does not answer.
-func (n *nemesis) restoreBesideFrozenDisk(ctx context.Context, random *rand.Rand, w *workload.Workload) error {
-	if err := w.Settle(ctx); err != nil {
-		return err
-	}
-	nodes := n.running(local.Node)
-	name, thaw := nodes[random.IntN(len(nodes))], time.Now().Add(frozenTime)
-	n.record.Addf(history.Fault, "freeze the disk of %s until a restore has ended", name)
-	if err := powercut.Freeze(n.DataDir(name)); err != nil {
-		return err
-	}
-	err := w.RestoreLate(ctx)
-	parallel.Sleep(ctx, time.Until(thaw))
-	return errors.Join(err, powercut.Thaw(n.DataDir(name)), w.Serve(ctx))
 }
 
 // rotUnreadFile damages a restored file under a running node while no client reads, and waits until the

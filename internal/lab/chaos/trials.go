@@ -42,7 +42,9 @@ const forgetRecovery = 5 * time.Second
 
 var trials = []trial{
 	{name: "small disks", evenZones: true, lateBytes: 4 * lateBytes, beside: (*nemesis).shrinkDisks, alone: (*nemesis).restoreOnSmallDisks},
-	{name: "frozen disk", kind: freeze, evenZones: true, grow: true, slowFailover: true, lateBytes: lateBytes, alone: (*nemesis).restoreBesideFrozenDisk},
+	{name: "frozen disk", kind: freeze, evenZones: true, grow: true, slowFailover: true, lateBytes: lateBytes, alone: (*nemesis).restoreBesideFailingNode},
+	{name: "slow syncs", kind: slowSyncs, evenZones: true, grow: true, slowFailover: true, lateBytes: lateBytes, alone: (*nemesis).restoreBesideFailingNode},
+	{name: "crash loop", kind: crashLoop, evenZones: true, grow: true, lateBytes: lateBytes, alone: (*nemesis).restoreBesideFailingNode},
 	{name: "rot", evenZones: true, lateBytes: lateBytes, alone: (*nemesis).rotUnreadFile},
 	{name: "zone outage", evenZones: true, grow: true, slowFailover: true, lateBytes: lateBytes, alone: (*nemesis).loseZones},
 	{name: "absent process", evenZones: true, lateBytes: lateBytes, alone: (*nemesis).restoreWithoutOne},
@@ -64,7 +66,7 @@ func Trials() (names []string) {
 func (o Options) trial() trial {
 	i := slices.Index(Trials(), o.Trial)
 	if o.Trial == AnyTrial && !o.Plain && len(o.Faults) == 0 {
-		const withoutTrial = 2 // shares of the seeds, to one for each trial
+		const withoutTrial = 3 // shares of the seeds, to one for each trial
 		i = rand.New(rand.NewPCG(o.Seed, 20)).IntN(len(trials)+withoutTrial) - withoutTrial
 	}
 	if i < 0 {
@@ -83,15 +85,20 @@ func (t trial) adapt(s schedule, seed uint64) schedule {
 		if t.kind == "" || r.faults[0].kind == ambush { // an ambush needs its processes to itself
 			continue
 		}
-		s.rounds[i].faults = append(r.faults, fault{
-			kind: t.kind, aim: aims[random.IntN(len(aims))], choice: random.Uint64(),
-			after: upTo(random, time.Second), lasts: 100*time.Millisecond + upTo(random, 3*time.Second),
-		})
+		s.rounds[i].faults = append(r.faults, drawFault(t.kind, random))
 	}
 	if t.kind == forget { // a run must have a calm in which writes can be acknowledged
 		s.rounds[len(s.rounds)-1].calm += forgetRecovery
 	}
 	return s
+}
+
+// drawFault returns a fault to add to a round.
+func drawFault(k kind, random *rand.Rand) fault {
+	return fault{
+		kind: k, aim: aims[random.IntN(len(aims))], choice: random.Uint64(),
+		after: upTo(random, time.Second), lasts: 100*time.Millisecond + upTo(random, 3*time.Second),
+	}
 }
 
 func upTo(random *rand.Rand, most time.Duration) time.Duration {

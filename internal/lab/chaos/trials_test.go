@@ -2,13 +2,10 @@ package chaos_test
 
 import (
 	"cmp"
-	"errors"
 	"flag"
-	"os"
 	"slices"
 	"testing"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/lab/chaos"
 )
 
@@ -26,17 +23,7 @@ func TestTrials(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := run(t, chaos.Options{Seed: cmp.Or(failedOnce[name], 1), Trial: name})
-			if name == "frozen disk" && len(result.Violations) == 1 {
-				t.Cleanup(func() {
-					if t.Skipped() {
-						_ = os.RemoveAll(result.Dir) // only an unexpected failure keeps its logs
-					}
-				})
-				knownbug.Expect(t, "A restore beside a frozen disk can take long to end after its tables are open",
-					`^progress: .* a restore, within 1m0s: job \S+ is running .*$`, errors.New(result.Violations[0].String()))
-			}
-			checkPassed(t, result)
+			mustPass(t, chaos.Options{Seed: cmp.Or(failedOnce[name], 1), Trial: name})
 		})
 	}
 }

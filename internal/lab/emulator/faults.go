@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"hash/crc32"
 	"math"
 	"net/http"
 	"strings"
@@ -17,6 +18,9 @@ type Faults struct {
 	Stalls   float64 // the body stops partway for StallFor, then goes on
 	StallFor time.Duration
 	Flips    float64 // one bit of the body is wrong
+
+	// Unservable is the share of data files that are refused every time, each with a status of its own: 400, 500 or 503.
+	Unservable float64
 
 	Down     bool // connections close without an answer
 	SlowDown bool // 503 SlowDown
@@ -67,6 +71,7 @@ func (s *Server) draw(r *request) fate {
 	happens := func(rate float64) bool { return s.random.Float64() < rate }
 	trusted := faults.AccessKeyID != "" && strings.Contains(r.Header.Get("Authorization"), "Credential="+faults.AccessKeyID+"/")
 	readsObject := r.Method == http.MethodGet && r.key != ""
+	hash := crc32.ChecksumIEEE([]byte(r.key))
 	switch {
 	case faults.Down:
 		f.down = true
@@ -80,6 +85,8 @@ func (s *Server) draw(r *request) fate {
 		f.refusal = errDenied
 	case faults.Archived && readsObject:
 		f.refusal = errArchived
+	case readsObject && strings.HasSuffix(r.key, ".sst") && float64(hash) < faults.Unservable*(1<<32):
+		f.refusal = []error{errBadArgument, errInternal, errSlowDown}[hash%3]
 	case happens(faults.Errors):
 		f.refusal = errInternal
 	case readsObject:

@@ -1,4 +1,4 @@
-// Package powercut lets a real process lose what it has not synced, run out of room, or wait for a frozen disk.
+// Package powercut lets a real process lose what it has not synced, run out of room, or wait for a slow or frozen disk.
 //
 // The process works on its real files through an FS, which also keeps, in a second folder, what a
 // disk would be bound to hold: each file as of its last sync, and each folder's entries as of its
@@ -283,7 +283,7 @@ func (f *file) SyncData() error { return f.Sync() }
 
 func (f *file) Sync() error {
 	f.fs.disk.awaitThaw()
-	time.Sleep(syncTime)
+	time.Sleep(syncTime + f.fs.disk.syncDelay())
 	if f.inode == nil {
 		f.fs.mu.Lock()
 		defer f.fs.mu.Unlock()

@@ -31,6 +31,17 @@ func (d disk) awaitThaw() {
 	}
 }
 
+// DelaySyncs makes each sync in a data folder take so much longer. A delay of zero undoes that.
+func DelaySyncs(dir string, delay time.Duration) error {
+	return os.WriteFile(dir+".slow", []byte(delay.String()), 0o600)
+}
+
+func (d disk) syncDelay() time.Duration {
+	text, _ := os.ReadFile(string(d) + ".slow") // Most disks have none, and so no delay.
+	delay, _ := time.ParseDuration(string(text))
+	return delay
+}
+
 // SetSize puts a data folder on a disk of size bytes, of which other programs use so many. Writes
 // fail once it is full. A size of zero gives the folder the real disk again.
 func SetSize(dir string, size, others int64) error {
