@@ -23,7 +23,7 @@ func (n *node) measureDisk(how func() (space.Usage, error)) space.Usage {
 }
 
 func (n *node) diskReport(usage space.Usage) *pb.DiskReport {
-	report := &pb.DiskReport{Total: usage.Total, Used: usage.Used, Unresponsive: n.engine.Unresponsive()}
+	report := &pb.DiskReport{Total: usage.Total, Used: usage.Used, Unresponsive: n.engine.Unresponsive(), SyncDelayMs: n.engine.SyncDelay().Milliseconds()}
 	switch {
 	case n.engine.Frozen():
 		report.State = pb.DiskReport_FROZEN

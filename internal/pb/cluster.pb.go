@@ -556,7 +556,9 @@ type DiskReport struct {
 	Used  int64            `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
 	State DiskReport_State `protobuf:"varint,3,opt,name=state,proto3,enum=longshore.internal.DiskReport_State" json:"state,omitempty"`
 	// A test write is waiting, and nothing has completed for a second. If that lasts, the disk is frozen.
-	Unresponsive  bool `protobuf:"varint,4,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	Unresponsive bool `protobuf:"varint,4,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// How long the last test write took, beyond what the node's other writes explain.
+	SyncDelayMs   int64 `protobuf:"varint,45,opt,name=sync_delay_ms,json=syncDelayMs,proto3" json:"sync_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +619,13 @@ func (x *DiskReport) GetUnresponsive() bool {
 		return x.Unresponsive
 	}
 	return false
+}
+
+func (x *DiskReport) GetSyncDelayMs() int64 {
+	if x != nil {
+		return x.SyncDelayMs
+	}
+	return 0
 }
 
 type ConnectivityRequest struct {
@@ -2855,13 +2864,14 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\fconnectivity\x182 \x01(\v2 .longshore.internal.ConnectivityR\fconnectivity\x12+\n" +
 	"\x11missing_witnesses\x18< \x03(\tR\x10missingWitnesses\x12!\n" +
 	"\fwrites_stuck\x18n \x01(\bR\vwritesStuck\x12\x1c\n" +
-	"\twitnesses\x18? \x03(\tR\twitnessesJ\x04\bd\x10eJ\x04\be\x10f\"\xcc\x01\n" +
+	"\twitnesses\x18? \x03(\tR\twitnessesJ\x04\bd\x10eJ\x04\be\x10f\"\xf0\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12:\n" +
 	"\x05state\x18\x03 \x01(\x0e2$.longshore.internal.DiskReport.StateR\x05state\x12\"\n" +
-	"\funresponsive\x18\x04 \x01(\bR\funresponsive\"4\n" +
+	"\funresponsive\x18\x04 \x01(\bR\funresponsive\x12\"\n" +
+	"\rsync_delay_ms\x18- \x01(\x03R\vsyncDelayMs\"4\n" +
 	"\x05State\x12\x06\n" +
 	"\x02OK\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\n" +

@@ -38,7 +38,7 @@ func (w *world) checkBounds() {
 		w.t.Fatalf("%d shards are small", small)
 	}
 	for _, counts := range []map[string]int{replicas, leaders} {
-		usable := w.view.Usable()
+		usable := slices.DeleteFunc(w.view.Usable(), func(n *pb.NodeRecord) bool { return w.view.Failing(n.Name) })
 		var live []int
 		var mean float64
 		for _, n := range usable {

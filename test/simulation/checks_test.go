@@ -102,7 +102,7 @@ func (w *world) checkFinished(job *pb.JobRecord) {
 	if len(w.catalog.Running()) > 0 || job.Outcome.PastBounds != "" {
 		return
 	}
-	if w.checkBounds(); len(w.view.Absent()) == 0 {
+	if w.checkBounds(); len(w.view.FailingNotes()) == 0 && len(w.view.Absent()) == 0 {
 		w.checkEven(job.ExemptNodes...)
 	}
 }

@@ -20,8 +20,9 @@ type disk struct {
 	size    int64
 	foreign int64 // bytes that are not replicas
 	state   pb.DiskReport_State
-	// unresponsive is only reported: the node works on.
+	// unresponsive and syncDelay are only reported: the node works on.
 	unresponsive bool
+	syncDelay    time.Duration
 	// trusting makes the node take whatever it is given, so that only the coordinator's care keeps room.
 	trusting bool
 }
@@ -47,7 +48,9 @@ func (w *world) usage(n *node) space.Usage {
 
 func (w *world) vitals(n *node) *pb.Report {
 	usage := w.usage(n)
-	return &pb.Report{Disk: &pb.DiskReport{Total: usage.Total, Used: usage.Used, State: n.disk.state, Unresponsive: n.disk.unresponsive}}
+	return &pb.Report{Disk: &pb.DiskReport{
+		Total: usage.Total, Used: usage.Used, State: n.disk.state, Unresponsive: n.disk.unresponsive, SyncDelayMs: n.disk.syncDelay.Milliseconds(),
+	}}
 }
 
 // roomOn returns how much more of s a node will write.

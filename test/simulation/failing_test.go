@@ -11,6 +11,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
 // A flaw keeps a node that is up from carrying out one kind of order. The node does not report it.
@@ -104,6 +105,74 @@ func TestAJobEndsBesideAFailingNodeAndNamesIt(t *testing.T) {
 	}
 }
 
+func TestASlowDiskStaysFailingUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{200 << 20}))
+	w.nodes["node-2"].disk.syncDelay = time.Second
+	w.pass(30*time.Second, space.Loads)
+	for range 3 * time.Minute / stepTime {
+		heldUp := map[uint64]struct{}{}
+		w.view.AddHeldUp(heldUp, "node-2")
+		if w.step(); !slices.Equal(w.failing(), []string{"node-2"}) || w.catalog.Holding("node-2").Leaders > 0 || len(heldUp) > 0 {
+			t.Fatalf("%v are failing; it is to lead %d shards, and repair looks at %d", w.failing(), w.catalog.Holding("node-2").Leaders, len(heldUp))
+		}
+	}
+	w.nodes["node-2"].disk.syncDelay = 0
+	if w.pass(15*time.Second, space.Loads); len(w.failing()) > 0 {
+		t.Fatalf("%v are still failing", w.failing())
+	}
+	w.rest()
+	w.checkEven()
+}
+
+func TestLeadersLeaveASlowDiskBeforeItIsNamed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{200 << 20}))
+	w.nodes["node-2"].disk.syncDelay = time.Second
+	for range 4 * time.Second / stepTime {
+		w.step()
+	}
+	if planned := w.catalog.Holding("node-2").Leaders; planned > 0 || len(w.failing()) > 0 {
+		t.Errorf("after 4 s it is to lead %d shards, and %v are failing", planned, w.failing())
+	}
+}
+
+// The job is too small for speeds to be measured, so no node takes the work for being quicker.
+func TestASmallJobLeavesANodeWhoseDiskRefusesFiles(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	w.finish(w.submit("a", []int64{20 << 20}))
+	w.pass(time.Minute, space.Loads)
+	job := w.submit("b", []int64{100 << 10})
+	shards := slices.Collect(w.catalog.ShardsFrom(nil))
+	bad := w.nodes[shards[len(shards)-1].Replicas[0].Node]
+	bad.speed, bad.trouble, bad.limit = 0, "too many open files", pb.JobReport_DISK
+	w.finish(job)
+}
+
+func TestAJobEndsOnThreeNodesOfWhichOneIsFailing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 3)
+	w.finish(w.submit("a", []int64{600 << 20}))
+	w.nodes["node-2"].disk.syncDelay = time.Second
+	w.until("the node failing", func() bool { return w.view.Failing("node-2") })
+	w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[:4]...)
+	w.finish(w.submit("b", w.heavyTail(100, 60<<20)))
+}
+
+// Its zone has no other node, so its replicas must double up before the small shards can merge.
+func TestAJobDoesNotAwaitAFailingNodesZone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 5, 3)
+	w.finish(w.submit("a", []int64{600 << 20}))
+	w.nodes["node-3"].disk.syncDelay = time.Second
+	w.until("the node failing", func() bool { return w.view.Failing("node-3") })
+	w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[:4]...)
+	w.finish(w.submit("b", []int64{20 << 20}))
+}
+
 func TestHandoversToAFailingNodeBecomeRare(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 6, 3)
@@ -146,6 +215,12 @@ func TestNoNodeIsBlamedForASharedOrPassingCause(t *testing.T) {
 		"every node is slow":              everyNode(func(n *node) { n.speed = 64 << 10 }),
 		"every node is too slow to merge": everyNode(func(n *node) { n.flaw = neverFreezes }),
 		"every node crashes":              everyNode(func(n *node) { n.flaw = crashLoops }),
+		"every disk is slow":              everyNode(func(n *node) { n.disk.syncDelay = time.Second }),
+		"one sync is slow now and then": func(w *world, step int) {
+			if w.nodes["node-2"].disk.syncDelay = 0; step%20 == 0 {
+				w.nodes["node-2"].disk.syncDelay = 5 * time.Second
+			}
+		},
 		"the store holds one node up": func(w *world, _ int) {
 			w.nodes["node-2"].speed, w.nodes["node-2"].limit = 0, pb.JobReport_STORE
 		},

@@ -178,9 +178,13 @@ func (count metric) mean(members []*member) float64 {
 
 func (c *census) mean(count metric) float64 { return count.mean(c.members) }
 
-// required returns the bounds that P5 sets on a count. A member that may not lead counts towards the mean like any other.
+// required returns the bounds that P5 sets on a count. A member that may not lead counts towards the mean like any other,
+// unless it is failing.
 func (c *census) required(count metric) bounds {
 	mean := c.mean(count)
+	if count.leadership {
+		mean = count.mean(slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return c.View.Failing(m.Name) }))
+	}
 	return bounds{int(mean / 2), Most(mean, MaxSkew)}
 }
 

@@ -71,7 +71,7 @@ func (c *census) awaitsMerge(i int) bool {
 // A full disk could leave it paused for good.
 func (c *census) viable(e *entry) bool {
 	unfit := func(r *pb.Replica) bool {
-		return c.byName[r.Node] == nil || c.View.Failing(r.Node) || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
+		return c.byName[r.Node] == nil || c.View.FailsMerges(r.Node) || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
 	}
 	return c.View.Serves(e.Shard) && !c.View.Lags(e.Shard) && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
 }

@@ -37,7 +37,10 @@ func (b *Balancer) awaited(v *health.View, n *pb.NodeRecord) bool {
 // it is, so no replica that works is doubled up for lack of a place in it.
 func (r *Round) awaitsNodes() bool {
 	v := r.View
-	return slices.ContainsFunc(v.Absent(), func(node string) bool { return v.Away(node) <= AbsenceTimeout || v.Maintenance(node) > 0 }) ||
+	mayReturn := func(node string) bool {
+		return v.Away(node) <= AbsenceTimeout && !v.Failing(node) || v.Maintenance(node) > 0
+	}
+	return slices.ContainsFunc(v.Absent(), mayReturn) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(v.ZoneOutages())), func(length time.Duration) bool { return length < ZoneAbsenceTimeout })
 }
 

@@ -29,8 +29,10 @@ func (b *Balancer) replaceUnfit(r *Round) {
 	suspects := maps.Clone(b.needsRepair)
 	for _, n := range v.Nodes() {
 		away := max(v.Away(n.Name), v.FailingFor(n.Name))
-		if n.State == pb.NodeRecord_DRAINING || away > AbsenceTimeout && !b.awaited(v, n) || away > JobAbsenceTimeout && v.Waiting() {
+		if n.State == pb.NodeRecord_DRAINING {
 			maps.Copy(suspects, v.Holding(n.Name).Shards)
+		} else if away > AbsenceTimeout && !b.awaited(v, n) || away > JobAbsenceTimeout && v.Waiting() {
+			v.AddHeldUp(suspects, n.Name)
 		}
 	}
 	noRoom := b.joinersWithoutRoom(r)

@@ -29,7 +29,8 @@ func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool { return v.Runs(s, r) && !
 // MayLead reports whether a node should lead shards. One with an expired certificate or a full disk would refuse to.
 // A draining node hands its leads over at once, since its replicas may take hours to leave.
 func (v *View) MayLead(node string) bool {
-	return !v.Expired(node) && v.nodes[node].diskState != pb.DiskReport_FULL && !v.Failing(node) && v.Node(node).State != pb.NodeRecord_DRAINING
+	n := v.nodes[node]
+	return !v.Expired(node) && n.diskState != pb.DiskReport_FULL && !v.Failing(node) && !n.writesLate() && v.Node(node).State != pb.NodeRecord_DRAINING
 }
 
 // Expired reports whether a node's certificate has expired.

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
@@ -19,6 +20,7 @@ func (v *View) takeDisk(node string, report *pb.DiskReport) {
 		n.stuckSince = v.Now // at the earliest
 	}
 	n.Disk, n.diskState = space.Usage{Total: report.Total, Used: report.Used}, report.State
+	n.account.syncDelay = time.Duration(report.SyncDelayMs) * time.Millisecond
 	if waiting := report.Unresponsive || n.WritesStuck; waiting {
 		n.account.queues[orderWrite].count = 1
 	} else if n.writeWaiting() {

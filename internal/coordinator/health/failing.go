@@ -1,6 +1,8 @@
 package health
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,6 +39,10 @@ const (
 	slowestShare   = 8
 	parallelOrders = 8
 
+	// A node's test write may take slowSync, plus peerRatio times as long as the median node's. Unlike other orders,
+	// it is due even while the node is worked around, so a slow disk stays failing for as long as it is slow.
+	slowSync = 250 * time.Millisecond
+
 	// maxJudgeStep is the most time that one call of Judge charges for, so that a slow or paused leader blames no node.
 	maxJudgeStep = 500 * time.Millisecond
 )
@@ -46,7 +52,7 @@ var orderRules = [orderKinds]struct {
 	allowed time.Duration
 	symptom string
 }{
-	orderWrite:  {0, "its disk does not finish writes"}, // the node reports only those that have waited
+	orderWrite:  {0, "its disk takes too long to write"}, // the node reports only those that have waited
 	orderLoad:   {5 * time.Second, "it does not load its replicas"},
 	orderRun:    {3 * time.Second, "it does not start its replicas"},
 	orderCopy:   {5 * time.Second, "copies to it do not arrive"},
@@ -61,6 +67,8 @@ const sessionSymptom = "it keeps restarting or losing touch"
 type orderQueue struct {
 	count int
 	bytes int64
+	// missed says that one was called off when it was overdue, and none has been done since.
+	missed bool
 	// waited is for how long the node has owed any since it last finished one. Calling an order off does not reset it.
 	waited  time.Duration
 	overdue bool
@@ -82,8 +90,11 @@ type account struct {
 	took   time.Duration // its last wait for an order that moves no data
 	tookAt time.Time
 	speed  float64 // bytes a second when it last loaded; zero if it never has
+	// syncDelay is how long its last test write took.
+	syncDelay time.Duration
 
-	loaded int64 // bytes since the last Judge
+	waiting map[uint64]struct{} // the shards to which it owes an order
+	loaded  int64               // bytes since the last Judge
 
 	failingSince time.Time     // zero unless it is failing
 	probation    time.Duration // of its last verdict; zero once that is forgiven
@@ -105,7 +116,7 @@ func (a *account) close(o order, done bool, now time.Time) {
 		a.charge(lapseCost, orderRules[o.kind].symptom)
 	}
 	if done || q.overdue {
-		q.waited, q.overdue = 0, false
+		q.waited, q.overdue, q.missed = 0, false, !done
 	}
 }
 
@@ -124,8 +135,8 @@ func (a *account) latency(now time.Time) (longest time.Duration) {
 
 // A yardstick is how slow a node may be, given how quick its peers are.
 type yardstick struct {
-	latency time.Duration
-	rate    float64 // bytes a second
+	latency, syncDelay time.Duration
+	rate               float64 // bytes a second
 }
 
 func (y yardstick) timeFor(bytes int64) time.Duration {
@@ -134,20 +145,27 @@ func (y yardstick) timeFor(bytes int64) time.Duration {
 
 func (v *View) yardstickOf(nodes []*Status) yardstick {
 	y := yardstick{rate: slowestRate}
-	var latencies []time.Duration
+	var latencies, syncDelays []time.Duration
 	var speeds []float64
 	for _, n := range nodes {
+		syncDelays = append(syncDelays, n.account.syncDelay)
 		if latencies = append(latencies, n.account.latency(v.Now)); n.account.speed > 0 {
 			speeds = append(speeds, n.account.speed)
 		}
 	}
-	if slices.Sort(latencies); len(latencies) > 0 {
-		y.latency = peerRatio * latencies[len(latencies)/2]
+	if len(nodes) > 0 {
+		y.latency, y.syncDelay = peerRatio*median(latencies), slowSync+peerRatio*median(syncDelays)
 	}
-	if slices.Sort(speeds); len(speeds) > 0 {
-		y.rate = min(y.rate, speeds[len(speeds)/2]/slowestShare)
+	if len(speeds) > 0 {
+		y.rate = min(y.rate, median(speeds)/slowestShare)
 	}
 	return y
+}
+
+// median sorts values, which must not be empty, and returns the middle one.
+func median[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // Judge charges the nodes for the time since its last call, and updates which are failing. It costs time in nodes, not in shards.
@@ -201,6 +219,9 @@ func (v *View) markOverdue(n *Status, step time.Duration, peers yardstick) {
 		bytes := q.bytes / int64(max(1, q.count)) * int64(min(q.count, parallelOrders))
 		q.overdue = accountable && q.waited > orderRules[kind].allowed+peers.latency+peers.timeFor(bytes)
 	}
+	if a.syncDelay > peers.syncDelay {
+		a.queues[orderWrite].overdue = true
+	}
 }
 
 // accountable reports whether a node owes orders of a kind, and nothing outside it is holding them back.
@@ -227,8 +248,9 @@ func (v *View) loadHeldBack(n *Status, job uint64) bool {
 	limit := float64(v.Job(job).GetRateLimit())
 	limited := limit > 0 && limit*float64(n.Left[job]) < slowestRate*float64(v.Flow(job).Left)
 	outside := []pb.JobReport_Limit{pb.JobReport_STORE, pb.JobReport_PEERS, pb.JobReport_CLIENTS}
-	return !v.Active(v.Job(job)) || limited || v.FirstPending(job) || report.GetTrouble() != "" ||
-		slices.Contains(outside, report.GetLimit()) || v.Now.Sub(v.Flow(job).Retried) < schedule.Memory
+	// A disk that refuses files causes trouble and retries too.
+	storeFails := (report.GetTrouble() != "" || v.Now.Sub(v.Flow(job).Retried) < schedule.Memory) && report.GetLimit() != pb.JobReport_DISK
+	return !v.Active(v.Job(job)) || limited || v.FirstPending(job) || storeFails || slices.Contains(outside, report.GetLimit())
 }
 
 // giveVerdicts starts and ends the nodes' times as failing. None is failing unless most are sound.
@@ -288,11 +310,22 @@ func (v *View) FailingNotes() (notes []string) {
 	return notes
 }
 
-// Overdue reports whether a node is late with an order or a write now. That may be a passing delay, so
-// it only puts off work that can wait.
+// Overdue reports whether a node's disk does not answer, or it is late with an order and not yet failing.
+// That may be a passing delay, so it only puts off work that can wait.
 func (v *View) Overdue(node string) bool {
 	n := v.nodes[node]
-	return n.writeWaiting() || n.account.firstOverdue() >= 0
+	return n.writeWaiting() || n.account.firstOverdue() >= 0 && !v.Failing(node)
+}
+
+// writesLate reports whether a node's disk is late now, and has been for more than a moment. Every client of the shards that
+// it leads then waits, and leaders are cheap to move, so that does not wait for a verdict.
+func (n *Status) writesLate() bool {
+	return n.account.queues[orderWrite].overdue && n.account.debt >= debtLimit/4
+}
+
+// FailsMerges reports whether a node is failing, and the last merge that waited for it had to be called off.
+func (v *View) FailsMerges(node string) bool {
+	return v.Failing(node) && v.nodes[node].account.queues[orderFreeze].missed
 }
 
 // Steady reports whether a node is present, and has lately had no more against it than a single restart.
@@ -308,4 +341,22 @@ func (v *View) HeldUp(s *pb.Shard, r *pb.Replica) time.Duration {
 		return max(v.Away(r.Node), v.FailingFor(r.Node))
 	}
 	return v.Away(r.Node)
+}
+
+// AddHeldUp adds to shards those that an absent or failing node may hold up. While it is present, that leaves out those that lack nothing from it.
+func (v *View) AddHeldUp(shards map[uint64]struct{}, node string) {
+	n := v.nodes[node]
+	if !n.present() {
+		maps.Copy(shards, v.Holding(node).Shards)
+		return
+	}
+	if !n.account.excluded {
+		return // no other node could take them
+	}
+	maps.Copy(shards, n.account.waiting)
+	for job := range n.loads {
+		for task := range n.Queue(job) {
+			shards[task.Order.Shard] = struct{}{}
+		}
+	}
 }

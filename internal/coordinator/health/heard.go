@@ -6,11 +6,13 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Heard reports whether this leader knows how a sealed shard stands: each of its members on a live
-// node has reported, and it has a leader or cannot have one. A node connects before it reports,
+// Heard reports whether this leader knows how a sealed shard stands: each of its members on a node that is present
+// and not failing has reported, and it has a leader or cannot have one. A node connects before it reports,
 // so a view can be Informed while it has heard of few shards.
 func (v *View) Heard(s *pb.Shard) bool {
-	silent := func(r *pb.Replica) bool { return v.nodes[r.Node].Live && !v.DiskGone(r) && v.lastReport(s, r) == nil }
+	silent := func(r *pb.Replica) bool {
+		return v.nodes[r.Node].present() && !v.Failing(r.Node) && !v.DiskGone(r) && v.lastReport(s, r) == nil
+	}
 	if leader, _ := v.Leader(s); leader == nil {
 		return v.Unavailable(s) && !slices.ContainsFunc(s.Replicas, silent)
 	}

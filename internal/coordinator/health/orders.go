@@ -46,14 +46,17 @@ func (v *View) trackOrders(shard uint64) {
 		}
 		account := &v.nodes[o.node].account
 		account.queues[o.kind].add(o, -1)
+		delete(account.waiting, shard)
 		resized := slices.ContainsFunc(after, func(a order) bool { return a.kind == o.kind && a.replica == o.replica })
 		if !resized {
 			account.close(o, v.carriedOut(s, o), v.Now)
 		}
 	}
 	for _, o := range after {
+		account := &v.nodes[o.node].account
+		account.waiting[shard] = struct{}{}
 		if !slices.Contains(before, o) {
-			v.nodes[o.node].account.queues[o.kind].add(o, 1)
+			account.queues[o.kind].add(o, 1)
 		}
 	}
 	if delete(v.owed, shard); len(after) > 0 {

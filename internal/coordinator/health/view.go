@@ -133,7 +133,7 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 func (v *View) NodeChanged(node string) {
 	if v.nodes[node] == nil {
 		v.nodes[node] = &Status{since: v.Now.Add(reconnect), Left: map[uint64]int64{}, loads: map[uint64]*load{}, partners: map[string]int{}}
-		v.nodes[node].account.mayLead = true
+		v.nodes[node].account = account{mayLead: true, waiting: map[uint64]struct{}{}}
 	}
 	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
 		v.Disconnect(node)

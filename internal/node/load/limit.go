@@ -26,6 +26,9 @@ func (j *job) limit() pb.JobReport_Limit {
 	if len(j.fetching) == 0 {
 		return pb.JobReport_NONE
 	}
+	if slices.ContainsFunc(j.fetching, func(d *download) bool { return d.pack.troubled.Load() }) {
+		return pb.JobReport_DISK
+	}
 	return pb.JobReport_Limit(slices.Index(j.limits[:], slices.Max(j.limits[:])))
 }
 

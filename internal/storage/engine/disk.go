@@ -73,6 +73,7 @@ type Disk struct {
 
 	awaited                        atomic.Pointer[volume] // the volume on which the probe is working
 	frozen, readOnly, unresponsive atomic.Bool
+	syncDelay                      atomic.Int64 // a time.Duration
 	logSuspect                     atomic.Bool  // background work on the log database has met an I/O error
 	readFailures                   atomic.Int64 // counts the reads of a database's files that have failed or met damage
 

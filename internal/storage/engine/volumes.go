@@ -28,6 +28,8 @@ type volume struct {
 	bulk     bool         // it holds tables, packs or checkpoints
 	reserved atomic.Int64 // the size of the reserve file, or 0 if this run has not made or has deleted it
 	answers  atomic.Int64 // counts its writes and syncs that have returned
+	written  atomic.Int64 // counts the bytes of those writes
+	late     atomic.Bool  // a sync has taken over retestDelay since the last test write began
 	trying   sync.Mutex   // held while its trialFile exists
 }
 

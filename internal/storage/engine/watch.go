@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +17,11 @@ const (
 	watchTick   = time.Second
 	probeTicks  = 5  // between test writes
 	frozenTicks = 20 // without one finished write or sync on a volume, while its test write waits
+
+	// busyRate is the bytes a second at which other writes are taken to hold a test write up.
+	busyRate = 4 << 20
+	// After any sync of over retestDelay the next test follows in one tick, so that SyncDelay is soon up to date.
+	retestDelay = 100 * time.Millisecond
 )
 
 // Frozen reports whether one of the disk's volumes has stopped answering. One that is slow or busy is not
@@ -25,6 +31,10 @@ func (d *Disk) Frozen() bool { return d.frozen.Load() }
 // Unresponsive reports whether a test write is waiting, and no write or sync has finished on its volume for a
 // second. A disk that stays unresponsive becomes frozen. It needs Watch.
 func (d *Disk) Unresponsive() bool { return d.unresponsive.Load() }
+
+// SyncDelay returns how long the last test write took, less the time that other writes to its volume explain.
+// It is large for a disk that is slow, and not for one that is busy. It needs Watch.
+func (d *Disk) SyncDelay() time.Duration { return time.Duration(d.syncDelay.Load()) }
 
 // ReadOnly reports whether the file system refused the last test write as read-only. It needs Watch.
 func (d *Disk) ReadOnly() bool { return d.readOnly.Load() }
@@ -48,6 +58,9 @@ func (d *Disk) Watch(ctx context.Context) {
 			select {
 			case <-ticker.C:
 			case <-ctx.Done():
+			}
+			if slices.ContainsFunc(d.volumes, func(v *volume) bool { return v.late.Load() }) || d.SyncDelay() > retestDelay {
+				break
 			}
 		}
 	}
@@ -98,10 +111,15 @@ func (d *Disk) probe() error {
 
 // testWrite overwrites one byte on each volume, which takes no more space, and syncs it.
 func (d *Disk) testWrite() (failures error) {
+	var delay time.Duration
 	for _, v := range d.volumes {
 		d.awaited.Store(v)
+		v.late.Store(false)
+		began, written := time.Now(), v.written.Load()
 		failures = errors.Join(failures, d.testWriteTo(v))
+		delay = max(delay, time.Since(began)-time.Duration(v.written.Load()-written)*(time.Second/busyRate))
 	}
+	d.syncDelay.Store(int64(delay))
 	return failures
 }
 
@@ -140,31 +158,40 @@ func (v *volume) count(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return countingFile{file, &v.answers}, nil
+	return countingFile{file, v}, nil
 }
 
 type countingFile struct {
 	vfs.File
-	answers *atomic.Int64
+	*volume
+}
+
+// noteSync counts a sync that has returned.
+func (v *volume) noteSync(began time.Time) {
+	if v.answers.Add(1); time.Since(began) > retestDelay {
+		v.late.Store(true)
+	}
 }
 
 func (f countingFile) Write(p []byte) (int, error) {
 	defer f.answers.Add(1)
+	defer f.written.Add(int64(len(p)))
 	return f.File.Write(p)
 }
 
 func (f countingFile) WriteAt(p []byte, offset int64) (int, error) {
 	defer f.answers.Add(1)
+	defer f.written.Add(int64(len(p)))
 	return f.File.WriteAt(p, offset)
 }
 
 func (f countingFile) Sync() error {
-	defer f.answers.Add(1)
+	defer f.noteSync(time.Now())
 	return f.File.Sync()
 }
 
 func (f countingFile) SyncData() error {
-	defer f.answers.Add(1)
+	defer f.noteSync(time.Now())
 	return f.File.SyncData()
 }
 

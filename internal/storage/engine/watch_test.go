@@ -61,3 +61,27 @@ func TestEachVolumeIsJudgedByItsOwnAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestADelayCountsUnlessOtherWritesExplainIt(t *testing.T) {
+	t.Parallel()
+	const wait = 50 * time.Millisecond
+	folder := nodeFolders[0]
+	for _, others := range []int{0, 2 * busyRate} {
+		disk := stuckProbeFS{mountedFS{mountPoints(folder), folder, 0}, new(atomic.Bool), make(chan struct{}), make(chan struct{})}
+		e := open(t, testConfig(disk))
+		file := must(e.fs.Create(disk.PathJoin(e.path(folder), "other"), vfs.WriteCategoryUnspecified))
+		disk.armed.Store(true)
+		began, probed := time.Now(), make(chan error)
+		go func() { probed <- e.probe() }()
+		<-disk.stuck
+		must(file.Write(make([]byte, others)))
+		time.Sleep(wait)
+		close(disk.thaw)
+		check(t, <-probed)
+		check(t, file.Close())
+		explained := time.Duration(others/busyRate) * time.Second
+		if got := e.SyncDelay(); got < wait-explained || others > 0 && got > time.Since(began)-wait {
+			t.Errorf("beside %d bytes of other writes, a wait of %v counts as %v", others, wait, got)
+		}
+	}
+}

@@ -56,6 +56,7 @@ func (p *Pack) writeBack(part *packPart, offset, length int64) {
 			defer end()
 			part.file.writer.flush(part.base+start, length)
 			p.engine.packVolume.answers.Add(1)
+			p.engine.packVolume.written.Add(length)
 		})
 	}
 }
