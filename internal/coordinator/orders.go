@@ -70,7 +70,9 @@ func (s *session) collect(v *health.View, jobs []*pb.JobOrder) *pb.Orders {
 		if !s.peers[name] {
 			s.peers[name] = true
 			n := v.Node(name)
-			orders.Peers = append(orders.Peers, &pb.Peer{Name: name, Address: n.Address, Zone: n.Zone, Gone: n.State == pb.NodeRecord_GONE})
+			orders.Peers = append(orders.Peers, &pb.Peer{
+				Name: name, Address: n.Address, Zone: n.Zone, Gone: n.State == pb.NodeRecord_GONE, Disk: n.Disk, Epochs: n.Epochs,
+			})
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.shards)) {

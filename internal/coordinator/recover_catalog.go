@@ -89,7 +89,7 @@ func (noFolder) MarkFormat(uint32) error { return nil }
 
 // ahead reports whether a node has acted on changes that a copy of the catalog lacks.
 func ahead(h *pb.Hello, c *catalog.Catalog) bool {
-	return h.GetCluster() != 0 && h.SeenGen > c.Revision()
+	return h.GetCluster() != 0 && !c.Includes(h.Lineage, h.SeenGen)
 }
 
 // forcingRisks says what going on from a copy may lose.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -34,19 +34,72 @@ func TestNodesThatAreToldOfTheirRemovalStopServing(t *testing.T) {
 	}
 }
 
+// lends reports whether a node's replica of a shard is running, which needs no catalog.
+func (c *cluster) lends(name string, shard uint64) bool {
+	request := &pb.LoanRequest{Node: name, Shards: []uint64{shard}}
+	c.change(func() { request.Disk = c.hellos[name].Disk })
+	loan, _ := pb.NewLoansClient(c.pool.Conn(c.machines[name].address)).Borrow(c.Context(), request)
+	return len(loan.GetShards()) > 0
+}
+
+func (c *cluster) lendsWithin(d time.Duration, name string, shard uint64) bool {
+	for deadline := time.Now().Add(d); !c.lends(name, shard); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
 func TestANodeThatRestartsWhileTheCatalogIsDownTakesPart(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.serve(1, 1, 1)
 	c.put("t1", "k", "v")
-	c.change(func() { c.down = true })
-	c.cut("b")
-	c.start("b")
-	time.Sleep(3 * time.Second) // for b to hear from both others
+	c.change(func() { c.down, c.mute = true, true })
+	for _, name := range []string{"b", "a"} {
+		c.cut(name)
+		c.put("t1", "without "+name, "v")
+		if c.start(name); !c.lendsWithin(patience, name, 1) {
+			t.Fatalf("%s does not recover", name)
+		}
+	}
 	c.cut("c")
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, err := c.router.Put(ctx, &api.PutRequest{Table: "t1", Key: []byte("k"), Value: []byte("w")})
-	knownbug.Expect(t, "A node that restarts while the catalog is down takes no part in its shards until the catalog is back", "unavailable", err)
+	c.put("t1", "k", "w")
+	c.expect("t1", []string{"k=w", "without a=v", "without b=v"})
+
+	c.start("c")
+	c.change(func() { c.down, c.mute = false, false })
+	c.split(1, keys.Encode(1, []byte("m")), 2)
+	c.agree(2, 2)
+}
+
+func TestANodeThatTheCatalogWouldNotTakeBorrowsNothing(t *testing.T) {
+	t.Parallel()
+	for what, prepare := range map[string]func(*cluster){
+		"removed":            func(c *cluster) { c.change(func() { c.removed = map[string]bool{"b": true} }) },
+		"at another address": func(c *cluster) { c.machines["b"].address = "127.0.0.1:9" },
+		"from before its last run": func(c *cluster) {
+			old := c.image("b")
+			c.start("b")
+			c.awaitState(1, pb.ReplicaReport_RUNNING, "b")
+			c.cut("b")
+			c.machines["b"].disk = old
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c")
+			c.serve(1, 1, 1)
+			c.put("t1", "k", "v")
+			c.cut("b")
+			prepare(c)
+			c.order(1, func(*pb.Shard) {})
+			c.settle(1) // so the leader has heard
+			c.change(func() { c.down = true })
+			if c.start("b"); c.lendsWithin(4*time.Second, "b", 1) {
+				t.Error("it takes part")
+			}
+		})
+	}
 }
 
 func TestANodeWhoseCertificateHasExpiredHandsItsShardsOver(t *testing.T) {

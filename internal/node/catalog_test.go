@@ -29,6 +29,7 @@ type fakeCatalog struct {
 	shards   map[uint64]*pb.Shard
 	tables   map[string]*api.LocateResponse // nil while being restored
 	hellos   map[string]*pb.Hello
+	admitted map[string][]uint64 // the epoch of the last run that got orders
 	reports  map[string]map[uint64]*pb.ReplicaReport
 	probes   []*pb.Probe // for the next node to get orders
 	probed   []*pb.ProbeResult
@@ -97,9 +98,9 @@ func (c *fakeCatalog) orders(hello *pb.Hello, sent map[uint64]*pb.Shard) *pb.Ord
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	orders := &pb.Orders{Revision: c.revision, Cluster: c.cluster, Lineage: c.lineage, Forks: c.forks, Probes: c.probes}
-	c.probes = nil
+	c.probes, c.admitted[hello.Name] = nil, []uint64{hello.Epoch}
 	for _, h := range c.hellos {
-		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name]})
+		orders.Peers = append(orders.Peers, &pb.Peer{Name: h.Name, Address: h.Address, Gone: c.removed[h.Name], Disk: h.Disk, Epochs: c.admitted[h.Name]})
 	}
 	for id := range sent {
 		if c.shards[id].ReplicaOn(hello.Name, hello.Disk) == nil {

@@ -75,7 +75,7 @@ func newClusterIn(t *testing.T, newDir func() string, names []string) *cluster {
 	c := &cluster{T: t, folders: trusttest.Folders(t, listener.Addr().String()), machines: map[string]*machine{}, lastID: 100}
 	c.fakeCatalog = &fakeCatalog{
 		cluster: 7, lineage: 1, shards: map[uint64]*pb.Shard{}, tables: map[string]*api.LocateResponse{},
-		forked: map[string]bool{}, hellos: map[string]*pb.Hello{}, reports: map[string]map[uint64]*pb.ReplicaReport{},
+		admitted: map[string][]uint64{}, forked: map[string]bool{}, hellos: map[string]*pb.Hello{}, reports: map[string]map[uint64]*pb.ReplicaReport{},
 	}
 	server := rpc.NewServer(c.folders.Node, slog.New(slog.DiscardHandler))
 	pb.RegisterControlServer(server, c.fakeCatalog)

@@ -7,6 +7,7 @@
 // the record's fences, split or merge to the log (lead.go), where every replica's
 // machine carries them out (machine.go, snapshot.go). Requests pass through kv.go.
 // Keys that a shard still needs outlast the replica that held them (leftovers.go).
+// A disk follows one catalog (binding.go), and borrows records if that is down when the node starts (borrow.go).
 //
 // Locks are taken in this order: the replica that absorbs or installs, the
 // replica that it takes over, the remnants, then node.mu. Nothing waits for a

@@ -36,36 +36,38 @@ import (
 
 // A node is one opening of a data directory.
 type node struct {
-	cfg         process.Config
-	log         *slog.Logger
-	ctx         context.Context // ends when the node closes
-	stop        context.CancelFunc
-	tasks       sync.WaitGroup
-	opened      chan struct{}   // closed once open has returned
-	dismissals  chan error      // gets the reason if the node must stop taking part
-	joining     chan *pb.Orders // gets the batch that ends this run, if one does: see bind
-	engine      *engine.Engine
-	versions    *version.Gate
-	server      *rpc.Server
-	pool        *rpc.Pool
-	host        *replication.Host
-	link        budget.Budget // of the network link; the engine has the disk's
-	loader      *load.Loader
-	uploads     *upload.Server
-	names       *names.Cache
-	outbox      *session.Outbox
-	work        *workers
-	metrics     *metrics
-	scales      scales
-	deletes     deletePace
-	lackedRoom  atomic.Pointer[time.Time] // when it last led a shard, and had no room to carry out its order
-	putRoom     putRoom                   // for clients' large puts
-	smallPuts   putRoom                   // for the others, which large ones must not keep waiting
-	backlog     putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
-	remnants    remnants
-	rechecks    *rechecks
-	repairLimit *rate.Limiter
-	loads       sync.Mutex // keeps a stale Drop from following a newer Want to the loader
+	cfg          process.Config
+	log          *slog.Logger
+	ctx          context.Context // ends when the node closes
+	stop         context.CancelFunc
+	tasks        sync.WaitGroup
+	opened       chan struct{}   // closed once open has returned
+	dismissals   chan error      // gets the reason if the node must stop taking part
+	joining      chan *pb.Orders // gets the batch that ends this run, if one does: see bind
+	unwelcome    atomic.Bool     // the catalog has said that it will never admit this run
+	peersChanged parallel.Signal
+	engine       *engine.Engine
+	versions     *version.Gate
+	server       *rpc.Server
+	pool         *rpc.Pool
+	host         *replication.Host
+	link         budget.Budget // of the network link; the engine has the disk's
+	loader       *load.Loader
+	uploads      *upload.Server
+	names        *names.Cache
+	outbox       *session.Outbox
+	work         *workers
+	metrics      *metrics
+	scales       scales
+	deletes      deletePace
+	lackedRoom   atomic.Pointer[time.Time] // when it last led a shard, and had no room to carry out its order
+	putRoom      putRoom                   // for clients' large puts
+	smallPuts    putRoom                   // for the others, which large ones must not keep waiting
+	backlog      putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
+	remnants     remnants
+	rechecks     *rechecks
+	repairLimit  *rate.Limiter
+	loads        sync.Mutex // keeps a stale Drop from following a newer Want to the loader
 
 	mu       sync.RWMutex
 	binding  binding
@@ -79,7 +81,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		cfg: cfg, log: cfg.Log, opened: make(chan struct{}), dismissals: make(chan error, 1), joining: make(chan *pb.Orders, 1), outbox: session.NewOutbox(),
 		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(), repairLimit: rate.NewLimiter(rate.Inf, copyChunk),
 	}
-	n.rechecks = newRechecks()
+	n.rechecks, n.peersChanged = newRechecks(), parallel.NewSignal()
 	n.ctx, n.stop = context.WithCancel(ctx)
 	n.work = newWorkers(n.reconcile)
 	defer func() {
@@ -159,6 +161,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	pb.RegisterReplicasServer(n.server, &checksums{n: n})
 	pb.RegisterMarksServer(n.server, newMarks(n))
 	pb.RegisterMergesServer(n.server, &merges{n: n})
+	pb.RegisterLoansServer(n.server, lender{n: n})
 	pb.RegisterBackupsServer(n.server, n.uploads)
 	close(n.opened)
 	n.work.start()
@@ -167,6 +170,8 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	stores := &suspectedStores{n: n, changed: parallel.NewSignal()}
 	client.SuspectedStores, client.OnSuspectedStores = stores.read(), stores.note
 	n.tasks.Go(stores.keep)
+	n.tasks.Go(n.storePeers)
+	n.tasks.Go(n.borrow)
 	n.tasks.Go(func() { client.Run(n.ctx) })
 	scrubber := newScrubber(n)
 	n.tasks.Go(func() { n.scrub(scrubber) })

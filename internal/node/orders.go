@@ -26,12 +26,13 @@ type orders struct {
 	peers    map[string]*pb.Peer
 	gone     []string // replaced, never changed
 	jobs     map[uint64]bool
+	borrowed map[uint64]uint64 // while revision is 0: the revision of each record
 }
 
 func newOrders() orders {
 	return orders{
 		advanced: make(chan struct{}), records: map[uint64]*pb.Shard{}, halves: map[uint64]*pb.Shard{},
-		peers: map[string]*pb.Peer{}, jobs: map[uint64]bool{},
+		peers: map[string]*pb.Peer{}, jobs: map[uint64]bool{}, borrowed: map[uint64]uint64{},
 	}
 }
 
@@ -82,6 +83,7 @@ func (n *node) Hello() *pb.Hello {
 
 // dismissed ends this run if it has been superseded, or is at work although the node was removed or its lineage given up.
 func (n *node) dismissed(why *pb.Dismissal) {
+	n.unwelcome.Store(true)
 	if why.Removed {
 		n.host.Retire()
 	}
@@ -130,12 +132,12 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	if err := n.versions.Follow(batch.RequiredVersion, batch.Version); err != nil {
 		return err
 	}
-	// Only this goroutine changes the binding and the orders, so it may read them unlocked.
+	// Only this goroutine changes the binding, the revision and the jobs, so it may read them unlocked.
 	o := &n.orders
 	if first && n.binding.cluster == 0 {
 		// A blank catalog orders nothing, and another may take its place.
 		n.mu.Lock()
-		o.revision, o.peers, o.gone = 0, map[string]*pb.Peer{}, nil
+		o.revision = 0
 		n.mu.Unlock()
 	}
 	if err := n.bind(batch); err != nil {
@@ -150,10 +152,17 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	removed := batch.Removed
 	if first {
 		n.metrics.sessions.Inc()
-		removed = slices.AppendSeq(n.loader.Shards(), maps.Keys(o.records))
+		removed = n.loader.Shards()
 	}
 
 	n.mu.Lock()
+	if first {
+		removed = slices.AppendSeq(removed, maps.Keys(o.records))
+		clear(o.borrowed)
+	}
+	if o.revision == 0 { // the catalog would never correct a borrowed peer that it does not send
+		o.peers, o.gone = map[string]*pb.Peer{}, nil
+	}
 	var touched []uint64
 	for _, id := range removed {
 		touched = append(touched, o.set(id, nil)...)
@@ -173,6 +182,9 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	}
 	n.mu.Unlock()
 
+	if len(batch.Peers) > 0 {
+		n.peersChanged.Send()
+	}
 	if batch.DiskDoubted {
 		n.host.DistrustWitnesses()
 	}

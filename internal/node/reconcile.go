@@ -23,7 +23,7 @@ func (n *node) reconcile(id uint64) (retry time.Duration) {
 	revision, record, local := n.orders.revision, n.orders.records[id], slices.Clone(n.replicas[id])
 	n.mu.RUnlock()
 	if revision == 0 {
-		return 0
+		return n.reconcileBorrowed(id)
 	}
 	if id == remnantsWork {
 		return n.trimRemnants()

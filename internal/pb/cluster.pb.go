@@ -1790,7 +1790,10 @@ type Peer struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// An operator has declared that it will never return.
-	Gone          bool `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`
+	Gone bool `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`
+	// As in NodeRecord.
+	Disk          uint64   `protobuf:"fixed64,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	Epochs        []uint64 `protobuf:"fixed64,6,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1851,6 +1854,20 @@ func (x *Peer) GetGone() bool {
 		return x.Gone
 	}
 	return false
+}
+
+func (x *Peer) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Peer) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
 }
 
 type JobOrder struct {
@@ -2829,6 +2846,191 @@ func (x *ReplicaSums) GetDamaged() bool {
 	return false
 }
 
+type LoanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Disk  uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The shards of which it has a replica and no record.
+	Shards        []uint64 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoanRequest) Reset() {
+	*x = LoanRequest{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoanRequest) ProtoMessage() {}
+
+func (x *LoanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
+func (*LoanRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *LoanRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LoanRequest) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *LoanRequest) GetShards() []uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type Loan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the lender's orders; zero if it has only borrowed records itself.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// What the lender knows of the node with the borrower's name, if anything.
+	Borrower *Peer   `protobuf:"bytes,2,opt,name=borrower,proto3" json:"borrower,omitempty"`
+	Peers    []*Peer `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Those that were asked for, name the borrower's disk, and are running on the lender.
+	Shards        []*LentShard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan) Reset() {
+	*x = Loan{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan) ProtoMessage() {}
+
+func (x *Loan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
+func (*Loan) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Loan) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Loan) GetBorrower() *Peer {
+	if x != nil {
+		return x.Borrower
+	}
+	return nil
+}
+
+func (x *Loan) GetPeers() []*Peer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *Loan) GetShards() []*LentShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type LentShard struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *Shard                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// A revision at which the catalog had that record.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LentShard) Reset() {
+	*x = LentShard{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LentShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LentShard) ProtoMessage() {}
+
+func (x *LentShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LentShard.ProtoReflect.Descriptor instead.
+func (*LentShard) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *LentShard) GetRecord() *Shard {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *LentShard) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
@@ -3012,12 +3214,14 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x18.longshore.internal.PeerR\n" +
 	"candidates\x12\x12\n" +
-	"\x04gone\x18\x02 \x03(\tR\x04gone\"\\\n" +
+	"\x04gone\x18\x02 \x03(\tR\x04gone\"\x88\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"\x9d\x03\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\x12\x12\n" +
+	"\x04disk\x18\x05 \x01(\x06R\x04disk\x12\x16\n" +
+	"\x06epochs\x18\x06 \x03(\x06R\x06epochs\"\x9d\x03\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x19\n" +
@@ -3094,14 +3298,28 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x012\xe6\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x01\"M\n" +
+	"\vLoanRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\x04R\x06shards\"\xbf\x01\n" +
+	"\x04Loan\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
+	"\bborrower\x18\x02 \x01(\v2\x18.longshore.internal.PeerR\bborrower\x12.\n" +
+	"\x05peers\x18\x03 \x03(\v2\x18.longshore.internal.PeerR\x05peers\x125\n" +
+	"\x06shards\x18\x04 \x03(\v2\x1d.longshore.internal.LentShardR\x06shards\"Z\n" +
+	"\tLentShard\x121\n" +
+	"\x06record\x18\x01 \x01(\v2\x19.longshore.internal.ShardR\x06record\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision2\xe6\x02\n" +
 	"\aControl\x12E\n" +
 	"\aSession\x12\x1a.longshore.internal.Report\x1a\x1a.longshore.internal.Orders(\x010\x01\x12S\n" +
 	"\bManifest\x12#.longshore.internal.ManifestRequest\x1a .longshore.internal.ManifestPart0\x01\x12\\\n" +
 	"\x0fGetConnectivity\x12'.longshore.internal.ConnectivityRequest\x1a .longshore.internal.Connectivity\x12a\n" +
 	"\fAvailability\x12'.longshore.internal.AvailabilityRequest\x1a(.longshore.internal.AvailabilityResponse2a\n" +
 	"\bReplicas\x12U\n" +
-	"\bChecksum\x12#.longshore.internal.ChecksumRequest\x1a$.longshore.internal.ChecksumResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\bChecksum\x12#.longshore.internal.ChecksumRequest\x1a$.longshore.internal.ChecksumResponse2L\n" +
+	"\x05Loans\x12C\n" +
+	"\x06Borrow\x12\x1f.longshore.internal.LoanRequest\x1a\x18.longshore.internal.LoanB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_cluster_proto_rawDescOnce sync.Once
@@ -3116,7 +3334,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(DiskReport_State)(0),        // 0: longshore.internal.DiskReport.State
 	(ReplicaReport_State)(0),     // 1: longshore.internal.ReplicaReport.State
@@ -3151,21 +3369,24 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*ChecksumRequest)(nil),      // 30: longshore.internal.ChecksumRequest
 	(*ChecksumResponse)(nil),     // 31: longshore.internal.ChecksumResponse
 	(*ReplicaSums)(nil),          // 32: longshore.internal.ReplicaSums
-	nil,                          // 33: longshore.internal.ReplicaReport.StuckCopiesEntry
-	nil,                          // 34: longshore.internal.ReplicaSums.TablesEntry
-	(*api.Versions)(nil),         // 35: longshore.v1.Versions
-	(*Totals)(nil),               // 36: longshore.internal.Totals
-	(*KeySpan)(nil),              // 37: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 38: longshore.v1.Traffic
-	(*Fork)(nil),                 // 39: longshore.internal.Fork
-	(*Shard)(nil),                // 40: longshore.internal.Shard
-	(api.Source)(0),              // 41: longshore.v1.Source
-	(*api.Policy)(nil),           // 42: longshore.v1.Policy
-	(api.Preference)(0),          // 43: longshore.v1.Preference
+	(*LoanRequest)(nil),          // 33: longshore.internal.LoanRequest
+	(*Loan)(nil),                 // 34: longshore.internal.Loan
+	(*LentShard)(nil),            // 35: longshore.internal.LentShard
+	nil,                          // 36: longshore.internal.ReplicaReport.StuckCopiesEntry
+	nil,                          // 37: longshore.internal.ReplicaSums.TablesEntry
+	(*api.Versions)(nil),         // 38: longshore.v1.Versions
+	(*Totals)(nil),               // 39: longshore.internal.Totals
+	(*KeySpan)(nil),              // 40: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 41: longshore.v1.Traffic
+	(*Fork)(nil),                 // 42: longshore.internal.Fork
+	(*Shard)(nil),                // 43: longshore.internal.Shard
+	(api.Source)(0),              // 44: longshore.v1.Source
+	(*api.Policy)(nil),           // 45: longshore.v1.Policy
+	(api.Preference)(0),          // 46: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	35, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	38, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
 	3,  // 2: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
 	10, // 3: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
 	6,  // 4: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
@@ -3175,16 +3396,16 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	0,  // 8: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
 	9,  // 9: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
 	1,  // 10: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	36, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	39, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
 	12, // 12: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
 	11, // 13: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	33, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	37, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	38, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	36, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	40, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	41, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
 	2,  // 17: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
 	14, // 18: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	39, // 19: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	40, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	42, // 19: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	43, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
 	18, // 21: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
 	19, // 22: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
 	20, // 23: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
@@ -3192,36 +3413,42 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	16, // 25: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
 	4,  // 26: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
 	18, // 27: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	41, // 28: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	42, // 29: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	43, // 30: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	44, // 28: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	45, // 29: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	46, // 30: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
 	21, // 31: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
 	27, // 32: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	36, // 33: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	39, // 33: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
 	28, // 34: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
 	29, // 35: longshore.internal.File.changes:type_name -> longshore.internal.Changes
 	28, // 36: longshore.internal.File.hashes:type_name -> longshore.internal.File
 	28, // 37: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	36, // 38: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	36, // 39: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	39, // 38: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	39, // 39: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
 	32, // 40: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	34, // 41: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	36, // 42: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 43: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 44: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 45: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 46: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	30, // 47: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	15, // 48: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 49: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 50: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 51: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	31, // 52: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	48, // [48:53] is the sub-list for method output_type
-	43, // [43:48] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	37, // 41: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	18, // 42: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
+	18, // 43: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
+	35, // 44: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
+	43, // 45: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	39, // 46: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 47: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 48: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 49: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 50: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	30, // 51: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	33, // 52: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
+	15, // 53: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 54: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 55: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 56: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	31, // 57: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	34, // 58: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	53, // [53:59] is the sub-list for method output_type
+	47, // [47:53] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -3236,9 +3463,9 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_internal_pb_cluster_proto_goTypes,
 		DependencyIndexes: file_internal_pb_cluster_proto_depIdxs,

@@ -357,3 +357,109 @@ var Replicas_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "internal/pb/cluster.proto",
 }
+
+const (
+	Loans_Borrow_FullMethodName = "/longshore.internal.Loans/Borrow"
+)
+
+// LoansClient is the client API for Loans service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Loans is served by every node, for one that has started while the catalog is down.
+type LoansClient interface {
+	Borrow(ctx context.Context, in *LoanRequest, opts ...grpc.CallOption) (*Loan, error)
+}
+
+type loansClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewLoansClient(cc grpc.ClientConnInterface) LoansClient {
+	return &loansClient{cc}
+}
+
+func (c *loansClient) Borrow(ctx context.Context, in *LoanRequest, opts ...grpc.CallOption) (*Loan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Loan)
+	err := c.cc.Invoke(ctx, Loans_Borrow_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LoansServer is the server API for Loans service.
+// All implementations must embed UnimplementedLoansServer
+// for forward compatibility.
+//
+// Loans is served by every node, for one that has started while the catalog is down.
+type LoansServer interface {
+	Borrow(context.Context, *LoanRequest) (*Loan, error)
+	mustEmbedUnimplementedLoansServer()
+}
+
+// UnimplementedLoansServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedLoansServer struct{}
+
+func (UnimplementedLoansServer) Borrow(context.Context, *LoanRequest) (*Loan, error) {
+	return nil, status.Error(codes.Unimplemented, "method Borrow not implemented")
+}
+func (UnimplementedLoansServer) mustEmbedUnimplementedLoansServer() {}
+func (UnimplementedLoansServer) testEmbeddedByValue()               {}
+
+// UnsafeLoansServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to LoansServer will
+// result in compilation errors.
+type UnsafeLoansServer interface {
+	mustEmbedUnimplementedLoansServer()
+}
+
+func RegisterLoansServer(s grpc.ServiceRegistrar, srv LoansServer) {
+	// If the following call panics, it indicates UnimplementedLoansServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Loans_ServiceDesc, srv)
+}
+
+func _Loans_Borrow_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LoansServer).Borrow(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Loans_Borrow_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LoansServer).Borrow(ctx, req.(*LoanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Loans_ServiceDesc is the grpc.ServiceDesc for Loans service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Loans_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "longshore.internal.Loans",
+	HandlerType: (*LoansServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Borrow",
+			Handler:    _Loans_Borrow_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "internal/pb/cluster.proto",
+}

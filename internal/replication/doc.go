@@ -66,6 +66,9 @@
 // acknowledged becomes Broken. A learner has promised nothing, and skips all
 // this if the entry that promotes it names its present run.
 //
+// While the owner cannot reach its authority on membership, it may give a Want that is Borrowed from a running
+// member. Unless the disk is proven, every other member must then show that the members have not changed.
+//
 // A replica that stopped while installing a snapshot reopens empty, and waits for
 // another. It keeps that snapshot's position, as its answer and as the least that
 // it votes for. It tells the others that the position is committed.

@@ -47,6 +47,8 @@ type logSummary struct {
 	entryBytes, recordBytes int64
 	// knowsItsVotes is whether term covers every vote that an earlier run may have cast.
 	knowsItsVotes bool
+	// changing is whether the log has a later roster.
+	changing bool
 	// showsItsLog is whether end covers every entry that a leader may count on it to have.
 	showsItsLog bool
 }
@@ -223,7 +225,7 @@ func (g *Group) answer() *wire.Answer {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	w := g.summary
-	return &wire.Answer{Term: w.term, LogTerm: w.end.term, LogIndex: w.end.index, Roster: w.roster}
+	return &wire.Answer{Term: w.term, LogTerm: w.end.term, LogIndex: w.end.index, Roster: w.roster, Changing: w.changing}
 }
 
 // publish replaces what other goroutines see, and tells the owner of any news.

@@ -41,8 +41,8 @@ func (r *replica) receiveAnswer(l letter) {
 
 func (r *replica) reviewRecovery() {
 	old := r.verdict
-	r.recovery.excused = nil
-	if r.host.Proven() {
+	r.recovery.excused, r.recovery.proven = nil, r.host.Proven()
+	if r.recovery.proven {
 		r.recovery.excused = slices.DeleteFunc(slices.Clone(old.asked), func(node string) bool {
 			return r.peers[node].live.Load() && !r.recovery.answers[node].GetBroken()
 		})

@@ -40,6 +40,7 @@ type recovery struct {
 	answers map[string]*wire.Answer
 	// excused are the nodes that are not live or whose replicas are broken, if the disk is proven.
 	excused []string
+	proven  bool
 }
 
 // A verdict is what the answers so far allow.
@@ -79,8 +80,28 @@ func (c *recovery) judge(want *Want, own *wire.Roster) verdict {
 			v.floor, v.holder = positionOf(answer), node
 		}
 	}
-	v.complete = len(v.missing) == 0
+	v.complete = len(v.missing) == 0 && (!want.Borrowed || c.proven || c.agreed(v.asked))
 	return v
+}
+
+// agreed reports whether the answers of the asked nodes show that they are all the other members, without the word of
+// the authority on membership. Each must have the same roster, which seats just them and this replica, and no later one in its log.
+// A change that had been committed since would be in the log of one of them, as at most one disk is old.
+func (c *recovery) agreed(asked []string) bool {
+	if len(asked) == 0 {
+		return false
+	}
+	roster := c.answers[asked[0]].GetRoster()
+	members := everyone(roster)
+	voters, _ := votersAndLearners(roster)
+	unasked := func(m Member) bool { return m.ID != c.self.ID && !slices.Contains(asked, m.Node) }
+	differs := func(node string) bool {
+		answer := c.answers[node]
+		theirs, _ := votersAndLearners(answer.GetRoster())
+		return answer.GetChanging() || answer.GetRoster().GetGen() != roster.GetGen() ||
+			!slices.Equal(theirs, voters) || !slices.Equal(everyone(answer.GetRoster()), members)
+	}
+	return len(voters) > 1 && hasMember(members, c.self.ID) && !slices.ContainsFunc(members, unasked) && !slices.ContainsFunc(asked, differs)
 }
 
 // members returns the list with the highest Gen. Within one Gen a list only loses
@@ -119,6 +140,7 @@ func (v verdict) waitingFor() []string {
 func mergeAnswers(a, b *wire.Answer) *wire.Answer {
 	end := later(positionOf(a), positionOf(b))
 	merged := &wire.Answer{Term: max(a.GetTerm(), b.GetTerm()), LogTerm: end.term, LogIndex: end.index, Roster: a.GetRoster()}
+	merged.Changing = a.GetChanging() || b.GetChanging()
 	if a.GetRoster() == nil || a.GetRoster().GetGen() < b.GetRoster().GetGen() {
 		merged.Roster = b.GetRoster()
 	}

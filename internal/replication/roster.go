@@ -226,3 +226,13 @@ func decodeMove(entry *raftpb.Entry) (*raftpb.ConfChange, *wire.Roster) {
 }
 
 func byID(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
+
+// hasLaterRoster reports whether an entry that is not applied yet changes the members.
+func (l *raftLog) hasLaterRoster() bool {
+	for i := max(l.applied, l.record.RosterIndex, l.record.BaseIndex) + 1; i <= l.last().index; i++ {
+		if l.slot(i).config {
+			return true
+		}
+	}
+	return false
+}

@@ -11,11 +11,15 @@ func (w *world) play() {
 	w.begin()
 	w.runFor(w.upTo(2 * time.Second))
 	for range 2 {
-		pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.splitSpell, w.installSpell, w.absentSpell, w.twinSpell, w.twinSpell, w.forkSpell,
-			w.witnessTwinSpell, w.forgetfulWitnessSpell)()
+		w.anySpell()()
 		w.awaitWhole()
 	}
 	w.clients.finish()
+}
+
+func (w *world) anySpell() func() {
+	return pick(w, w.randomSpell, w.forgetfulSpell, w.forgetfulSpell, w.splitSpell, w.installSpell, w.absentSpell, w.twinSpell, w.twinSpell, w.forkSpell,
+		w.witnessTwinSpell, w.forgetfulWitnessSpell)
 }
 
 // begin starts the nodes, three groups and the clients.

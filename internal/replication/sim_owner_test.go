@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 )
 
 // This file does for a simulated process what a node does with the catalog's records.
@@ -45,6 +46,13 @@ func (p *simProcess) changed(g *Group) {
 
 // reconcile does what a node does with the catalog's records.
 func (p *simProcess) reconcile() {
+	if p.w.borrowing && !p.reconciled && p.w.chance(0.8) {
+		p.cutFromCatalog = true
+		p.at(p.w.upTo(20*time.Second), func() { p.cutFromCatalog = false })
+	}
+	if p.reconciled = true; p.w.borrowing && p.cutFromCatalog && !p.introduced && !p.stalled {
+		p.borrow()
+	}
 	if p.cutFromCatalog || p.stalled || !p.admitted() {
 		return
 	}

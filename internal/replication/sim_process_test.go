@@ -45,9 +45,9 @@ type simProcess struct {
 	writesLeft           int  // if above 0, the power goes at that step of a write
 	crashInInstall       bool
 
-	spawns                  int // of splits' new groups
-	machines                []*simMachine
-	reconciling, introduced bool
+	spawns                              int // of splits' new groups
+	machines                            []*simMachine
+	reconciling, reconciled, introduced bool
 }
 
 type simRound struct {

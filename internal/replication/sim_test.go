@@ -41,7 +41,9 @@ func simulateWith(seed uint64, trace io.Writer, play func(*world)) (w *world, fa
 // TestSimulation runs the real replication code through crashes, lost writes, rollbacks,
 // twins, partitions, moves, splits, merges and snapshots. It checks that no term has two leaders, that
 // replicas apply the same commands, that the history is linearizable, and that every group recovers.
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { runSeeds(t, (*world).play) }
+
+func runSeeds(t *testing.T, play func(*world)) {
 	slowtest.SkipIfShort(t)
 	const shown, enough = 5, 20 // failures
 	var trace io.Writer
@@ -60,7 +62,7 @@ func TestSimulation(t *testing.T) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= *simSeeds; n = next.Add(1) {
 				seed := *firstSimSeed + n - 1
-				w, failure := simulate(seed, trace)
+				w, failure := simulateWith(seed, trace, play)
 				mu.Lock()
 				if total.add(w.counts); failure != "" {
 					if failed = append(failed, seed); len(failed) <= shown {

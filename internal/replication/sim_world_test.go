@@ -11,6 +11,9 @@ import (
 // A world is one seed of the simulation: real Hosts on one goroutine, with a simulated clock,
 // network and disks. Every choice comes from the seed, so a run replays exactly.
 type world struct {
+	// borrowing has most processes that start find the catalog down.
+	borrowing bool
+
 	random *rand.Rand
 	shape  worldShape
 	trace  io.Writer // nil unless one seed is replayed
@@ -44,13 +47,13 @@ type worldShape struct {
 
 // simCounts says how much a seed exercised.
 type simCounts struct {
-	events, operations, writes, crashes, rollbacks, snapshots, splits, merges, moves, fills, twins int
+	events, operations, writes, crashes, rollbacks, snapshots, splits, merges, moves, fills, twins, loans int
 }
 
 func (c *simCounts) add(o simCounts) {
 	*c = simCounts{
 		c.events + o.events, c.operations + o.operations, c.writes + o.writes, c.crashes + o.crashes, c.rollbacks + o.rollbacks,
-		c.snapshots + o.snapshots, c.splits + o.splits, c.merges + o.merges, c.moves + o.moves, c.fills + o.fills, c.twins + o.twins,
+		c.snapshots + o.snapshots, c.splits + o.splits, c.merges + o.merges, c.moves + o.moves, c.fills + o.fills, c.twins + o.twins, c.loans + o.loans,
 	}
 }
 

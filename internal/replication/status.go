@@ -32,6 +32,7 @@ func (r *replica) summary() logSummary {
 		// nobody might reach. Whoever sent that tail answers for it.
 		w.end = r.log.at(max(min(r.log.hard.commit, w.end.index), r.log.record.BaseIndex))
 	}
+	w.changing = r.log.hasLaterRoster()
 	w.end = later(later(w.end, r.unsynced), r.log.floor())
 	return w
 }

@@ -16,7 +16,7 @@ type Member struct {
 }
 
 // Want is the owner's order for a group. The first one given to a replica must
-// have been read from the authority on membership after this process started.
+// have been read from the authority on membership after this process started, or be Borrowed.
 type Want struct {
 	// Gen rises whenever Members changes. A lower Gen than one seen is ignored.
 	Gen uint64
@@ -28,6 +28,9 @@ type Want struct {
 	Leader uint64
 	// Damaged says that some of this replica's data cannot be read. It then leads only if no sound member can.
 	Damaged bool
+	// Borrowed says that the Want came from another member, whose replica was Running after this process started.
+	// It may be out of date, so recovery checks its members: see recovery.agreed.
+	Borrowed bool
 	// Gone names the nodes whose disks will never return. Recovery does not wait
 	// for them.
 	Gone []string

@@ -189,7 +189,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A table that had lost two disks was taken for dropped](replaced-disks-seem-dropped.md)
 - [A scan of a table that was dropped and restored again said "being restored"](replaced-scan.md)
 - [A node that had been called safe to stop was given new replicas](replicas-placed-on-maintained-nodes.md)
-- [A node that restarts while the catalog is down takes no part (open)](restart-without-catalog.md)
 - [Starting a crashed leader again stopped the reads that its followers were serving](restarted-leader-stops-follower-reads.md)
 - [A restarted witness was found late, so a crash 2 s after it could make shards wait for a lost zone](restarted-witness-found-late.md)
 - [After a rebuild of the catalog, a running restore hung, or reported half a table](restore-after-rebuild.md)

@@ -2,6 +2,10 @@ package e2e
 
 import (
 	"context"
+	"errors"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,4 +53,56 @@ func TestACachedRouteOutlivesItsTablesReplacement(t *testing.T) {
 	if value, err := c.Get(ctx, "t", []byte("k")); string(value) != "new" {
 		t.Errorf("got %q, %v", value, err)
 	}
+}
+
+// restartsInTurn has a client write to a table after each of the named processes has crashed and started again.
+func (o *operator) restartsInTurn(c *client.Client, names []string, settle func(name string)) {
+	o.Helper()
+	for _, name := range names {
+		o.kill(name)
+		o.must(o.processes().Start(name))
+		settle(name)
+		o.eventually(func() error { return c.Put(o.ctx, "t", []byte(name), []byte("v")) })
+	}
+	for _, name := range names {
+		if value, err := c.Get(o.ctx, "t", []byte(name)); string(value) != "v" {
+			o.Errorf("the write after the restart of %s reads %q, %v", name, value, err)
+		}
+	}
+}
+
+func TestWithoutAZoneNodesRestartInTurnWithOrWithoutTheCatalog(t *testing.T) {
+	o := newOperator(t)
+	o.up(6, "--zones", "3")
+	o.run("table", "create", "t")
+	c := o.client()
+	o.must(c.Put(o.ctx, "t", []byte("k"), []byte("v")))
+	for _, p := range o.processes().Processes() {
+		o.eventually(func() error { return o.witnessed(o.processes(), p) })
+	}
+	var lost, left, coordinators []string
+	members, replicas := o.members(), o.shards()[0].Replicas
+	for _, m := range members {
+		if m.Zone == members[0].Zone {
+			lost = append(lost, m.Name)
+		} else if left = append(left, m.Name); m.Role == "coordinator" {
+			coordinators = append(coordinators, m.Name)
+		}
+	}
+	if len(lost) != 3 || len(coordinators) != 2 {
+		o.Fatalf("the members are %v", members)
+	}
+	proofs := map[string]int{}
+	proven := func(name string) {
+		proofs[name]++
+		o.eventually(func() error {
+			log, err := os.ReadFile(o.processes().LogFile(name))
+			return errors.Join(err, unless(strings.Count(string(log), "proven that the disk is not old") >= proofs[name], "%s is not proven", name))
+		})
+		time.Sleep(3 * time.Second) // P11 excepts a crash within about a second of a witness's restart
+	}
+	o.kill(lost...)
+	o.restartsInTurn(c, left, proven)
+	o.kill(coordinators...)
+	o.restartsInTurn(c, slices.DeleteFunc(replicas, func(name string) bool { return slices.Contains(lost, name) }), proven)
 }

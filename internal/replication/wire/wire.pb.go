@@ -537,7 +537,9 @@ type Answer struct {
 	// The host has seen a run under the asker's name that the asker's disk does not account for.
 	Unaccounted bool `protobuf:"varint,5,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"`
 	// The host has a broken replica of the group, whose log no leader may ever have.
-	Broken        bool `protobuf:"varint,6,opt,name=broken,proto3" json:"broken,omitempty"`
+	Broken bool `protobuf:"varint,6,opt,name=broken,proto3" json:"broken,omitempty"`
+	// A log has a change of members that `roster` does not show yet.
+	Changing      bool `protobuf:"varint,7,opt,name=changing,proto3" json:"changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *Answer) GetUnaccounted() bool {
 func (x *Answer) GetBroken() bool {
 	if x != nil {
 		return x.Broken
+	}
+	return false
+}
+
+func (x *Answer) GetChanging() bool {
+	if x != nil {
+		return x.Changing
 	}
 	return false
 }
@@ -1848,14 +1857,15 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\aCERTIFY\x10\x1e\x12\r\n" +
 	"\tCERTIFIED\x10\x1f\x12\v\n" +
 	"\aCONFIRM\x10(\x12\r\n" +
-	"\tCONFIRMED\x10)\"\xc7\x01\n" +
+	"\tCONFIRMED\x10)\"\xe3\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x02 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x127\n" +
 	"\x06roster\x18\x04 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12 \n" +
 	"\vunaccounted\x18\x05 \x01(\bR\vunaccounted\x12\x16\n" +
-	"\x06broken\x18\x06 \x01(\bR\x06broken\"\xa0\x01\n" +
+	"\x06broken\x18\x06 \x01(\bR\x06broken\x12\x1a\n" +
+	"\bchanging\x18\a \x01(\bR\bchanging\"\xa0\x01\n" +
 	"\x06Roster\x123\n" +
 	"\x05seats\x18\x01 \x03(\v2\x1d.longshore.internal.raft.SeatR\x05seats\x12\x10\n" +
 	"\x03gen\x18\x02 \x01(\x04R\x03gen\x125\n" +

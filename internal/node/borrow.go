@@ -1,0 +1,211 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+)
+
+// A node that starts while the catalog is down borrows its shards' records from members that are running, since any on
+// its own disk would be as old as the disk. It then knows what those members know of removed nodes, clones and
+// waived fences. A borrowed record only lets an existing replica recover (see replication.Want.Borrowed) and serve.
+// Nothing is created, deleted, loaded or reported until the catalog's own orders replace it.
+
+const (
+	// borrowPause is how long a node waits for the catalog before each round of asking, and for the answers.
+	borrowPause = time.Second
+	// loanBytes bounds the records in one answer. The borrower asks again for the rest.
+	loanBytes = rpc.MaxMessage / 4
+)
+
+// peersKey is where the log database holds an Orders with only the names and addresses of peers, which are whom to ask.
+var peersKey = []byte("npeers")
+
+// storePeers keeps the peers' addresses on disk until the node stops. They are only a hint, so a failure is ignored.
+func (n *node) storePeers() {
+	for stored := n.readPeers(); ; {
+		select {
+		case <-n.peersChanged:
+		case <-n.ctx.Done():
+			return
+		}
+		next := new(pb.Orders)
+		n.mu.RLock()
+		for _, name := range slices.Sorted(maps.Keys(n.orders.peers)) {
+			if p := n.orders.peers[name]; !p.Gone && name != n.cfg.Name {
+				next.Peers = append(next.Peers, &pb.Peer{Name: name, Address: p.Address})
+			}
+		}
+		n.mu.RUnlock()
+		value, err := proto.Marshal(next)
+		if err == nil && !proto.Equal(next, stored) && !n.full() && n.engine.LogDB().Set(peersKey, value, pebble.Sync) == nil {
+			stored = next
+		}
+	}
+}
+
+func (n *node) readPeers() *pb.Orders {
+	stored := new(pb.Orders)
+	value, closer, err := n.engine.LogDB().Get(peersKey)
+	if err != nil || errors.Join(proto.Unmarshal(value, stored), closer.Close()) != nil {
+		return new(pb.Orders)
+	}
+	return stored
+}
+
+// borrow asks for the records that the replicas lack, until the catalog answers.
+func (n *node) borrow() {
+	addresses := map[string]string{}
+	for _, p := range n.readPeers().Peers {
+		addresses[p.Name] = p.Address
+	}
+	for parallel.Sleep(n.ctx, borrowPause) && !n.unwelcome.Load() {
+		request := &pb.LoanRequest{Node: n.cfg.Name, Disk: n.engine.DiskID()}
+		n.mu.RLock()
+		following := n.orders.revision > 0
+		for id := range n.replicas {
+			if n.orders.records[id] == nil {
+				request.Shards = append(request.Shards, id)
+			}
+		}
+		for name, p := range n.orders.peers {
+			addresses[name] = p.Address
+		}
+		n.mu.RUnlock()
+		if following {
+			return
+		}
+		if delete(addresses, n.cfg.Name); len(request.Shards) == 0 {
+			continue
+		}
+		if loans := n.askForLoans(addresses, request); n.mayBorrow(loans) {
+			n.takeLoans(loans)
+		}
+	}
+}
+
+// askForLoans returns the answers that come in time, those with the latest records last.
+func (n *node) askForLoans(addresses map[string]string, request *pb.LoanRequest) (loans []*pb.Loan) {
+	ctx, cancel := context.WithTimeout(n.ctx, borrowPause)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, address := range addresses {
+		calls.Go(func() {
+			if loan, err := pb.NewLoansClient(n.pool.Conn(address)).Borrow(ctx, request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				loans = append(loans, loan)
+			}
+		})
+	}
+	calls.Wait()
+	slices.SortFunc(loans, func(a, b *pb.Loan) int { return cmp.Compare(a.Revision, b.Revision) })
+	return loans
+}
+
+// mayBorrow reports whether the catalog would admit this run, for all that any lender knows: it follows the last
+// run that was admitted under its name, on the same disk and at the same address, and answers there.
+func (n *node) mayBorrow(loans []*pb.Loan) bool {
+	offered := false
+	for _, loan := range loans {
+		if known := loan.Borrower; known != nil {
+			epochs, latest := replication.Meet(known.Epochs, n.host.Lineage())
+			if !latest || len(epochs) > 1 || known.Gone || known.Disk != n.engine.DiskID() || known.Address != n.cfg.Advertise {
+				return false
+			}
+			offered = offered || len(loan.Shards) > 0
+		}
+	}
+	if !offered {
+		return false
+	}
+	found, err := n.pool.Identify(n.ctx, n.cfg.Advertise)
+	return err == nil && found.Incarnation == n.host.Incarnation()
+}
+
+func (n *node) takeLoans(loans []*pb.Loan) {
+	o := &n.orders
+	var touched []uint64
+	n.mu.Lock()
+	if o.revision > 0 || n.unwelcome.Load() {
+		n.mu.Unlock()
+		return
+	}
+	for _, loan := range loans {
+		o.meet(loan.Peers)
+		for _, lent := range loan.Shards {
+			touched = append(touched, o.set(lent.Record.Id, lent.Record)...)
+			o.borrowed[lent.Record.Id] = lent.Revision
+		}
+	}
+	count := len(o.borrowed)
+	n.mu.Unlock()
+	n.log.Info("the catalog does not answer, so other nodes have lent their records", "shards", count)
+	n.host.Admit()
+	for _, id := range touched {
+		n.work.kick(id)
+	}
+}
+
+// reconcileBorrowed is reconcile for a node that has no orders of its own.
+func (n *node) reconcileBorrowed(id uint64) (retry time.Duration) {
+	n.mu.RLock()
+	r, record := n.named(id), n.orders.records[id]
+	n.mu.RUnlock()
+	if r == nil || record == nil || r.group.Load() == nil {
+		return 0
+	}
+	want := n.want(record)
+	want.Borrowed, want.Damaged = true, r.unreadable.Load() != nil
+	r.group.Load().Want(want)
+	return n.endFreeze(r, record)
+}
+
+// recordRevision returns the revision as of which the node has a shard's record. n.mu is held.
+func (o *orders) recordRevision(id uint64) uint64 { return cmp.Or(o.revision, o.borrowed[id]) }
+
+// hasBorrowed reports whether the replica that holds a key has a borrowed record of at least the given revision.
+func (n *node) hasBorrowed(key []byte, revision uint64) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.orders.revision > 0 {
+		return false
+	}
+	r := n.holders.of(key)
+	return r != nil && n.recordOf(r) != nil && n.orders.borrowed[r.shard] >= revision
+}
+
+// lender serves pb.Loans.
+type lender struct {
+	pb.UnimplementedLoansServer
+	n *node
+}
+
+// Borrow implements pb.LoansServer.
+func (l lender) Borrow(_ context.Context, request *pb.LoanRequest) (*pb.Loan, error) {
+	n, o := l.n, &l.n.orders
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	loan, size := &pb.Loan{Revision: o.revision, Borrower: o.peers[request.Node], Peers: slices.Collect(maps.Values(o.peers))}, 0
+	for _, id := range request.Shards {
+		r, record := n.named(id), o.records[id]
+		if size < loanBytes && r != nil && r.status().Phase == replication.Running && record.ReplicaOn(request.Node, request.Disk) != nil {
+			loan.Shards = append(loan.Shards, &pb.LentShard{Record: record, Revision: o.recordRevision(id)})
+			size += proto.Size(record)
+		}
+	}
+	return loan, nil
+}
