@@ -43,6 +43,7 @@ func newServeCommand(env *environment) *cobra.Command {
 type serveFlags struct {
 	config     process.Config
 	listen     string
+	health     string
 	outboundIP net.IP
 	logLevel   slog.Level
 }
@@ -65,6 +66,7 @@ first hands its leaderships to others.`,
 	flags := command.Flags()
 	flags.StringVar(&f.config.Data, "data", "", "`folder` for this process's state")
 	flags.StringVar(&f.listen, "listen", "", "`address` to listen on (default: the advertised address)")
+	flags.StringVar(&f.health, "health-listen", "", "`address` on which to answer /healthz and /readyz over plain HTTP, with no certificate")
 	flags.StringVar(&f.config.Advertise, "advertise", "", "`address` at which others reach this process (default: the listen address)")
 	flags.StringVar(&f.config.Name, "name", "", "name, unique in the cluster (default: the advertised address)")
 	flags.StringVar(&f.config.Zone, "zone", "default", "failure zone; a shard's replicas go to different zones")
@@ -85,6 +87,9 @@ func (f *serveFlags) complete() error {
 	f.config.Advertise = cmp.Or(f.config.Advertise, f.listen)
 	if err := trust.CheckAddress(f.config.Advertise); err != nil {
 		return usagef("--advertise: %w", err)
+	}
+	if _, _, err := net.SplitHostPort(f.health); f.health != "" && err != nil {
+		return usagef("--health-listen takes HOST:PORT or :PORT, not %q", f.health)
 	}
 	f.listen = cmp.Or(f.listen, f.config.Advertise)
 	f.config.Name = cmp.Or(f.config.Name, f.config.Advertise)
@@ -124,6 +129,15 @@ func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (er
 
 	config.Log.Info("starting", "version", version.Release(), "pid", os.Getpid(), "listen", f.listen,
 		"advertise", config.Advertise, "zone", config.Zone, "data", config.Data, "memory_limit", limits.Memory(), "certificate_expires", config.Folder.Expires)
+	if f.health != "" {
+		probes, err := net.Listen("tcp", f.health)
+		if err != nil {
+			return fmt.Errorf("%w; free that address, or choose another with --health-listen", err)
+		}
+		config.Health = new(process.Health)
+		defer config.Health.Serve(ctx, probes)()
+		config.Log.Info("answering probes", "address", probes.Addr().String())
+	}
 	err = process.RunUntilStopped(ctx, process.StopLimit, func() error { return run(ctx, config) })
 	if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err

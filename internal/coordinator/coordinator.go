@@ -83,6 +83,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	pb.RegisterControlServer(calls, c)
 	pb.RegisterTableFeedServer(server, c.tables.Feed())
 	server.Metrics().MustRegister(collector{c})
+	defer config.Health.Attach(c.quorum.Ready)()
 
 	asked := ctx.Done()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -86,6 +86,9 @@ func (c *coordinator) explainStalls(ctx context.Context) {
 		} else if c.quorum.Leading() {
 			note = cmp.Or(note, c.obstacle.Load())
 		}
+		if mismatch := c.mismatchNote(); mismatch != nil && (note != nil || c.quorum.Leader() == "") {
+			note = mismatch
+		}
 		c.stalled.Store(note)
 	}
 }

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/version"
@@ -45,4 +47,15 @@ func (l *leader) setFirstVersion() error {
 		return err
 	}
 	return l.propose(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: first}})
+}
+
+// mismatchNote names a process that this one cannot work with, if there is one. Such a process
+// looks absent, so this explains a stalled catalog better than any note about who is missing.
+func (c *coordinator) mismatchNote() *string {
+	for _, fault := range c.pool.Faults() {
+		if strings.Contains(fault.Cause, version.Incompatible) {
+			return new(fmt.Sprintf("%s cannot work with %s: %s", c.Name, fault.Address, fault.Cause))
+		}
+	}
+	return nil
 }

@@ -18,6 +18,7 @@ func serve(ctx context.Context, cfg process.Config) error {
 		return err
 	}
 	defer n.close()
+	defer cfg.Health.Attach(n.readiness())()
 	stopped := make(chan error, 1)
 	n.tasks.Go(func() { stopped <- n.server.Serve(cfg.Listener) })
 	n.tasks.Go(func() { n.engine.Watch(n.ctx) })

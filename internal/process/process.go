@@ -13,7 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/trust"
 )
 
-// Config describes one server process. Every field but CacheSize is required.
+// Config describes one server process. Every field but CacheSize and Health is required.
 type Config struct {
 	Name      string // unique in the cluster
 	Data      string // the folder for this process's state
@@ -29,4 +29,5 @@ type Config struct {
 	CleanStop bool
 	BackupKey *backup.Key // a coordinator's, or nil
 	CacheSize int64       // of a node's block cache, in bytes; 0 for the default
+	Health    *Health     // nil if nobody probes the process
 }

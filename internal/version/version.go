@@ -32,6 +32,9 @@ const (
 	Oldest uint32 = 4
 )
 
+// Incompatible begins the text of each error that says that two programs cannot work together.
+const Incompatible = "incompatible releases"
+
 // ErrTooOld stops a process that has met a command, field or cluster version of a later release.
 var ErrTooOld = errors.New("this program is older than the cluster; its data is intact, so start it again with the newer release")
 
@@ -80,7 +83,7 @@ func CheckServer(stated *api.Versions) error {
 	if stated != nil || olderServers.Load() {
 		return nil
 	}
-	return fmt.Errorf("incompatible releases: it runs cluster version %d, and this program needs %d or later; "+
+	return fmt.Errorf(Incompatible+": it runs cluster version %d, and this program needs %d or later; "+
 		"use the cluster's own release, or upgrade the cluster first (see docs/upgrade.md)", Unstated, Unstated+1)
 }
 
@@ -102,6 +105,6 @@ func CheckOverlap(caller, server *api.Versions) error {
 	if min(caller.Newest, server.Newest) == Unstated {
 		advice = "these two releases cannot run side by side, so stop every process and then start them all with the same release"
 	}
-	return fmt.Errorf("incompatible releases: the calling process supports cluster version %s and the called one version %s; %s (see docs/upgrade.md)",
+	return fmt.Errorf(Incompatible+": the calling process supports cluster version %s and the called one version %s; %s (see docs/upgrade.md)",
 		Format(caller), Format(server), advice)
 }

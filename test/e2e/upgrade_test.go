@@ -107,6 +107,9 @@ func TestUpgrade(t *testing.T) {
 	for _, name := range []string{"coordinator-1", "node-1"} {
 		o.restartWith(binary, name)
 		o.awaitLog(name, "these two releases cannot run side by side")
+		if name == "coordinator-1" {
+			o.fail("nodes").says("cannot run side by side")
+		}
 		earlier("put", "t", name, "beside the new release")
 		o.must(o.processes().Stop(o.ctx, name))
 		earlier("up", "--dir", o.dir, "--nodes", "6") // a process that never joined can go back
@@ -180,9 +183,10 @@ func (o *operator) awaitRejoined(name string) {
 		status := o.start("status", "--json")
 		status.status()
 		for _, p := range decodeOne[struct {
-			Problems []struct{ Kind string } `json:"problems"`
+			Problems []struct{ Kind, Summary string } `json:"problems"`
 		}](status).Problems {
-			if p.Kind != "job_stalled" { // the tests hold one of the job's files back
+			// The tests hold one of the job's files back, which stalls and then pauses it.
+			if held := p.Kind == "job_stalled" || p.Kind == "job_paused" && strings.Contains(p.Summary, "the store sends nothing"); !held {
 				return fmt.Errorf("%s", status)
 			}
 		}

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/process/local"
+)
+
+var healthAddress = regexp.MustCompile(`"answering probes".*"address":"([^"]+)"`)
+
+// A supervisor such as Kubernetes knows only /readyz, and announces no maintenance.
+func TestRestartsPacedByReadinessFailNoRequest(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	cluster, err := local.Open(o.dir, local.Options{Binary: binary, Launch: func(_ local.Process, command *exec.Cmd) {
+		command.Args = append(command.Args, "--health-listen", "127.0.0.1:0")
+	}})
+	o.must(err)
+	urls, starts := map[string]string{}, map[string]int{}
+	restart := func(name string) {
+		o.must(cluster.Stop(o.ctx, name))
+		o.must(cluster.Start(name))
+		var found [][][]byte
+		o.eventually(func() error {
+			log, err := os.ReadFile(cluster.LogFile(name))
+			found = healthAddress.FindAllSubmatch(log, -1)
+			return unless(len(found) > starts[name], "%s has logged no address for probes (%v)", name, err)
+		})
+		urls[name], starts[name] = "http://"+string(found[len(found)-1][1]), len(found)
+	}
+	await := func(name, path, want string) {
+		o.eventually(func() error {
+			got := o.fetch(http.DefaultClient, urls[name]+path)
+			return unless(got == want+"\n", "%s of %s gives %q, want %q", path, name, got, want)
+		})
+	}
+
+	live := o.createTables(4)
+	stop := o.failNoRequest(live)
+	for range 3 {
+		for _, p := range cluster.Processes() {
+			restart(p.Name)
+			await(p.Name, "/readyz", "ok")
+		}
+	}
+	stop()
+	o.checkData(live)
+
+	// Without coordinators, a node that has joined stays ready. One that starts is alive, but cannot join.
+	o.kill("coordinator-1", "coordinator-2", "coordinator-3")
+	for _, name := range []string{"node-1", "coordinator-1"} {
+		restart(name)
+		await(name, "/readyz", "joining the cluster")
+		await(name, "/healthz", "ok")
+	}
+	await("node-2", "/readyz", "ok")
+}
+
+func TestTheKubernetesManifestsUseFlagsThatExist(t *testing.T) {
+	o := newOperator(t)
+	for _, role := range []string{"coordinator", "node"} {
+		manifest, err := os.ReadFile(filepath.Join("..", "..", "kubernetes", role+".yaml"))
+		o.must(err)
+		args := []string{"serve", role}
+		for _, flag := range regexp.MustCompile(`(?m)^ +- (--\S+)$`).FindAllSubmatch(manifest, -1) {
+			args = append(args, regexp.MustCompile(`\$\(\w+\)`).ReplaceAllString(string(flag[1]), "x"))
+		}
+		// The flags are checked first, with status 2. The missing folder then ends the process before it listens.
+		o.fail(append(args, "--cluster", "no-credentials")...).says("no-credentials")
+	}
+}
