@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // Leading the coordinators is not enough to speak for the cluster, since their disks may be empty, old or cloned.
@@ -51,6 +52,9 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 	r := c.recovery.Swap(nil)
 	if r != nil {
 		defer func() { r.done <- err }()
+	}
+	if err := c.versions.Require(version.Oldest); err != nil {
+		return nil, wait{err}
 	}
 	if err := c.kept.Settle(ctx); err != nil {
 		return nil, err
@@ -164,7 +168,11 @@ func (l *leader) found() error {
 	if l.writer.Begin(keepers) != nil {
 		return l.notLeader()
 	}
-	return l.recordLineage()
+	if err := l.recordLineage(); err != nil {
+		return err
+	}
+	l.raiseNewCluster()
+	return nil
 }
 
 // recordLineage tells the catalog, and through it the nodes, which lineage its log has.

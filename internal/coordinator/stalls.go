@@ -86,8 +86,10 @@ func (c *coordinator) explainStalls(ctx context.Context) {
 		} else if c.quorum.Leading() {
 			note = cmp.Or(note, c.obstacle.Load())
 		}
-		if mismatch := c.mismatchNote(); mismatch != nil && (note != nil || c.quorum.Leader() == "") {
+		if mismatch := c.mismatchNote(); mismatch != nil && c.quorum.Leader() == "" {
 			note = mismatch
+		} else if mismatch != nil && note != nil {
+			note = new(*mismatch + "; " + *note)
 		}
 		c.stalled.Store(note)
 	}

@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/version"
 )
@@ -29,24 +33,33 @@ func (c *coordinator) followVersion() error {
 	return err
 }
 
-// setFirstVersion is a leader's first proposal, if the catalog has no version yet. A new cluster begins
-// at the newest version. One that an earlier release has left gets the oldest, until the operator finishes the upgrade.
+// setFirstVersion gives a catalog that has no version the oldest one. That goes for a blank catalog too:
+// it may only stand in for a lost one, whose version is unknown until that is recovered.
 func (l *leader) setFirstVersion() error {
 	unlock := l.rlock()
-	inUse, founded := l.catalog.Version(), l.catalog.Cluster() != 0
+	inUse := l.catalog.Version()
 	unlock()
 	if err := l.versions.Err(); err != nil || inUse >= version.Oldest {
 		return err
 	}
-	first := version.Newest
-	if founded {
-		first = version.Oldest
+	return l.propose(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: version.Oldest}})
+}
+
+// raiseNewCluster does what `upgrade finish` does, for a catalog that has just been founded.
+// If a process is down or runs an older release, that is left to the operator.
+func (l *leader) raiseNewCluster() {
+	ctx, cancel := context.WithTimeout(l.ctx, 2*silence)
+	defer cancel()
+	for l.versions.InUse() < version.Newest {
+		state, err := l.Upgrade(ctx, &api.UpgradeRequest{Finish: true})
+		if err != nil {
+			l.Log.Warn("the new cluster does not use its newest version; see `longshore upgrade`", "error", err)
+		}
+		if err != nil || state.ClusterVersion == state.RequiredVersion {
+			return
+		}
+		parallel.Sleep(ctx, 100*time.Millisecond)
 	}
-	if err := l.versions.Require(first); err != nil {
-		l.versions.Stop(err)
-		return err
-	}
-	return l.propose(&pb.Command{Kind: &pb.Command_UseVersion{UseVersion: first}})
 }
 
 // mismatchNote names a process that this one cannot work with, if there is one. Such a process

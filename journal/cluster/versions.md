@@ -35,6 +35,10 @@ and two refused returns. None of 4,694 pairs of a put and a get failed, and the 
   new command for good, advising `upgrade finish`. If its folder is already marked, the answer is now one that clients retry.
 - **That a line in the log is clear enough.** With the third release's real program, a lone new coordinator told clients that it waited for the other two,
   and suggested `recover --gone`, while both were running. It now names the mismatch.
+- **That an empty catalog means a new cluster.** Coordinators that have lost their disks lead one too, until `recover --catalog`, and giving it the newest version
+  ended their way back. It now has the oldest, and the first table or job raises that by the usual two steps.
+- **That the catalog's version is the first new thing to be stored.** The catalog's keepers are appointed before it, in folders that the third release would still open.
+  A process now marks its folder with its oldest version before it leads, or serves another process's internal call.
 
 ## Readiness
 

@@ -25,9 +25,7 @@ var previous = flag.String("previous", "", "the longshore program of the third r
 func TestARollingUpgrade(t *testing.T) {
 	const from, to = version.Newest, version.Newest + 1
 	o := newOperator(t)
-	next := filepath.Join(o.work, "longshore-next")
-	output, err := exec.CommandContext(o.ctx, "go", "build", "-buildvcs=false", "-tags", "nextversion", "-o", next, "../../cmd/longshore").CombinedOutput()
-	o.must(unless(err == nil, "build the next release: %v\n%s", err, output))
+	next := o.buildNextRelease()
 	s := o.generate("b", medium)
 	o.up(4)
 	live := o.createTables(4)
@@ -80,6 +78,49 @@ func TestARollingUpgrade(t *testing.T) {
 	}
 	o.awaitWhole()
 	o.checkData(live.add("", s.contents))
+}
+
+func TestRecoveringTheCatalogDoesNotFinishAnUpgrade(t *testing.T) {
+	o := newOperator(t)
+	next, s := o.buildNextRelease(), o.restored(6, small)
+	coordinators, nodes := []string{"coordinator-1", "coordinator-2", "coordinator-3"}, []string{"node-1", "node-2", "node-3", "node-4", "node-5", "node-6"}
+	o.roll(next, slices.Concat(coordinators, nodes)...)
+	o.kill()
+	for _, name := range coordinators {
+		o.must(os.RemoveAll(o.processes().DataDir(name)))
+		o.restartWith(next, name)
+	}
+	o.leadingCoordinator() // of a blank catalog
+	for _, name := range nodes {
+		o.restartWith(next, name)
+	}
+	o.eventually(func() error {
+		tables := o.start("tables")
+		return unless(tables.status() == 1 && strings.Contains(tables.stderr.String(), "recover --catalog"), "%s", tables)
+	})
+	o.run("recover", "--catalog")
+	o.checkVersions(version.Newest+1, version.Newest)
+	o.roll(binary, slices.Concat(coordinators, nodes)...)
+	o.checkData(s.contents)
+}
+
+func TestANewClusterTakesTheNewestVersionThatAllSupport(t *testing.T) {
+	o := newOperator(t)
+	next := o.buildNextRelease()
+	for oneNodeRuns, want := range map[string]uint32{binary: version.Newest, next: version.Newest + 1} {
+		o.up(3)
+		for _, p := range o.processes().Processes() {
+			o.restartWith(next, p.Name)
+			o.awaitRejoined(p.Name)
+		}
+		o.restartWith(oneNodeRuns, "node-1")
+		o.awaitRejoined("node-1")
+		o.run("table", "create", "t")
+		o.run("put", "t", "k", "v")
+		o.run("upgrade").shows(fmt.Sprint("is at version ", want))
+		o.stopCluster()
+		o.must(os.RemoveAll(o.dir))
+	}
 }
 
 // TestUpgrade makes the step from the third release during a restore, after trying the two releases side by side.
@@ -142,6 +183,14 @@ func TestUpgrade(t *testing.T) {
 	}
 	o.checkData(s.contents)
 	o.serveWithout(s, "node-1")
+}
+
+func (o *operator) buildNextRelease() string {
+	o.Helper()
+	next := filepath.Join(o.work, "longshore-next")
+	output, err := exec.CommandContext(o.ctx, "go", "build", "-buildvcs=false", "-tags", "nextversion", "-o", next, "../../cmd/longshore").CombinedOutput()
+	o.must(unless(err == nil, "build the next release: %v\n%s", err, output))
+	return next
 }
 
 // restartWith stops a process cleanly, if it runs, and starts it with another program.

@@ -48,6 +48,7 @@ type accepted struct {
 	received atomic.Int64  // bytes
 	share    share         // of the budget for requests
 	versions *api.Versions // as stated in the Opening
+	run      uint64        // likewise
 
 	// Guarded by the slots' lock. At most one is set.
 	stranger *list.Element
@@ -162,6 +163,7 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 		return 0, nil, err
 	}
 	conn.NetConn().(*accepted).versions = opening.Versions
+	conn.NetConn().(*accepted).run = opening.Run
 	if refusal == nil {
 		refusal = s.self.checkBranch(opening)
 	}

@@ -62,12 +62,13 @@ type caller struct {
 	received *atomic.Int64   // bytes, on the connection
 	share    share           // the connection's, of the budget for requests
 	versions *api.Versions   // nil if it stated none
+	run      uint64          // see rpcpb.Opening
 }
 
 func (c handedOver) caller() caller {
 	info := tlsInfo(c.Conn)
 	raw := c.NetConn().(*accepted)
-	return caller{info, trust.PeerRole(&info.State), raw.open, &raw.received, raw.share, raw.versions}
+	return caller{info, trust.PeerRole(&info.State), raw.open, &raw.received, raw.share, raw.versions, raw.run}
 }
 
 // withCaller does for an HTTP connection's context what gRPC does for its own.

@@ -75,7 +75,7 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if conn.ConnectionState().NegotiatedProtocol != protocolOpening {
 		return conn, Member{}, p.checkServer(nil)
 	}
-	opening.Versions = statedBy(p.gate)
+	opening.Versions, opening.Run = statedBy(p.gate), p.run
 	p.mu.RLock()
 	opening.Branch = p.self.branch()
 	p.mu.RUnlock()

@@ -38,6 +38,7 @@ type Pool struct {
 	dial   DialFunc
 	http   *http.Client
 	gate   *version.Gate // nil in a client
+	run    uint64        // see rpcpb.Opening
 
 	congestion congestion
 

@@ -81,6 +81,7 @@ type Server struct {
 	pool *Pool
 
 	gate        *version.Gate // nil until CheckVersions
+	run         uint64        // that of the process's own pool
 	logMismatch rate.Sometimes
 
 	ctx    context.Context // ends at Close

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -26,6 +27,8 @@ const publicPrefix = "/longshore.v1."
 // other processes. Call it before the server serves and the pool is used.
 func (s *Server) CheckVersions(gate *version.Gate, pool *Pool) {
 	s.gate, pool.gate = gate, gate
+	s.run = rand.Uint64() | 1
+	pool.run = s.run
 	s.logMismatch.Interval = time.Minute
 	s.registry.MustRegister(gate)
 }
@@ -40,11 +43,15 @@ func statedBy(gate *version.Gate) *api.Versions {
 
 // checkCaller refuses an internal call from a process that shares no version with this one.
 func (s *Server) checkCaller(ctx context.Context, need trust.Role) error {
-	if need != trust.Node || s.gate == nil {
+	if need != trust.Node || s.gate == nil || callerOf(ctx).run == s.run {
 		return nil
 	}
 	err := version.CheckOverlap(callerOf(ctx).versions, s.gate.Versions())
 	if err == nil {
+		// The call may store what a release without versions would misread.
+		if err := s.gate.Require(version.Oldest); err != nil {
+			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
+		}
 		return nil
 	}
 	s.logMismatch.Do(func() {

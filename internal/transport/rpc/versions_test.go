@@ -1,9 +1,11 @@
 package rpc_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -17,11 +19,46 @@ import (
 	"github.com/longshore-db/longshore/internal/version"
 )
 
-// markedFolder is a data folder with a fixed format.
-type markedFolder uint32
+type dataFolder struct{ format atomic.Uint32 }
 
-func (f markedFolder) Format() uint32        { return uint32(f) }
-func (markedFolder) MarkFormat(uint32) error { return nil }
+func markedFolder(format uint32) *dataFolder {
+	f := new(dataFolder)
+	f.format.Store(format)
+	return f
+}
+
+func (f *dataFolder) Format() uint32 { return f.format.Load() }
+
+func (f *dataFolder) MarkFormat(format uint32) error {
+	f.format.Store(format)
+	return nil
+}
+
+func TestAFolderIsMarkedBeforeTheFirstInternalCall(t *testing.T) {
+	folder, data := trusttest.Folders(t).Node, markedFolder(version.Unstated)
+	_, addr := serve(t, folder, func(s *rpc.Server) {
+		s.CheckVersions(version.NewGate(data), newPool(t, folder, nil))
+		s.Handle("GET /internal", trust.Node, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, data.Format()) }))
+	})
+	pool := newPool(t, folder, nil)
+	if got := answerTo(pool, addr, "/healthz"); got != "ok\n" || data.Format() != version.Unstated {
+		t.Errorf("a public call gave %q, and left the format %d", got, data.Format())
+	}
+	if got := answerTo(pool, addr, "/internal"); got != fmt.Sprint(version.Oldest) {
+		t.Errorf("an internal call found the format %s", got)
+	}
+}
+
+// answerTo returns the body of the answer to a GET, or the error's text.
+func answerTo(pool *rpc.Pool, addr, path string) string {
+	response, err := pool.HTTP().Get("https://" + addr + path)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
+}
 
 func TestProcessesWithNoCommonVersionRefuseEachOther(t *testing.T) {
 	folder := trusttest.Folders(t).Node
@@ -29,24 +66,15 @@ func TestProcessesWithNoCommonVersionRefuseEachOther(t *testing.T) {
 		s.CheckVersions(version.NewGate(markedFolder(version.Newest+1)), newPool(t, folder, nil))
 		s.Handle("GET /internal", trust.Node, http.NotFoundHandler())
 	})
-	get := func(pool *rpc.Pool, path string) string {
-		response, err := pool.HTTP().Get("https://" + addr + path)
-		if err != nil {
-			return err.Error()
-		}
-		defer response.Body.Close()
-		body, _ := io.ReadAll(response.Body)
-		return string(body)
-	}
 	process, client := newPool(t, folder, nil), newPool(t, folder, nil)
 	serve(t, folder, func(s *rpc.Server) { s.CheckVersions(version.NewGate(markedFolder(version.Oldest)), process) })
-	if got := get(process, "/healthz"); !strings.Contains(got, "incompatible releases") {
+	if got := answerTo(process, addr, "/healthz"); !strings.Contains(got, "incompatible releases") {
 		t.Errorf("an older process connected: %s", got)
 	}
-	if got := get(client, "/internal"); !strings.Contains(got, "incompatible releases") {
+	if got := answerTo(client, addr, "/internal"); !strings.Contains(got, "incompatible releases") {
 		t.Errorf("an older caller made an internal call: %s", got)
 	}
-	if got := get(client, "/healthz"); got != "ok\n" {
+	if got := answerTo(client, addr, "/healthz"); got != "ok\n" {
 		t.Errorf("an older client was refused a public call: %s", got)
 	}
 }
