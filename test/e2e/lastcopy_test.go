@@ -67,12 +67,20 @@ func TestVerifyReportsDamageThatIsRepairedMeanwhile(t *testing.T) {
 	o.checkData(s.contents)
 }
 
-func TestAShardIsRebuiltFromItsLastCopy(t *testing.T) {
-	o := newOperator(t)
-	s := o.restored(6, medium)
+func TestAShardIsRebuiltFromItsLastCopy(t *testing.T) { newOperator(t).rebuildFromLastCopy(9) }
+
+// Each of six nodes keeps the catalog, so that waits for the last copy's node too.
+func TestAShardOnThreeOfTheCatalogsKeepersIsRebuiltFromItsLastCopy(t *testing.T) {
+	newOperator(t).rebuildFromLastCopy(6)
+}
+
+func (o *operator) rebuildFromLastCopy(nodes int) {
+	t, s := o.T, o.restored(nodes, medium)
 	o.overwrite(s, "written after the restore")
 	o.run("verify") // every replica has the writes
-	first := o.shards()[0]
+	_, others := o.keepers()
+	place := max(0, slices.IndexFunc(o.shards(), func(s shard) bool { return len(others) > 0 && slices.Contains(s.Replicas, others[0]) }))
+	first := o.shards()[place]
 	id := fmt.Sprint(first.ID)
 	o.fail("recover", "--shard", id, "--yes").says("has not lost its majority")
 	o.fail("recover", "--shard", "all", "--yes").says("no shard has lost")
@@ -82,15 +90,22 @@ func TestAShardIsRebuiltFromItsLastCopy(t *testing.T) {
 	o.kill(first.Replicas...)
 	o.wipe(emptied)
 	o.must(o.processes().Start(emptied))
-	o.eventually(func() error {
+	giveUp := func() error {
 		return unless(o.start("recover", "--gone", gone, "--yes").status() == 0, "%s is live", gone)
-	})
-	o.eventually(func() error {
-		note := o.shards()[0].Note
-		return unless(strings.Contains(note, "start "+last), "the note is %q", note)
-	})
-	o.fail("recover", "--shard", id, "--yes").says("start " + last)
-	o.must(o.processes().Start(last))
+	}
+	if len(others) == 0 {
+		o.fail("recover", "--shard", id, "--yes").says(last, "start them")
+		o.launch(last)
+		o.eventually(giveUp)
+	} else {
+		o.eventually(giveUp)
+		o.eventually(func() error {
+			note := o.shards()[place].Note
+			return unless(strings.Contains(note, "start "+last), "the note is %q", note)
+		})
+		o.fail("recover", "--shard", id, "--yes").says("start " + last)
+		o.launch(last)
+	}
 	o.eventually(func() error {
 		return unless(o.start("recover", "--shard", id, "--dry-run").status() == 0, "no copy yet")
 	})
@@ -100,7 +115,7 @@ func TestAShardIsRebuiltFromItsLastCopy(t *testing.T) {
 		}
 	}
 	o.start("recover", "--shard", "all").exits(2).says("--yes")
-	if state := o.shards()[0].State; state != "unavailable" {
+	if state := o.shards()[place].State; state != "unavailable" {
 		t.Fatalf("with no consent, the shard became %s", state)
 	}
 

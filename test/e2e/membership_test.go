@@ -199,7 +199,7 @@ func TestACoordinatorIsReplaced(t *testing.T) {
 	s := o.restored(3, small)
 	o.kill("coordinator-2", "coordinator-3")
 	o.must(o.processes().Start("coordinator-2"))
-	o.run("recover", "--yes", "--gone", "coordinator-3").says("may lose")
+	o.run("recover", "--yes", "--gone", "coordinator-3").says("puts nothing at risk")
 	o.run("table", "create", "after")
 	s.contents["after"] = map[string]string{}
 	coordinators := func(want ...string) {

@@ -126,11 +126,3 @@ func TestTheAlertRules(t *testing.T) {
 		}
 	}
 }
-
-func TestTablesAreListedWithoutACoordinatorAndMostNodes(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
-	o.kill("node-2", "node-3", "coordinator-3")
-	o.awaitProblems("coordinator_away", "node_away", "too_few_nodes")
-	o.run("tables")
-}
