@@ -24,7 +24,8 @@ import (
 //     Its first table or job founds it. Coordinators whose disks were all lost start with one, so it stops as soon as
 //     a node shows that it has followed a founded catalog, and denies a table only while two nodes show that they have not.
 //   - From a release without keepers. It serves nothing until it has appointed them, which it does once most of its
-//     nodes have shown that they have followed nothing later.
+//     nodes have shown that they know of nothing later. Most must then store the news before it accepts a change, so that
+//     a copy of the same disks cannot do likewise afterwards.
 
 const recoverAdvice = "run `longshore recover --catalog`"
 
@@ -68,7 +69,10 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 		return nil, err
 	}
 	writer, err := c.kept.Open(ctx, r != nil)
-	return writer, advise(err)
+	if err != nil {
+		return nil, advise(err)
+	}
+	return writer, c.announceUpgrade(ctx)
 }
 
 // A wait is a reason why the catalog does not serve that an operator may have to remove.
@@ -101,37 +105,75 @@ func (c *coordinator) heardFrom(h *pb.Hello) {
 
 // checkUnkept fails unless a catalog without keepers may lead, and appoints them if it is not blank.
 func (c *coordinator) checkUnkept(ctx context.Context) error {
-	var later []string
-	heard, nodes := 0, 0
-	hellos := c.contacts.all()
+	var holders []keptlog.Holder
 	c.mu.RLock()
 	blank := c.catalog.Cluster() == 0
-	for _, h := range hellos {
+	c.mu.RUnlock()
+	if !blank {
+		holders = c.findHolders(ctx)
+	}
+	keepers, err := c.firstKeepers(holders)
+	if err != nil || blank {
+		return err
+	}
+	return c.kept.Begin(ctx, keepers)
+}
+
+// firstKeepers chooses keepers for a catalog that has none. It fails if any process knows of a later catalog.
+func (c *coordinator) firstKeepers(holders []keptlog.Holder) ([]*keeperpb.Keeper, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	var later []string
+	for _, h := range c.contacts.all() {
 		if outdates(h, c.catalog) {
 			later = append(later, h.Name)
 		}
 	}
-	for _, n := range c.catalog.Nodes() {
-		if n.State != pb.NodeRecord_GONE {
-			if nodes++; hellos[n.Name].GetDisk() == n.Disk {
-				heard++
+	for _, h := range holders {
+		for _, held := range h.Copies {
+			if held.Promised > 0 {
+				later = append(later, h.Name)
 			}
 		}
 	}
-	c.mu.RUnlock()
-	switch slices.Sort(later); {
-	case len(later) > 0:
-		return wait{fmt.Errorf("the coordinators' disks do not hold the catalog that nodes have followed (%s); leave the nodes' data as it is, and %s", units.Some(later), recoverAdvice)}
-	case blank:
-		return nil
-	case nodes > 0 && 2*heard <= nodes:
-		return wait{fmt.Errorf("the first start after an upgrade needs most of the nodes, and has %d of %d; start them, or if their disks are lost, %s", heard, nodes, recoverAdvice)}
+	if slices.Sort(later); len(later) > 0 {
+		return nil, wait{fmt.Errorf("the coordinators' disks do not hold the catalog that nodes have followed (%s); leave the nodes' data as it is, and %s",
+			units.Some(slices.Compact(later)), recoverAdvice)}
 	}
-	holders := c.findHolders(ctx)
+	if c.catalog.Cluster() == 0 {
+		return nil, nil
+	}
+	return c.keepersAmong(holders, c.catalog), needMostNodes(c.catalog, holders)
+}
+
+// needMostNodes fails unless most of a catalog's nodes are among the holders.
+func needMostNodes(of *catalog.Catalog, holders []keptlog.Holder) error {
+	nodes := map[uint64]bool{} // by disk
+	for _, n := range of.Nodes() {
+		if n.State != pb.NodeRecord_GONE {
+			nodes[n.Disk] = true
+		}
+	}
+	present := len(slices.DeleteFunc(slices.Clone(holders), func(h keptlog.Holder) bool { return !nodes[h.Disk] }))
+	if len(nodes) > 0 && 2*present <= len(nodes) {
+		return wait{fmt.Errorf("the first start after an upgrade needs most of the nodes, and has %d of %d; start them, or if their disks are lost, %s", present, len(nodes), recoverAdvice)}
+	}
+	return nil
+}
+
+// announceUpgrade has most nodes store a promise for the first lineage of an earlier release's catalog, before that has any entry.
+func (c *coordinator) announceUpgrade(ctx context.Context) error {
+	head := c.kept.State.Head()
 	c.mu.RLock()
-	keepers := c.keepersAmong(holders, c.catalog)
+	due := c.catalog.Cluster() != 0 && c.catalog.Lineage() == 0 && len(head.GetAncestors()) == 0
 	c.mu.RUnlock()
-	return c.kept.Begin(ctx, keepers)
+	if !due {
+		return nil
+	}
+	informed := c.kept.Announce(ctx, c.findHolders(ctx))
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return needMostNodes(c.catalog, informed)
 }
 
 // keepersAmong chooses a catalog's first keepers among those of the holders that belong to it.

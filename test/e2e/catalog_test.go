@@ -24,7 +24,7 @@ func (o *operator) snapshot(name string) string {
 
 func (o *operator) rollBack(name, snapshot string) {
 	o.Helper()
-	o.loseDisks(name)
+	o.wipe(name)
 	o.must(os.CopyFS(o.processes().DataDir(name), os.DirFS(snapshot)))
 }
 
@@ -33,7 +33,7 @@ func (o *operator) loseDisks(names ...string) {
 	o.Helper()
 	o.kill(names...)
 	for _, name := range names {
-		o.must(os.RemoveAll(o.processes().DataDir(name)))
+		o.wipe(name)
 	}
 }
 
@@ -202,6 +202,13 @@ func TestCoordinatorsThatWereGivenUpUndoNothingAndLoseNothing(t *testing.T) {
 	o.checkData(want)
 }
 
+func (o *operator) newestShard() (id uint64) {
+	for _, s := range o.shards() {
+		id = max(id, s.ID)
+	}
+	return id
+}
+
 func TestASurvivorThatMissedEveryKindOfChangeLosesNone(t *testing.T) {
 	o, want := newOperator(t), contents{}
 	s := o.importData("b", tenants(), "--file-size", "256KiB")
@@ -221,11 +228,11 @@ func TestASurvivorThatMissedEveryKindOfChangeLosesNone(t *testing.T) {
 	o.run("table", "drop", "dropped")
 	o.run("table", "rename", "renamed", "dropped")
 	want = contents{"dropped": want["renamed"]}.add("", s.contents)
-	c, shards := o.client(), len(o.shards())
+	c, newest := o.client(), o.newestShard()
 	for i := range 60 {
 		o.must(o.write(c, want["tenant3/orders"], "tenant3/orders", fmt.Sprint("1+", i), noise(uint64(i), 100_000)))
 	}
-	o.eventually(func() error { return unless(len(o.shards()) > shards, "no shard has split") })
+	o.eventually(func() error { return unless(o.newestShard() > newest, "no shard has split") })
 	o.run("backup", "--to", o.store.url("copy"), "--id", "saved")
 
 	o.loseDisks(allCoordinators...)

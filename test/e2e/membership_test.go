@@ -31,14 +31,8 @@ func (o *operator) wipe(name string) { o.must(os.RemoveAll(filepath.Join(o.dir, 
 
 // copyDisk saves the disk of a stopped process, and returns what rolls it back to the copy.
 func (o *operator) copyDisk(name string) (rollBack func()) {
-	disk := filepath.Join(o.dir, name)
-	saved, err := os.MkdirTemp(o.work, "saved-"+name)
-	o.must(err)
-	o.must(os.CopyFS(saved, os.DirFS(disk)))
-	return func() {
-		o.wipe(name)
-		o.must(os.CopyFS(disk, os.DirFS(saved)))
-	}
+	saved := o.snapshot(name)
+	return func() { o.rollBack(name, saved) }
 }
 
 // awaitWhole waits until the cluster is in shape, with every replica and coordinator caught up.

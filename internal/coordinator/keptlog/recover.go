@@ -87,22 +87,36 @@ func (l *Log) FetchAll(ctx context.Context, r *Recovery) error {
 // Force goes on from a recovery's copy in a new lineage, with the given keepers. It first closes the old lineage at
 // every holder, so that coordinators which still follow it stop as soon as they reach one.
 func (l *Log) Force(ctx context.Context, r *Recovery, holders []Holder, keepers []*keeperpb.Keeper) error {
-	closing, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, h := range holders {
-		if lineage := r.Copy.Last.Lineage; h.Copies[lineage] != nil {
-			calls.Go(func() {
-				// One that fails is no worse than the keepers that are being given up.
-				_, _ = l.Reach(h.Keeper).Promise(closing, &keeperpb.PromiseRequest{Target: target(h.Keeper, lineage), Epoch: keeper.Closed})
-			})
-		}
-	}
-	calls.Wait()
+	lineage := r.Copy.Last.Lineage
+	// One that fails is no worse than the keepers that are being given up.
+	l.askPromises(ctx, slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.Copies[lineage] == nil }), lineage, keeper.Closed)
 	if err := l.FetchAll(ctx, r); err != nil {
 		return err
 	}
 	return l.Begin(ctx, keepers)
+}
+
+// Announce has holders store that the state's lineage exists, and returns those that have. It is called after Open.
+func (l *Log) Announce(ctx context.Context, holders []Holder) []Holder {
+	const firstEpoch = 1
+	return l.askPromises(ctx, holders, l.State.Head().Lineage, firstEpoch)
+}
+
+// askPromises returns the holders that have now promised an epoch, or a later one.
+func (l *Log) askPromises(ctx context.Context, holders []Holder, lineage, epoch uint64) []Holder {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	holders = slices.Clone(holders)
+	var calls sync.WaitGroup
+	for i, h := range holders {
+		calls.Go(func() {
+			if _, err := l.Reach(h.Keeper).Promise(ctx, &keeperpb.PromiseRequest{Target: target(h.Keeper, lineage), Epoch: epoch, Group: l.Raft.Group()}); err != nil {
+				holders[i].Keeper = nil
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(holders, func(h Holder) bool { return h.Keeper == nil })
 }
 
 // Unreplicated is a Raft that applies commands to one State and stores nothing.

@@ -39,8 +39,23 @@ fails twins -DTERMS=2 -DMEMBERS_TAKE_ANY_RUN
 fails twins -DTERMS=2 -DWITNESSES_TAKE_ANY_RUN
 fails twins -DTERMS=2 -DREADS_NOT_FIRM
 fails twins -DTERMS=2 -DRUNS=2 -DNO_ACCOUNTING
+holds keepers
+holds keepers -DLEADERS=2 -DCHANGE
+fails keepers -DMAJORITY
+fails keepers -DIGNORES_PROPOSED
+fails keepers -DACCEPTS_ANY_EPOCH
+fails keepers -DUNCONFIRMED_READS
+fails keepers -DLEADERS=2 -DCHANGE -DKEEPS_EPOCH
+holds founding
+holds founding -DUPGRADE
+fails founding -DONE_NODE_SUFFICES
+fails founding -DACTS_FIRST
+fails founding -DUPGRADE -DHALF_SUFFICES
+fails founding -DUPGRADE -DACTS_FIRST
 '
 large='
+holds keepers -DKEEPERS=6 -DLEADERS=2
+holds keepers -DCHANGE
 holds twins
 holds twins -DRUNS=2 -DNO_WITNESSES
 holds twins -DTERMS=2 -DRUNS=2
