@@ -31,6 +31,10 @@ Pieces are a new stored format, so they are used only in a folder that is marked
 files directly, and assume that they have no blob references. That is most of the 300 MiB that a follower still needs.
 
 **Cost.** Two stuck writes of 16 MiB now hold up a large node's other writes over 32 KiB, where it took eight. They no longer hold up its large reads.
+In three alternating runs, 192 puts of 1 MiB from 64 writers took 5.2 to 7.4 s before and 5.7 to 7.7 s after, and the highest peak fell from 670 to 411 MiB.
+An import of 480 MB with ample memory took 4.9 to 5.3 s of CPU before and 5.0 to 5.5 s after, and fell from 586 to 380 MiB. The machine was too busy to show a cost of a few percent.
+
+In real cgroups of 512 MiB, nodes then took 32 puts of 16 MiB, an export, `verify` and a backup, and peaked at 344 MiB.
 
 ## Commands
 
@@ -39,4 +43,4 @@ Only `serve` fitted the runtime to its limit. Now `Main` does, and each stage's 
 The wrong guess was that this would do. `import` then peaked at 174 MiB, and was still killed, 0.3 s in, with a heap of 85 MB. The unwritten pages of
 its temporary file count towards the limit, and cgroup v1 does not slow a writer down. It now syncs that file after each eighth of the memory, which on a large machine is next to never.
 
-No release of automemlimit reads `memory.high`, so `limits` walks the cgroup's folders for it.
+The newest automemlimit does not read `memory.high`, so `limits` walks the cgroup's folders for it.
