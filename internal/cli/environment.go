@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -46,12 +47,18 @@ func resolveFolders(command *cobra.Command, _ []string) (err error) {
 		if kind, _ := pflag.UnquoteUsage(flag); kind != "folder" || err != nil {
 			return
 		}
-		var path string
-		if path, err = fspath.ResolveParents(flag.Value.String()); err != nil {
-			err = usagef("--%s: %v", flag.Name, err)
-			return
+		paths := []string{flag.Value.String()}
+		if repeated, ok := flag.Value.(pflag.SliceValue); ok {
+			paths, err = repeated.GetSlice(), repeated.Replace(nil)
 		}
-		err = flag.Value.Set(path)
+		for _, path := range paths {
+			resolved, failure := fspath.ResolveParents(path)
+			if failure != nil {
+				err = usagef("--%s: %v", flag.Name, failure)
+				return
+			}
+			err = errors.Join(err, flag.Value.Set(resolved))
+		}
 	})
 	return err
 }

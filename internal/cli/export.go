@@ -18,6 +18,7 @@ func newExportCommand(env *environment) *cobra.Command {
 	var flags dataFlags
 	var options export.Options
 	var allowPartial bool
+	var disk diskExport
 	command := &cobra.Command{
 		Use:   "export",
 		Short: "Print the pairs of ready tables, in the form that import reads",
@@ -25,11 +26,23 @@ func newExportCommand(env *environment) *cobra.Command {
 
 The command fails if a selected table is not restored yet (unless --allow-partial is
 given), or cannot be read to its end. Import refuses the output of an export that failed,
-was killed or was cut short. Writes made meanwhile may or may not appear.`,
+was killed or was cut short. Writes made meanwhile may or may not appear.
+
+With --from-disk it needs no cluster. It reads the data folders of stopped nodes, takes the
+latest copy of each shard, and changes nothing. It fails if they lack keys of a selected
+table, unless --allow-partial is given.`,
 		Example: `  longshore export > all.jsonl
-  longshore export --tables 'billing/*' | longshore import - --to s3://backups/billing`,
+  longshore export --tables 'billing/*' | longshore import - --to s3://backups/billing
+  longshore export --from-disk /var/lib/longshore/node --list`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if len(disk.dirs) > 0 {
+				disk.globs, disk.allowPartial = options.Tables, allowPartial
+				return disk.run(command.Context(), env)
+			}
+			if disk.list || disk.namesFile != "" {
+				return usagef("--list and --names need --from-disk")
+			}
 			skipped, example := 0, ""
 			if allowPartial {
 				options.Skipped = func(t client.Table) { skipped, example = skipped+1, t.Name }
@@ -46,5 +59,8 @@ was killed or was cut short. Writes made meanwhile may or may not appear.`,
 	flags.addTimeout(command, exportTimeout)
 	command.Flags().StringArrayVar(&options.Tables, "tables", nil, "only tables that match this `glob` (repeatable)")
 	command.Flags().BoolVar(&allowPartial, "allow-partial", false, "leave out selected tables that are not restored yet, and count them on stderr")
+	command.Flags().StringArrayVar(&disk.dirs, "from-disk", nil, "read this stopped node's data `folder` instead of a cluster (repeatable)")
+	command.Flags().BoolVar(&disk.list, "list", false, "with --from-disk: only list the tables, and which of their keys are missing")
+	command.Flags().StringVar(&disk.namesFile, "names", "", "with --from-disk: take the tables' names from this `file`, which \"tables --json\" wrote")
 	return command
 }

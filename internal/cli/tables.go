@@ -14,6 +14,7 @@ import (
 // The three figures are null for a table that came from no backup.
 type tableRow struct {
 	Name     string  `json:"name"`
+	ID       uint64  `json:"id"`
 	State    string  `json:"state"`
 	Keys     *uint64 `json:"keys"`
 	Bytes    *uint64 `json:"bytes"`
@@ -41,7 +42,7 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 					if err != nil {
 						return err
 					}
-					row := tableRow{Name: t.Name, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
+					row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
 					if !t.Created {
 						row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
 					}

@@ -10,6 +10,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
+	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/version"
@@ -75,9 +76,13 @@ func (c *coordinator) readCopy(ctx context.Context, r *keptlog.Recovery) (*catal
 		}
 		r = &keptlog.Recovery{Source: coordinatorKeeper(c.quorum.Self()), Copy: r.Copy}
 	}
+	return fetchCopy(ctx, r, c.reach)
+}
+
+func fetchCopy(ctx context.Context, r *keptlog.Recovery, reach func(*keeperpb.Keeper) keeper.Service) (*catalog.Catalog, error) {
 	scratch := &coordinator{catalog: catalog.New(), applied: make(chan struct{}), versions: version.NewGate(noFolder{})}
 	state := keptlog.NewState(scratch)
-	err := (&keptlog.Log{State: state, Raft: keptlog.Unreplicated{State: state}, Reach: c.reach}).FetchAll(ctx, r)
+	err := (&keptlog.Log{State: state, Raft: keptlog.Unreplicated{State: state}, Reach: reach}).FetchAll(ctx, r)
 	return scratch.catalog, err
 }
 

@@ -53,6 +53,19 @@ type Store struct {
 
 // Open reads a disk's copies, and deletes the checkpoints that were still arriving when it was last used.
 func Open(disk Disk) (*Store, error) {
+	s, err := Read(disk)
+	if err != nil {
+		return nil, err
+	}
+	discard := func(id uint64, _ []byte) error { return s.discard(id) }
+	if err := s.scan(disk.LogDB(), key(stagedPrefix), key(stagedPrefix, math.MaxUint64, 0), discard); err != nil {
+		return nil, fmt.Errorf("delete an unfinished copy of the catalog: %w", err)
+	}
+	return s, nil
+}
+
+// Read is Open for a disk that must not be changed.
+func Read(disk Disk) (*Store, error) {
 	s, db := &Store{disk: disk, writing: make(chan struct{}, 1)}, disk.LogDB()
 	copies := map[uint64]*keeperpb.Copy{}
 	s.copies.Store(&copies)
@@ -60,9 +73,6 @@ func Open(disk Disk) (*Store, error) {
 		copies[lineage] = &keeperpb.Copy{}
 		return proto.Unmarshal(value, copies[lineage])
 	})
-	if err == nil {
-		err = s.scan(db, key(stagedPrefix), key(stagedPrefix, math.MaxUint64, 0), func(id uint64, _ []byte) error { return s.discard(id) })
-	}
 	if err != nil {
 		return nil, fmt.Errorf("read the copies of the catalog: %w", err)
 	}

@@ -119,9 +119,9 @@ func (n *node) storeBinding(b binding) error {
 	return nil
 }
 
-func (n *node) readBinding() error {
+func readBinding(db *pebble.DB) (b binding, _ error) {
 	read := func(key []byte, data any) error {
-		value, closer, err := n.engine.LogDB().Get(key)
+		value, closer, err := db.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
 			return nil
 		} else if err != nil {
@@ -131,12 +131,10 @@ func (n *node) readBinding() error {
 		_, err = binary.Decode(value, binary.BigEndian, data)
 		return err
 	}
-	var b binding
 	if err := errors.Join(read(clusterKey, &b.cluster), read(lineageKey, &b.lineage)); err != nil {
-		return fmt.Errorf("read which catalog the disk follows: %w", err)
+		return b, fmt.Errorf("read which catalog the disk follows: %w", err)
 	}
-	n.setBinding(b)
-	return nil
+	return b, nil
 }
 
 // seenGen returns the highest catalog revision that the disk has acted on. Earlier releases stored no basis,

@@ -134,7 +134,7 @@ func (r *replica) storeRemnant(b *pebble.Batch, from []byte, commands iter.Seq[[
 	if !keeps && (!sound || !r.n.mayHoldUnmerged()) {
 		return nil
 	}
-	err := state.ReplayWrites(r.shard, commands, func(w *pb.ShardWrite, frozenGen uint64) error {
+	_, _, err := state.Replay(r.shard, commands, func(w *pb.ShardWrite, frozenGen uint64) error {
 		prefix := pendingPrefix
 		if frozenGen != 0 {
 			prefix = mergedWrites(frozenGen)

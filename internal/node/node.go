@@ -104,9 +104,11 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.versions = version.NewGate(n.engine)
 	n.server.CheckVersions(n.versions, n.pool)
 	n.deletes = newDeletePace(n.engine.SmallestVolume())
-	if err := n.readBinding(); err != nil {
+	bound, err := readBinding(n.engine.LogDB())
+	if err != nil {
 		return nil, err
 	}
+	n.setBinding(bound)
 	n.host, err = replication.Open(replication.Config{
 		Name: cfg.Name, DB: n.engine.LogDB(), LockID: n.engine.LockID(), Server: n.server, Pool: n.pool, Log: cfg.Log,
 		OnFailedRead: n.engine.ReadFailed, Resolve: n.address, Address: cfg.Advertise, SyncData: n.engine.SyncData, Full: n.full, Grows: shard.IsPut,

@@ -67,25 +67,37 @@ type remnants struct {
 }
 
 // open claims the keys of the stored remnants.
-func (s *remnants) open(e *engine.Engine) error {
+func (s *remnants) open(e *engine.Engine) (err error) {
 	s.engine = e
-	return s.scan([]byte(remnantPrefix), prefixed(remnantPrefix, bytes.Repeat([]byte{0xff}, keys.PrefixLen)), func(value []byte) (err error) {
+	if s.sorted, err = readRemnants(e.LogDB()); err != nil {
+		return err
+	}
+	for _, m := range s.sorted {
+		if m.lease, err = e.Claim(m.state.Span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRemnants returns the stored remnants, in order and without leases.
+func readRemnants(db *pebble.DB) (stored []*remnant, _ error) {
+	err := scanValues(db, []byte(remnantPrefix), prefixed(remnantPrefix, bytes.Repeat([]byte{0xff}, keys.PrefixLen)), func(value []byte) error {
 		m := new(remnant)
 		size, err := binary.Decode(value, binary.BigEndian, &m.replica)
 		if err != nil {
 			return err
 		}
-		if m.state, err = shard.Unmarshal(value[size:]); err != nil {
-			return err
+		if m.state, err = shard.Unmarshal(value[size:]); err == nil {
+			stored = append(stored, m)
 		}
-		m.lease, err = e.Claim(m.state.Span)
-		s.sorted = append(s.sorted, m)
 		return err
 	})
+	return stored, err
 }
 
-func (s *remnants) scan(from, to []byte, use func(value []byte) error) (err error) {
-	it, err := s.engine.LogDB().NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+func scanValues(db *pebble.DB, from, to []byte, use func(value []byte) error) (err error) {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}
@@ -275,7 +287,7 @@ func (s *remnants) take(span keys.Span) (*remnant, error) {
 // applyWrites gives a remnant's data the writes that it may lack.
 func (s *remnants) applyWrites(m *remnant) error {
 	for _, prefix := range []string{pendingPrefix, mergedWrites(m.state.Gen)} {
-		err := s.scan(prefixed(prefix, m.state.Span.Start), prefixed(prefix, m.state.Span.End), func(value []byte) error {
+		err := scanValues(s.engine.LogDB(), prefixed(prefix, m.state.Span.Start), prefixed(prefix, m.state.Span.End), func(value []byte) error {
 			var w pb.ShardWrite
 			if err := proto.Unmarshal(value, &w); err != nil {
 				return err
@@ -293,7 +305,7 @@ func (s *remnants) applyWrites(m *remnant) error {
 func (s *remnants) forgetMergedWrites(needed func() bool) error {
 	from, to := []byte(mergedPrefix), []byte(mergedWrites(math.MaxUint64))
 	stored := errors.New("there are some")
-	if err := s.scan(from, to, func([]byte) error { return stored }); !errors.Is(err, stored) {
+	if err := scanValues(s.engine.LogDB(), from, to, func([]byte) error { return stored }); !errors.Is(err, stored) {
 		return err
 	}
 	if needed() {

@@ -168,12 +168,16 @@ func newHost(config Config, env environment, d disk) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for _, l := range logs {
 		h.groups[l.group] = append(h.groups[l.group], newGroup(h, l))
-		h.stored = append(h.stored, Stored{
-			Group: l.group, Replica: l.replica, State: l.record.State,
-			Empty: l.empty(), LogOnly: l.record.LogOnly, Broken: l.record.Broken != "", Installing: l.record.Installing,
-		})
+		h.stored = append(h.stored, l.describe())
 	}
 	return h, nil
+}
+
+func (l *raftLog) describe() Stored {
+	return Stored{
+		Group: l.group, Replica: l.replica, State: l.record.State,
+		Empty: l.empty(), LogOnly: l.record.LogOnly, Broken: l.record.Broken != "", Installing: l.record.Installing,
+	}
 }
 
 // newRun returns a random number that is neither asLearner nor asFounder.

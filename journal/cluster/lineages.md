@@ -28,6 +28,12 @@ dismisses only nodes whose basis is below its own leap. A wrong clock there chan
 A sweep already spares objects that a root names. But if the former coordinators still run, they can write the root just after that check. So a forced
 recovery fails the backups that were at work, and leaves their objects.
 
+## Getting a refused node's data out
+
+`export --from-disk` replays whole logs, and not only their committed part. A follower learns of a commit after the client does, so stopping at its commit index
+would drop the last acknowledged write. Nodes store no table names. Sending them with the orders would cost a write on three nodes for each table, so the export takes them from a keeper's
+copy or from a file.
+
 ## What no design can do
 
 Nodes that reach neither the new catalog nor a client of it go on serving their old clients. They stop at the first hello or later signed name.

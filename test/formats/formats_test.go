@@ -50,6 +50,7 @@ func checkSet(t *testing.T, path string) {
 		c.wantTables("backup "+name, backuptest.Read(t, c.openBackup(name)), pairs)
 	}
 
+	stopped, stored := c.readFolders(), clone(want.Cluster)
 	if want.Held != nil {
 		c.checkMarks()
 	}
@@ -58,6 +59,7 @@ func checkSet(t *testing.T, path string) {
 	} else {
 		c.start()
 	}
+	c.checkFolders(stopped, stored)
 	if want.Held != nil {
 		c.finish(heldJob, *want.Held)
 		maps.Copy(want.Cluster, want.Held.Tables)

@@ -28,7 +28,7 @@ func TestEntriesOfALaterReleaseAreNeverMisread(t *testing.T) {
 	for what, entry := range map[string][]byte{"an unknown command": unknown, "a write with an unknown field": putEntry(t, unknown)} {
 		writes := 0
 		state := &State{Span: keys.TableSpan(1)}
-		err := state.ReplayWrites(1, slices.Values([][]byte{entry}), func(*pb.ShardWrite, uint64) error { writes++; return nil })
+		_, _, err := state.Replay(1, slices.Values([][]byte{entry}), func(*pb.ShardWrite, uint64) error { writes++; return nil })
 		if !errors.Is(err, version.ErrTooOld) || writes > 0 {
 			t.Errorf("replaying %s gave %d writes and the error %v", what, writes, err)
 		}

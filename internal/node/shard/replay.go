@@ -8,14 +8,15 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// ReplayWrites calls use, in order, with each write that the shard with the given id would accept if it went on from s
+// Replay calls use, in order, with each write that the shard with the given id would accept if it went on from s
 // to apply commands. frozenGen is 0 for the keys of s, and otherwise the gen of the neighbour that a merge took the key from.
-func (s *State) ReplayWrites(id uint64, commands iter.Seq[[]byte], use func(w *pb.ShardWrite, frozenGen uint64) error) error {
+// It returns the state that the shard ends in, and those of the halves that it splits off.
+func (s *State) Replay(id uint64, commands iter.Seq[[]byte], use func(w *pb.ShardWrite, frozenGen uint64) error) (last *State, halves []*State, _ error) {
 	parts := []*State{{Span: s.Span}}
 	for data := range commands {
 		command, err := DecodeCommand(data)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		switch c := command.Command.(type) {
 		case *pb.ShardCommand_Order:
@@ -26,7 +27,9 @@ func (s *State) ReplayWrites(id uint64, commands iter.Seq[[]byte], use func(w *p
 				parts = append(parts, right)
 			}
 			if change, _ := s.Apply(id, c.Order, right); change != nil {
-				s = change.State
+				if s = change.State; change.Right != nil {
+					halves = append(halves, change.Right)
+				}
 			}
 		case *pb.ShardCommand_RefuseMerge:
 			s = s.Refusing(c.RefuseMerge)
@@ -38,9 +41,9 @@ func (s *State) ReplayWrites(id uint64, commands iter.Seq[[]byte], use func(w *p
 			}
 			i := slices.IndexFunc(parts, func(part *State) bool { return part.Span.Contains(c.Write.Key) })
 			if err := use(c.Write, parts[i].Gen); err != nil {
-				return err
+				return nil, nil, err
 			}
 		}
 	}
-	return nil
+	return s, halves, nil
 }

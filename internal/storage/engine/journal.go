@@ -148,7 +148,7 @@ func (d *Disk) dropNotes() error {
 func (d *Disk) checkNote(note journalNote) error {
 	dir := d.path(dataDir)
 	found, err := d.checkJournal(dir, note)
-	if err != nil || !found || d.sealed(d.fs.PathJoin(dir, note.name)) {
+	if err != nil || !found || d.onlyRead || d.sealed(d.fs.PathJoin(dir, note.name)) {
 		return err
 	}
 	return d.seal(dir, note)

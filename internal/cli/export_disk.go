@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/node/fromdisk"
+	"github.com/longshore-db/longshore/internal/storage/jsonl"
+)
+
+// diskExport is `export --from-disk`.
+type diskExport struct {
+	dirs, globs        []string
+	namesFile          string
+	list, allowPartial bool
+}
+
+func (e diskExport) run(ctx context.Context, env *environment) (err error) {
+	globs, err := backup.CompileGlobs(e.globs)
+	if err != nil {
+		return err
+	}
+	names, err := readTableNames(e.namesFile)
+	if err != nil {
+		return err
+	}
+	folders, err := fromdisk.Open(e.dirs)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, folders.Close()) }()
+	tables := folders.Tables(env.keptTableNames(ctx, folders), names)
+	if err := globs.CheckMatched(slices.Values(namesWhere(tables, func(fromdisk.Table) bool { return true }))); err != nil {
+		return fmt.Errorf("%w; --list shows what the folders hold", err)
+	}
+	if len(e.globs) > 0 {
+		tables = slices.DeleteFunc(tables, func(t fromdisk.Table) bool { return !globs.Match(t.Name) })
+	}
+	for _, warning := range folders.Warnings {
+		env.logf("Warning: %s.", warning)
+	}
+	if unnamed := namesWhere(tables, func(t fromdisk.Table) bool { return !t.Named }); len(unnamed) > 0 {
+		env.logf("Tables whose names are not in the folders are called by their ids: %s. Add a keeper's folder, or --names.", units.Some(unnamed))
+	}
+	if e.list {
+		return env.listDiskTables(tables)
+	}
+	lacking := namesWhere(tables, func(t fromdisk.Table) bool { return t.Held != fromdisk.Whole })
+	switch {
+	case len(lacking) > 0 && !e.allowPartial:
+		return fmt.Errorf("the folders lack keys of %s, as --list shows; add other nodes' folders, choose --tables, or pass --allow-partial", units.Some(lacking))
+	case len(folders.Warnings) > 0 && !e.allowPartial:
+		return errors.New("a folder is damaged; leave it out, or pass --allow-partial")
+	case len(lacking) > 0:
+		env.logf("Some or all keys are missing from %s.", units.Some(lacking))
+	}
+	env.logf("The pairs are as these nodes last stored them. Writes that they missed are not there, and their last writes may never have been acknowledged.")
+	out := jsonl.NewGuard(env.stdout)
+	return out.Finish(printDiskTables(ctx, out, folders, tables))
+}
+
+// keptTableNames returns the names, by id, in the latest copy of the catalog that the folders have.
+func (env *environment) keptTableNames(ctx context.Context, folders *fromdisk.Folders) map[uint64]string {
+	latest, names := catalog.New(), map[uint64]string{}
+	for dir, disk := range folders.Disks {
+		if kept, err := coordinator.KeptCatalog(ctx, disk, folders.Lineage); err != nil {
+			env.logf("Warning: the copy of the catalog in %s cannot be read: %v.", dir, err)
+		} else if kept != nil && kept.Revision() > latest.Revision() {
+			latest = kept
+		}
+	}
+	for name, id := range latest.NamesFrom("") {
+		names[id] = name
+	}
+	return names
+}
+
+func namesWhere(tables []fromdisk.Table, wanted func(fromdisk.Table) bool) (names []string) {
+	for _, t := range tables {
+		if wanted(t) {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
+func printDiskTables(ctx context.Context, to io.Writer, folders *fromdisk.Folders, tables []fromdisk.Table) error {
+	out := bufio.NewWriterSize(to, 256<<10)
+	for _, t := range tables {
+		empty := t.Held == fromdisk.Whole
+		printPair := func(key, value []byte) error {
+			line, err := jsonl.Append(out.AvailableBuffer(), jsonl.Record{Table: t.Name, Key: key, Value: value})
+			if empty = false; err == nil {
+				_, err = out.Write(line)
+			}
+			return errors.Join(err, ctx.Err())
+		}
+		err := folders.Read(t.ID, printPair)
+		if err == nil && empty {
+			err = printPair(nil, nil)
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("export table %q %w", t.Name, err), out.Flush())
+		}
+	}
+	return out.Flush()
+}
+
+// readTableNames reads the output of `tables --json`, unless path is empty.
+func readTableNames(path string) (map[uint64]string, error) {
+	names := map[uint64]string{}
+	if path == "" {
+		return names, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for decoder := json.NewDecoder(file); ; {
+		var row tableRow
+		if err := decoder.Decode(&row); errors.Is(err, io.EOF) {
+			return names, nil
+		} else if err != nil || row.ID == 0 || row.Name == "" {
+			return nil, fmt.Errorf("%s: object %d is not a table with an id and a name, as `longshore tables --json` prints it", path, len(names)+1)
+		}
+		names[row.ID] = row.Name
+	}
+}
+
+func (env *environment) listDiskTables(tables []fromdisk.Table) error {
+	type keyRange struct {
+		Start []byte `json:"start_base64,omitempty"`
+		End   []byte `json:"end_base64,omitempty"`
+	}
+	type row struct {
+		Name    string     `json:"name"`
+		ID      uint64     `json:"id"`
+		Held    string     `json:"held"`
+		Missing []keyRange `json:"missing"`
+	}
+	bound := func(key []byte, open string) string {
+		if len(key) == 0 {
+			return open
+		}
+		return fmt.Sprintf("%.40q", key)
+	}
+	list := env.list("NAME", "ID", "HELD", "MISSING KEYS")
+	for _, t := range tables {
+		r, texts := row{t.Name, t.ID, t.Held, []keyRange{}}, []string{}
+		for _, span := range t.Missing {
+			start, end := span.Within(t.ID)
+			r.Missing, texts = append(r.Missing, keyRange{start, end}), append(texts, bound(start, "the start")+" to "+bound(end, "the end"))
+		}
+		if err := list.row(r, t.Name, t.ID, t.Held, units.Some(texts)); err != nil {
+			return err
+		}
+	}
+	return list.flush()
+}

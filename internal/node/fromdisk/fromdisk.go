@@ -1,0 +1,240 @@
+// Package fromdisk reads tables from the data folders of stopped nodes, without a cluster and without changing the folders.
+package fromdisk
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/node"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/engine"
+)
+
+// UnnamedPrefix, with its id, stands for the name of a table where that is not known.
+const UnnamedPrefix = "table-"
+
+// Folders is some data folders of one cluster. Each key is read from the one that has its latest copy.
+type Folders struct {
+	// Warnings name damage that may have lost writes, although the pairs can be read.
+	Warnings []string
+	// Lineage is that of the catalog which the nodes followed.
+	Lineage uint64
+
+	disks   []*disk
+	held    keys.Set
+	sources map[string]*disk // by the start of each span of held
+	ids     map[uint64]bool  // of the tables that the copies show
+	dropped keys.Set
+}
+
+type disk struct {
+	*engine.Stopped
+	*node.Contents
+	dir string
+}
+
+// Open reads what the folders hold. A coordinator's may be among them, and adds no pairs.
+func Open(dirs []string) (_ *Folders, err error) {
+	f := &Folders{sources: map[string]*disk{}, ids: map[uint64]bool{}}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}()
+	var first *disk // with data
+	for _, dir := range dirs {
+		d, err := f.add(dir)
+		if err != nil {
+			return nil, err
+		}
+		if len(d.Copies) == 0 {
+			continue
+		}
+		if first = cmp.Or(first, d); d.Cluster != first.Cluster || d.Lineage != first.Lineage {
+			return nil, fmt.Errorf("%s and %s have followed different catalogs, so their data cannot be merged; export them apart", first.dir, dir)
+		}
+	}
+	if first == nil {
+		return nil, errors.New("no shard's data is there; give the data folders of nodes that held some")
+	}
+	f.chooseCopies()
+	f.Lineage = first.Lineage
+	return f, nil
+}
+
+// Disks yields each folder's path and storage.
+func (f *Folders) Disks(yield func(string, *engine.Stopped) bool) {
+	for _, d := range f.disks {
+		if !yield(d.dir, d.Stopped) {
+			return
+		}
+	}
+}
+
+func (f *Folders) add(dir string) (*disk, error) {
+	stopped, err := engine.OpenStopped(dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &disk{Stopped: stopped, Contents: new(node.Contents), dir: dir}
+	if f.disks = append(f.disks, d); d.Flaw != nil {
+		f.warn(d, "it may lack some writes: %v", d.Flaw)
+	}
+	if d.OfNode() {
+		if d.Contents, err = node.ReadContents(d.LogDB()); err != nil {
+			return nil, fmt.Errorf("read %s: %w", dir, err)
+		}
+	}
+	return d, nil
+}
+
+func (f *Folders) warn(d *disk, format string, args ...any) {
+	f.Warnings = append(f.Warnings, d.dir+": "+fmt.Sprintf(format, args...))
+}
+
+func (f *Folders) chooseCopies() {
+	type offer struct {
+		node.Copy
+		disk *disk
+	}
+	var offers []offer
+	for _, d := range f.disks {
+		for _, c := range d.Copies {
+			offers = append(offers, offer{c, d})
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int { return node.CompareCopies(a.Copy, b.Copy) })
+	for _, o := range offers {
+		for _, span := range o.State.Dropped() {
+			f.dropped.Add(span)
+		}
+		ids := o.State.Tables(o.State.Span)
+		for _, span := range f.held.Add(o.State.Span) {
+			f.sources[string(span.Start)] = o.disk
+			stored, err := o.disk.Tables(span)
+			if first, last := span.Tables(); err != nil {
+				f.warn(o.disk, "tables with ids from %d to %d may be left out: %v", first, last, err)
+			} else if o.Broken {
+				f.warn(o.disk, "its replica of the tables with ids from %d to %d was marked as broken", first, last)
+			}
+			for _, w := range o.disk.writesIn(span) {
+				table, _ := keys.Decode(w.Key)
+				ids = append(ids, table)
+			}
+			ids = append(ids, stored...)
+		}
+		for _, id := range ids {
+			f.ids[id] = true
+		}
+	}
+}
+
+func (d *disk) writesIn(span keys.Span) []*pb.ShardWrite {
+	at := func(key []byte) int {
+		i, _ := slices.BinarySearchFunc(d.Writes, key, func(w *pb.ShardWrite, key []byte) int { return bytes.Compare(w.Key, key) })
+		return i
+	}
+	return d.Writes[at(span.Start):at(span.End)]
+}
+
+// Close lets the folders' processes start again.
+func (f *Folders) Close() (err error) {
+	for _, d := range f.disks {
+		err = errors.Join(err, d.Close())
+	}
+	return err
+}
+
+// How much of a table the folders hold.
+const (
+	Whole   = "whole"
+	Partial = "partial"
+	Absent  = "absent"
+)
+
+// A Table is one that the folders hold, or whose name is known.
+type Table struct {
+	ID    uint64
+	Name  string
+	Named bool   // Name is its own
+	Held  string // Whole, Partial or Absent
+	// Missing has the cluster keys that no folder holds.
+	Missing []keys.Span
+}
+
+// Tables lists the tables that are not dropped, in order of name. Each source has names by id, and the first to have one counts.
+func (f *Folders) Tables(sources ...map[uint64]string) (tables []Table) {
+	known, taken := map[uint64]string{}, map[string]bool{}
+	claim := func(id uint64, name string) {
+		if known[id] == "" && !taken[name] && !f.dropped.Overlaps(keys.TableSpan(id)) {
+			known[id], taken[name] = name, true
+		}
+	}
+	for _, names := range sources {
+		for _, id := range slices.Sorted(maps.Keys(names)) {
+			claim(id, names[id])
+		}
+	}
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(known)), maps.Keys(f.ids))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		span := keys.TableSpan(id)
+		if f.dropped.Overlaps(span) {
+			continue
+		}
+		t := Table{ID: id, Named: known[id] != "", Held: Partial, Missing: f.held.Gaps(span)}
+		for name := fmt.Sprint(UnnamedPrefix, id); known[id] == ""; name += "_" {
+			claim(id, name)
+		}
+		if t.Name = known[id]; len(t.Missing) == 0 {
+			t.Held = Whole
+		} else if !f.held.Overlaps(span) {
+			t.Held = Absent
+		}
+		tables = append(tables, t)
+	}
+	slices.SortFunc(tables, func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
+	return tables
+}
+
+// Read visits the pairs that the folders hold of a table, in order of key. They are valid only during the call.
+func (f *Folders) Read(table uint64, visit func(key, value []byte) error) error {
+	whole := keys.TableSpan(table)
+	from, to := f.held.Meeting(whole)
+	for _, span := range f.held[from:to] {
+		d := f.sources[string(span.Start)]
+		if err := d.read(span.Intersect(whole), func(key, value []byte) error { return visit(key[keys.PrefixLen:], value) }); err != nil {
+			return fmt.Errorf("in %s: %w", d.dir, err)
+		}
+	}
+	return nil
+}
+
+// read merges the stored pairs of span with the writes in the logs.
+func (d *disk) read(span keys.Span, visit func(key, value []byte) error) error {
+	writes := d.writesIn(span)
+	// writeUpTo reports whether a write has replaced key itself.
+	writeUpTo := func(key []byte) (replaced bool, err error) {
+		for ; err == nil && len(writes) > 0 && bytes.Compare(writes[0].Key, key) <= 0; writes = writes[1:] {
+			if replaced = bytes.Equal(writes[0].Key, key); !writes[0].Delete {
+				err = visit(writes[0].Key, writes[0].Value)
+			}
+		}
+		return replaced, err
+	}
+	err := d.Read(span, func(key, value []byte) error {
+		if replaced, err := writeUpTo(key); replaced || err != nil {
+			return err
+		}
+		return visit(key, value)
+	})
+	if err == nil {
+		_, err = writeUpTo(span.End)
+	}
+	return err
+}

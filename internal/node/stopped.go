@@ -1,0 +1,141 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/replication"
+)
+
+// Contents is what a stopped node's log database says about its pairs. Every log entry counts, as it does for a replica
+// that goes on alone: a follower stores an acknowledged write before it learns that the write is committed.
+type Contents struct {
+	Cluster, Lineage uint64
+	// Copies may overlap, where one shard's log has taken over another's keys.
+	Copies []Copy
+	// Writes has, in order of key, the last write to each key that the stored pairs may lack.
+	Writes []*pb.ShardWrite
+}
+
+// A Copy is a span of which the node has every pair, as of some point in a shard's log.
+type Copy struct {
+	State       *shard.State
+	Term, Index uint64 // zero if no log is left, or none had begun
+	Broken      bool
+}
+
+// CompareCopies orders copies of the same keys, the best first.
+func CompareCopies(a, b Copy) int {
+	rank := map[bool]int{true: 1}
+	return cmp.Or(rank[a.Broken]-rank[b.Broken], cmp.Compare(b.State.Gen, a.State.Gen), cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
+}
+
+// contentsReader finds out who holds which keys as a starting node would, and then reads their logs.
+type contentsReader struct {
+	Contents
+	db     *pebble.DB
+	frozen map[uint64][]*shard.State // by the shard that is to absorb them
+	// By key. Those that follow a merge come after any in the absorbed shard's own log.
+	writes, afterMerge map[string]*pb.ShardWrite
+}
+
+// ReadContents reads a stopped node's log database, and changes nothing.
+func ReadContents(db *pebble.DB) (*Contents, error) {
+	r := &contentsReader{db: db, frozen: map[uint64][]*shard.State{}, writes: map[string]*pb.ShardWrite{}, afterMerge: map[string]*pb.ShardWrite{}}
+	b, err := readBinding(db)
+	if err != nil {
+		return nil, err
+	}
+	var claimed keys.Set
+	if err := r.readRemnants(&claimed); err != nil {
+		return nil, err
+	}
+	if err := r.readReplicas(&claimed); err != nil {
+		return nil, err
+	}
+	maps.Copy(r.writes, r.afterMerge)
+	r.Cluster, r.Lineage = b.cluster, b.lineage.ID
+	r.Writes = slices.SortedFunc(maps.Values(r.writes), func(a, b *pb.ShardWrite) int { return bytes.Compare(a.Key, b.Key) })
+	return &r.Contents, nil
+}
+
+func (r *contentsReader) readRemnants(claimed *keys.Set) error {
+	stored, err := readRemnants(r.db)
+	for _, m := range stored {
+		span := m.state.Span
+		claimed.Add(span)
+		r.Copies = append(r.Copies, Copy{State: m.state})
+		for _, prefix := range []string{pendingPrefix, mergedWrites(m.state.Gen)} {
+			err = errors.Join(err, scanValues(r.db, prefixed(prefix, span.Start), prefixed(prefix, span.End), func(value []byte) error {
+				w := new(pb.ShardWrite)
+				err := proto.Unmarshal(value, w)
+				r.writes[string(w.Key)] = w
+				return err
+			}))
+		}
+	}
+	return err
+}
+
+func (r *contentsReader) readReplicas(claimed *keys.Set) error {
+	type name struct{ shard, replica uint64 }
+	states := map[name]*shard.State{}
+	err := replication.ReadStopped(r.db, func(log replication.StoppedLog) (err error) {
+		if !log.Empty && !log.LogOnly && log.Installing == nil {
+			states[name{log.Group, log.Replica}], err = shard.Unmarshal(log.State)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(states), func(a, b name) int { return cmp.Compare(states[b].Gen, states[a].Gen) }) {
+		if state := states[id]; claimed.Overlaps(state.Span) {
+			delete(states, id) // see claimStored
+		} else if claimed.Add(state.Span); state.FrozenFor != 0 {
+			r.frozen[state.FrozenFor] = append(r.frozen[state.FrozenFor], state)
+		}
+	}
+	return replication.ReadStopped(r.db, func(log replication.StoppedLog) error {
+		if state := states[name{log.Group, log.Replica}]; state != nil {
+			return r.replay(log, state)
+		}
+		return nil
+	})
+}
+
+func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State) error {
+	frozen := r.frozen[log.Group]
+	last, halves, err := stored.Replay(log.Group, log.Commands, func(w *pb.ShardWrite, frozenGen uint64) error {
+		if frozenGen == 0 {
+			r.writes[string(w.Key)] = w
+		} else if slices.ContainsFunc(frozen, func(s *shard.State) bool { return s.Span.Contains(w.Key) }) {
+			r.afterMerge[string(w.Key)] = w
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	copies := []Copy{{State: last, Term: log.Term, Index: log.Index}}
+	for _, half := range halves {
+		copies = append(copies, Copy{State: half})
+	}
+	for _, c := range copies {
+		for _, held := range append([]*shard.State{stored}, frozen...) {
+			if held.Span.Overlaps(c.State.Span) {
+				r.Copies = append(r.Copies, Copy{c.State.Part(held.Span.Intersect(c.State.Span)), c.Term, c.Index, log.Broken})
+			}
+		}
+	}
+	return nil
+}

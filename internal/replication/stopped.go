@@ -1,0 +1,29 @@
+package replication
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A StoppedLog is a replica in the database of a host that is not running.
+type StoppedLog struct {
+	Stored
+	// Term and Index are those of the last entry.
+	Term, Index uint64
+	// Commands is as for a Keep.
+	Commands iter.Seq[[]byte]
+}
+
+// ReadStopped visits the replicas in a stopped host's database, and changes nothing. Commands works only during the visit.
+func ReadStopped(db *pebble.DB, visit func(StoppedLog) error) error {
+	logs, err := readLogs(pebbleDisk{db: db}, new(budget))
+	for _, l := range logs {
+		log := StoppedLog{Stored: l.describe(), Term: l.last().term, Index: l.last().index, Commands: l.unrecordedCommands}
+		if err := catch(func() { must(visit(log)) }); err != nil {
+			return fmt.Errorf("the log of group %d: %w", l.group, err)
+		}
+	}
+	return err
+}

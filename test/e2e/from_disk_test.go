@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/lab/gen"
+)
+
+// fromDisk returns the flags that export the named processes' folders.
+func (o *operator) fromDisk(names ...string) (flags []string) {
+	for _, name := range names {
+		flags = append(flags, "--from-disk", o.processes().DataDir(name))
+	}
+	return flags
+}
+
+// describeFolder returns the name, size and time of everything in a process's data folder.
+func (o *operator) describeFolder(name string) (entries []string) {
+	o.must(filepath.Walk(o.processes().DataDir(name), func(path string, info fs.FileInfo, err error) error {
+		if err == nil {
+			entries = append(entries, fmt.Sprint(path, info.Size(), info.ModTime()))
+		}
+		return err
+	}))
+	return entries
+}
+
+func TestANodeThatIsAheadOfAForcedRecoveryIsRefusedAndItsDataCanBeExported(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.run("table", "create", "early")
+	o.run("put", "early", "k", "before")
+	o.kill()
+	cluster, stale := o.processes(), []string{"node-1", "node-2"}
+	for _, name := range stale {
+		o.must(os.CopyFS(filepath.Join(o.work, name), os.DirFS(cluster.DataDir(name))))
+	}
+	o.up(3)
+	o.run("table", "create", "late")
+	o.run("put", "late", "k", "only here")
+	o.run("verify") // so that every replica has it
+	o.kill()
+	for _, name := range append([]string{"coordinator-1", "coordinator-2", "coordinator-3"}, stale...) {
+		if o.must(os.RemoveAll(cluster.DataDir(name))); slices.Contains(stale, name) {
+			o.must(os.Rename(filepath.Join(o.work, name), cluster.DataDir(name)))
+		}
+		o.must(cluster.Start(name))
+	}
+	o.eventually(func() error {
+		c := o.start("recover", "--catalog", "--force", "--yes")
+		return unless(c.status() == 0, "%s", c)
+	})
+	o.must(cluster.Start("node-3"))
+	o.eventually(func() error {
+		log, err := os.ReadFile(cluster.LogFile("node-3"))
+		status := o.start("status").String()
+		return errors.Join(err, unless(strings.Contains(string(log), "--from-disk") && strings.Contains(status, "node-3, at"), "%s", status))
+	})
+	o.fail(append([]string{"export"}, o.fromDisk("node-3")...)...).says("stop the process")
+	o.run("recover", "--gone", "node-3", "--yes")
+	o.checkExport(contents{"early": {"k": "before"}})
+	o.kill("node-3")
+	o.checkExport(contents{"early": {"k": "before"}, "late": {"k": "only here"}}, o.fromDisk("node-3")...)
+}
+
+func TestACrashedClusterIsExportedFromItsFolders(t *testing.T) {
+	o := newOperator(t)
+	s := o.generate("b", gen.FixedFiles(1, 12*mib, 512<<10, 1))
+	o.up(6)
+	o.restore(s.url, "--shard-size", "2MiB")
+	want, large, c := contents{"empty": {}}.add("", s.contents), s.names()[0], o.client()
+	for _, table := range []string{"empty", "dropped"} {
+		o.run("table", "create", table)
+	}
+	o.run("put", "dropped", "k", "v")
+	o.kill("node-1") // whose copies are then out of date
+	o.run("table", "drop", "dropped", "--yes")
+	changes := 0
+	for key := range s.contents[large] {
+		o.eventually(func() error {
+			return errors.Join(c.Put(o.ctx, large, []byte(key+"+"), []byte("new")), c.Put(o.ctx, large, []byte(key), []byte("changed")))
+		})
+		if want[large][key+"+"], want[large][key] = "new", "changed"; changes%2 == 0 {
+			o.eventually(func() error { return c.Delete(o.ctx, large, []byte(key)) })
+			delete(want[large], key)
+		}
+		if changes++; changes == 60 {
+			break
+		}
+	}
+	o.kill()
+
+	before := o.describeFolder("node-2")
+	o.checkExport(want, o.fromDisk("node-1", "node-2", "node-3", "node-4", "node-5", "node-6")...)
+	one := append([]string{"export", "--tables", large}, o.fromDisk("node-2")...)
+	o.fail(one...).says("lack keys of "+large, "--allow-partial").prints("")
+	o.run(append(one, "--allow-partial")...).says("missing from " + large)
+	type listed struct {
+		Held    string `json:"held"`
+		Missing []any  `json:"missing"`
+	}
+	if got := decodeOne[listed](o.run(append(one, "--list", "--json")...)); got.Held != "partial" || len(got.Missing) == 0 {
+		t.Errorf("one node of six lists %+v", got)
+	}
+	o.fail("export", "--from-disk", o.work).says("not the data folder")
+	if after := o.describeFolder("node-2"); !slices.Equal(before, after) {
+		t.Errorf("the folder was\n%q\nand is\n%q", before, after)
+	}
+}
