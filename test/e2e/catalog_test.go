@@ -230,7 +230,7 @@ func TestASurvivorThatMissedEveryKindOfChangeLosesNone(t *testing.T) {
 	want = contents{"dropped": want["renamed"]}.add("", s.contents)
 	c, newest := o.client(), o.newestShard()
 	for i := range 60 {
-		o.must(o.write(c, want["tenant3/orders"], "tenant3/orders", fmt.Sprint("1+", i), noise(uint64(i), 100_000)))
+		o.must(o.write(c, want["tenant3/orders"], "tenant3/orders", fmt.Sprint("5+", i), noise(uint64(i), 100_000)))
 	}
 	o.eventually(func() error { return unless(o.newestShard() > newest, "no shard has split") })
 	o.run("backup", "--to", o.store.url("copy"), "--id", "saved")

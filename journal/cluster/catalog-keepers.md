@@ -1,0 +1,50 @@
+# Keeping the catalog's log on nodes
+
+## The problem
+
+Four known issues lost acknowledged writes, answered from the wrong table or undid accepted changes. Each followed a spell in which
+the catalog had gone back past changes that nodes had acted on: a rebuild from one survivor, or an old disk of a sole coordinator.
+[The survey](survey-after-a-rebuild.md) tried to infer what the catalog had missed, and 39 of 260 recorded bugs were holes in it. With all three
+coordinators' disks lost there was no recovery at all.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| More rules for the survey | No. Names, jobs and unknown nodes cannot be inferred, and nothing fences the old catalog |
+| Log-only voters on nodes, in the coordinators' Raft group | No. Two majorities share one voter, so one rolled-back node breaks it. Three coordinators and six voters need five votes, so with the coordinators lost only one node could be down. And none of the voters could lead, to admit new coordinators |
+| Commit in Raft, then copy to six keepers, and hold back every effect until four have it | A study modelled this, and it holds. But every order, answer and report needs a gate, since the catalog in memory runs ahead of what is safe. One forgotten gate is a lost write |
+| Coordinators with no Raft group and no disk | Simplest on paper. It would replace election, membership, witnesses and the stored format at once, and a failover would load the whole catalog |
+| **Choose on six keepers by Paxos, then replicate in Raft** | Chosen |
+
+In the chosen order, every coordinator's state is a prefix of the chosen log, whatever happened to its disk. So nothing that acts on the
+catalog had to change, and a failover, a start from old disks and a recovery run the same code, which is therefore exercised daily.
+
+Smaller decisions:
+
+- **One record in flight.** Commands that arrive meanwhile share the next record. A change of keepers is then an ordinary record,
+  with no joint quorum, and only a copy's last record is ever in doubt. The cost is a write's latency: one sync on keepers, and then one on coordinators.
+- **Four of six.** Two quorums share two keepers, so one may be rolled back or cloned.
+- **Another group of coordinators takes over only on a command.** It would be safe unasked, but two groups would depose each other for ever.
+- **A group that lost its majority is disbanded, not repaired.** That deleted the code that forced a sole member, and rival rebuilds with it.
+  A removal never leaves fewer than two members, which has the same quorum as three seats with one vacant.
+- **A blank catalog has no keepers.** Otherwise coordinators that had lost their disks would found a new cluster before the first old node reached them.
+- **Counting three sound coordinators as a fourth keeper** would end the one new wait, when three keepers are away at once. It was
+  rejected: such a quorum shares a single keeper with the four that a recovery asks.
+
+## What was wrong at first
+
+- An upgraded catalog appointed keepers once most nodes had shown that they knew nothing later. Writing the model of founding showed the hole: the
+  nodes learnt of the new lineage only with their next orders, so a copy of the old coordinators' disks could pass the same test after a
+  change had been acknowledged. Now most nodes store the news first (`founding -DUPGRADE -DACTS_FIRST` is the former rule).
+- The first model interleaved single calls, and had not finished after 200 s. With each round of calls as one step it takes seconds, and the simulation covers single calls.
+- A test that stopped three of six nodes and then used the catalog now meets the new wait. It runs as before on nine nodes, and on six with the wait asserted.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `keepers.pml`: four keepers and three leaders; the same with a change of keepers; six keepers and two leaders | Hold in 1.9, 15.8 and 1.1 million states. Five broken rules each fail |
+| `founding.pml`: founding and upgrading | Hold. Four broken rules each fail |
+| The real leader's code against simulated keepers, with rival groups from any old state | Seeds 1,000,000 to 1,099,999 pass |
+| `TestCatalogFaults` on real processes | Seeds 1, 2 and 100 to 111 pass, with six disasters each |
