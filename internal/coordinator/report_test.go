@@ -339,6 +339,7 @@ func TestALostShardHoldsUpNoOtherUnit(t *testing.T) {
 	l.turn()
 	l.hear(shards[0], 0, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
 	l.hear(shards[0], 1, &pb.ReplicaReport{State: pb.ReplicaReport_BROKEN})
+	l.turn()
 	if status := l.describe(l.view.Job(job.Number)); status.State != api.JobRunning || !strings.Contains(status.Reason, "lost its majority") {
 		t.Errorf("while it loads, the job is %s: %s", status.State, status.Reason)
 	}

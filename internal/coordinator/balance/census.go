@@ -33,7 +33,8 @@ type member struct {
 	leading int // shards that it does lead
 	bytes   int64
 
-	handoffs []*handoff // set while leaders are spread
+	entering map[string][]*entry // by zone: see mayEnter
+	handoffs []*handoff          // set while leaders are spread
 }
 
 // entry is one shard in a census.
@@ -80,7 +81,7 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	v := r.View
 	c := &census{Round: r, yield: yield, byName: map[string]*member{}, draining: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
 	for _, t := range r.Targets {
-		c.byName[t.Name] = &member{Target: t, exempt: c.settling && exempt(settling, t.Name)}
+		c.byName[t.Name] = &member{Target: t, entering: map[string][]*entry{}, exempt: c.settling && exempt(settling, t.Name)}
 		c.members = append(c.members, c.byName[t.Name])
 		if v.MayLead(t.Name) {
 			c.leaders = append(c.leaders, c.byName[t.Name])

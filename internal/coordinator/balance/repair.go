@@ -135,6 +135,12 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 	if s.State == pb.Shard_SEALED && (!v.Serves(s) || v.AllUnreadable(s)) {
 		return r.rebuild(s)
 	}
+	// Weighing every target for every absent replica is slow, and finds nothing while those of its zone are all busy.
+	const maxPutOff = 64
+	zone, queues := v.Node(from.Node).Zone, s.State == pb.Shard_SEALED && v.Away(from.Node) > 0
+	if queues && r.putOff[zone] >= maxPutOff {
+		return false
+	}
 	t := r.Best(s, from, func(t *Target) float64 {
 		if t.Name == from.Node {
 			return 0 // staying put keeps the balance as it was
@@ -167,6 +173,9 @@ func (r *Round) replace(s *pb.Shard, from *pb.Replica) bool {
 			v.Unplaced[s.Id] = from.Node
 		}
 		return r.abandon(s, from)
+	}
+	if queues && t.Filling >= maxFilling {
+		r.putOff[zone]++
 	}
 	if s.State == pb.Shard_SEALED && t.Filling >= maxFilling || r.Harm(s, from, t) > 0 && r.mayWaitForZone(s, from) {
 		return false

@@ -52,6 +52,9 @@ func (c *census) shift(b bounds, allowed resort) (moved bool) {
 					c.moving = c.moving || c.View.Overdue(to.Name) // so that no worse move is made instead
 					continue
 				}
+				if allowed < doublingUp && len(c.mayEnter(from, to.Zone)) == 0 {
+					continue
+				}
 				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed); e != nil {
 					c.transfer(e, from, to)
 					moved, again = true, true
@@ -70,7 +73,12 @@ func (c *census) shift(b bounds, allowed resort) (moved bool) {
 func (c *census) choose(from, to *member, size int64, allowed resort, except ...*entry) (best *entry) {
 	const enough = 128
 	var bestHarm, seen int
-	for _, e := range from.shards {
+	candidates := from.shards
+	if allowed < doublingUp {
+		candidates = c.mayEnter(from, to.Zone)
+	}
+	defer c.yield()
+	for _, e := range candidates {
 		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || slices.Contains(except, e) {
 			continue
 		}
@@ -91,6 +99,20 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 		}
 	}
 	return best
+}
+
+// mayEnter returns the shards of m whose replica there can go to a zone without doubling them up.
+func (c *census) mayEnter(m *member, zone string) []*entry {
+	if zone == m.Zone {
+		return m.shards
+	}
+	shards, known := m.entering[zone]
+	if !known {
+		shards = slices.DeleteFunc(slices.Clone(m.shards), func(e *entry) bool { return c.Harm(e.Shard, replicaOn(e, m), &Target{Zone: zone}) > 0 })
+		m.entering[zone] = shards
+		c.yield()
+	}
+	return shards
 }
 
 // pinned reports whether m's replica of e must stay for now because it leads.

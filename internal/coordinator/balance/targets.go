@@ -40,12 +40,13 @@ type Round struct {
 	mean   float64 // replicas of a node
 	most   int     // replicas that MaxSkew allows one node
 	busy   map[uint64]bool
+	putOff map[string]int     // by zone: absent replicas whose best target was busy
 	speeds map[string]float64 // how fast nodes load; Repair sets it while a job runs
 }
 
 // NewRound starts a pass over the cluster as v has it.
 func NewRound(v *health.View) *Round {
-	r := &Round{View: v, busy: map[uint64]bool{}}
+	r := &Round{View: v, busy: map[uint64]bool{}, putOff: map[string]int{}}
 	for _, n := range v.Usable() {
 		h := v.Holding(n.Name)
 		r.Targets = append(r.Targets, &Target{

@@ -56,8 +56,8 @@ type Catalog struct {
 	shards *btree.BTreeG[*pb.Shard]       // by start key
 	// abandoned holds, by job, the tables that had failed when it was cancelled.
 	abandoned map[uint64][]*pb.TableRecord
-	// unreported is in the order of publishing. Its records never change.
-	unreported []*pb.Unreported
+	// unreported is by last table. Its units do not overlap, and its records never change.
+	unreported *btree.BTreeG[*pb.Unreported]
 
 	// Indexes, rebuilt from the records above.
 	nodeList   []*pb.NodeRecord // by name
@@ -69,6 +69,8 @@ type Catalog struct {
 	unsealed   map[uint64]int           // by table: its pieces that are not sealed
 	unfinished map[uint64]*pb.JobRecord // restores
 	backups    map[uint64]*pb.JobRecord // those with work left
+
+	unreportedSums map[uint64]UnreportedSum // by job
 
 	unconfirmed int // shards
 
@@ -105,6 +107,9 @@ func New() *Catalog {
 		unfinished: map[uint64]*pb.JobRecord{},
 		backups:    map[uint64]*pb.JobRecord{},
 		followed:   map[uint64]*followedCommand{},
+
+		unreported:     btree.NewG(degree, func(a, b *pb.Unreported) bool { return a.LastTable < b.LastTable }),
+		unreportedSums: map[uint64]UnreportedSum{},
 	}
 }
 

@@ -33,7 +33,7 @@ func (c *Catalog) Capture() func(io.Writer) error {
 	for _, job := range c.Jobs() {
 		records = append(records, &pb.Record{Kind: &pb.Record_Job{Job: proto.CloneOf(job)}})
 	}
-	abandoned, unreported := maps.Clone(c.abandoned), slices.Clone(c.unreported)
+	abandoned, unreported := maps.Clone(c.abandoned), c.unreported.Clone()
 	tables, shards := c.tables.Clone(), c.shards.Clone()
 
 	return func(to io.Writer) (err error) {
@@ -52,9 +52,7 @@ func (c *Catalog) Capture() func(io.Writer) error {
 				write(&pb.Record{Kind: &pb.Record_AbandonedTable{AbandonedTable: t}})
 			}
 		}
-		for _, u := range unreported {
-			write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}})
-		}
+		unreported.Ascend(func(u *pb.Unreported) bool { return write(&pb.Record{Kind: &pb.Record_Unreported{Unreported: u}}) })
 		tables.Ascend(func(t *pb.TableRecord) bool { return write(&pb.Record{Kind: &pb.Record_Table{Table: t}}) })
 		shards.Ascend(func(s *pb.Shard) bool { return write(&pb.Record{Kind: &pb.Record_Shard{Shard: s}}) })
 		if !write(&pb.Record{Kind: &pb.Record_End{End: true}}) {
@@ -88,7 +86,7 @@ func Read(from io.Reader) (*Catalog, error) {
 		case *pb.Record_AbandonedTable:
 			c.abandoned[k.AbandonedTable.Job] = append(c.abandoned[k.AbandonedTable.Job], k.AbandonedTable)
 		case *pb.Record_Unreported:
-			c.unreported = append(c.unreported, k.Unreported)
+			c.addUnreported(k.Unreported)
 		case *pb.Record_Shard:
 			c.putShard(k.Shard)
 		case *pb.Record_End:

@@ -133,7 +133,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 		c.editTable(t, func(t *pb.TableRecord) { t.State, t.OpenedMs, t.Unreported = pb.TableRecord_READY, c.now, unreported })
 	}
 	if unreported {
-		c.unreported = append(c.unreported, &pb.Unreported{
+		c.addUnreported(&pb.Unreported{
 			Job: job.Number, FirstTable: tables[0].Id, LastTable: tables[len(tables)-1].Id,
 			Tables: int64(len(tables)), Groups: countGroups(job, tables), Verified: readBack,
 		})

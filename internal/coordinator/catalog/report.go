@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -16,8 +17,59 @@ import (
 // UnreportedNote explains a table that is published and not yet reported.
 const UnreportedNote = "its nodes have yet to store that it is restored"
 
-// Unreported returns the units that are published and not yet reported. The caller must not keep the slice.
-func (c *Catalog) Unreported() []*pb.Unreported { return c.unreported }
+// UnreportedIn yields, in table order, the units in span that are published and not yet reported.
+func (c *Catalog) UnreportedIn(span keys.Span) iter.Seq[*pb.Unreported] {
+	return func(yield func(*pb.Unreported) bool) {
+		first, _ := span.Tables()
+		c.unreported.AscendGreaterOrEqual(&pb.Unreported{LastTable: first}, func(u *pb.Unreported) bool {
+			return UnreportedSpan(u).Overlaps(span) && yield(u)
+		})
+	}
+}
+
+// Unreported yields, in table order, all units that are published and not yet reported.
+func (c *Catalog) Unreported() iter.Seq[*pb.Unreported] {
+	return func(yield func(*pb.Unreported) bool) { c.unreported.Ascend(yield) }
+}
+
+// UnreportedWith returns the unreported unit that has a table, or nil.
+func (c *Catalog) UnreportedWith(table uint64) *pb.Unreported {
+	for u := range c.UnreportedIn(keys.TableSpan(table)) {
+		return u
+	}
+	return nil
+}
+
+// UnreportedSum adds up the unreported units of one job.
+type UnreportedSum struct {
+	Units, Tables, Groups int64
+	Keys, Checksum        uint64
+}
+
+// UnreportedOf returns the sum of a job's unreported units.
+func (c *Catalog) UnreportedOf(job *pb.JobRecord) UnreportedSum { return c.unreportedSums[job.Number] }
+
+func (c *Catalog) addUnreported(u *pb.Unreported) {
+	c.unreported.ReplaceOrInsert(u)
+	c.sumUnreported(u, 1)
+}
+
+func (c *Catalog) deleteUnreported(u *pb.Unreported) {
+	c.unreported.Delete(u)
+	c.sumUnreported(u, -1)
+}
+
+func (c *Catalog) sumUnreported(u *pb.Unreported, sign int64) {
+	sum := c.unreportedSums[u.Job]
+	sum.Units += sign
+	sum.Tables += sign * u.Tables
+	sum.Groups += sign * u.Groups
+	sum.Keys += uint64(sign) * u.Verified.GetKeys()
+	sum.Checksum += uint64(sign) * u.Verified.GetChecksum()
+	if c.unreportedSums[u.Job] = sum; sum.Units == 0 {
+		delete(c.unreportedSums, u.Job)
+	}
+}
 
 // UnreportedSpan returns the keys of a unit's tables.
 func UnreportedSpan(u *pb.Unreported) keys.Span {
@@ -25,28 +77,22 @@ func UnreportedSpan(u *pb.Unreported) keys.Span {
 }
 
 // Reporting reports whether a job has tables that are published and not yet reported.
-func (c *Catalog) Reporting(job *pb.JobRecord) bool {
-	return slices.ContainsFunc(c.unreported, func(u *pb.Unreported) bool { return u.Job == job.Number })
-}
+func (c *Catalog) Reporting(job *pb.JobRecord) bool { return c.UnreportedOf(job).Units > 0 }
 
 // report opens units to clients: from this record on, their tables are readable.
 func (c *Catalog) report(cmd *pb.ReportTables) {
-	named := slices.Sorted(slices.Values(cmd.FirstTables))
-	var rest []*pb.Unreported
-	for _, u := range c.unreported {
-		if _, found := slices.BinarySearch(named, u.FirstTable); found {
+	for _, first := range cmd.FirstTables {
+		if u := c.UnreportedWith(first); u != nil && u.FirstTable == first {
 			c.editUnreported(u, func(t *pb.TableRecord) { t.Unreported, t.JobCancelled, t.OpenedMs = false, false, c.now })
-		} else {
-			rest = append(rest, u)
+			c.deleteUnreported(u)
 		}
 	}
-	c.unreported = rest
 }
 
 // keepUnreported is for a job that is being cancelled. Its unreported tables will still open, so they can no longer be
 // called "being restored", which after a cancel would mean that they never will.
 func (c *Catalog) keepUnreported(job *pb.JobRecord) {
-	for _, u := range c.unreported {
+	for u := range c.Unreported() {
 		if u.Job == job.Number {
 			c.editUnreported(u, func(t *pb.TableRecord) { t.JobCancelled = true })
 		}
@@ -60,15 +106,14 @@ func (c *Catalog) uncount(t *pb.TableRecord) {
 	if !t.Unreported || job == nil {
 		return
 	}
-	for i, u := range c.unreported {
-		if u.FirstTable <= t.Id && t.Id <= u.LastTable {
-			job.TablesDone, job.GroupsDone = job.TablesDone-1, job.GroupsDone-u.Groups
-			job.Verified.Subtract(t.Totals())
-			u = proto.CloneOf(u) // a checkpoint may be reading it
-			u.Tables, u.Groups = u.Tables-1, 0
-			u.Verified.Subtract(t.Totals())
-			c.unreported[i] = u
-		}
+	if u := c.UnreportedWith(t.Id); u != nil {
+		job.TablesDone, job.GroupsDone = job.TablesDone-1, job.GroupsDone-u.Groups
+		job.Verified.Subtract(t.Totals())
+		c.deleteUnreported(u)
+		u = proto.CloneOf(u) // a checkpoint may be reading it
+		u.Tables, u.Groups = u.Tables-1, 0
+		u.Verified.Subtract(t.Totals())
+		c.addUnreported(u)
 	}
 }
 

@@ -2,9 +2,7 @@ package health
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -177,6 +175,9 @@ func (v *View) noteService(s *pb.Shard) {
 	case v.unserved[s.Id].IsZero():
 		v.unserved[s.Id] = v.Now
 	}
+	if delete(v.lost, s.Id); s.State == pb.Shard_SEALED && v.Lost(s) {
+		v.lost[s.Id] = struct{}{}
+	}
 }
 
 // Unhealthy returns, by id, the sealed shards that are not Healthy or have a member that lags. Its cost follows their number.
@@ -191,17 +192,14 @@ func (v *View) Unhealthy() (shards []*pb.Shard) {
 	return shards
 }
 
-// LostShards returns, by id, those of the Unhealthy shards that are Lost.
+// LostShards returns, by id, the shards that are Lost and that Touched has returned since.
 func (v *View) LostShards() (shards []*pb.Shard) {
-	for _, ids := range []iter.Seq[uint64]{maps.Keys(v.unserved), maps.Keys(v.dirty)} {
-		for id := range ids {
-			if s := v.Shard(id); s.GetState() == pb.Shard_SEALED && v.Lost(s) {
-				shards = append(shards, s)
-			}
+	for _, id := range slices.Sorted(maps.Keys(v.lost)) {
+		if s := v.Shard(id); v.Lost(s) {
+			shards = append(shards, s)
 		}
 	}
-	slices.SortFunc(shards, func(a, b *pb.Shard) int { return cmp.Compare(a.Id, b.Id) })
-	return slices.Compact(shards)
+	return shards
 }
 
 // Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a

@@ -1,6 +1,9 @@
 package health
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -16,4 +19,42 @@ func (v *View) StoredPublishing(s *pb.Shard) bool {
 		}
 	}
 	return stored > catalog.Copies/2 || stored > 0 && v.ledAlone(s)
+}
+
+// touchUnits marks the unreported units that s is or was part of, for Reportable to look at.
+func (v *View) touchUnits(s *pb.Shard) {
+	if s.Published {
+		for u := range v.UnreportedIn(s.Span()) {
+			v.touchedUnits[u.FirstTable] = struct{}{}
+		}
+	}
+}
+
+// Reportable returns, in rising order, the first tables of the unreported units that wait for no shard.
+// A unit that does wait is not looked at again until one of its shards has changed.
+func (v *View) Reportable() []uint64 {
+	ready := map[uint64]struct{}{}
+	for first := range v.touchedUnits {
+		if u := v.UnreportedWith(first); u != nil && v.AwaitedBy(u) == nil {
+			ready[first] = struct{}{}
+		}
+	}
+	v.touchedUnits = ready
+	return slices.Sorted(maps.Keys(ready))
+}
+
+// AwaitedBy returns a shard of the unit that is lost, or whose replicas have yet to store its publishing; or nil.
+func (v *View) AwaitedBy(u *pb.Unreported) *pb.Shard {
+	for s := range v.ShardsIn(catalog.UnreportedSpan(u)) {
+		if (!v.StoredPublishing(s) || v.Lost(s)) && v.HoldsPart(s, u) {
+			return s
+		}
+	}
+	return nil
+}
+
+// HoldsPart reports whether s has any of a unit's tables, some of which may have been dropped.
+func (v *View) HoldsPart(s *pb.Shard, u *pb.Unreported) bool {
+	span := catalog.UnreportedSpan(u)
+	return s.Published && s.Span().Overlaps(span) && v.HasTables(s.Span().Intersect(span))
 }

@@ -39,6 +39,9 @@ type View struct {
 	dirty  map[uint64]struct{} // shards to look at again
 
 	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
+	lost     map[uint64]struct{}
+
+	touchedUnits map[uint64]struct{} // by first table: see Reportable
 
 	owed   map[uint64][]order // by shard that is waiting for a node
 	judged time.Time          // when Judge last ran
@@ -90,6 +93,10 @@ func New(c *catalog.Catalog, now time.Time) *View {
 		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
 		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{}, owed: map[uint64][]order{}, judged: now,
+		lost: map[uint64]struct{}{}, touchedUnits: map[uint64]struct{}{},
+	}
+	for u := range c.Unreported() {
+		v.touchedUnits[u.FirstTable] = struct{}{}
 	}
 	for _, job := range c.Jobs() {
 		v.inheritTraffic(job)
@@ -126,6 +133,8 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 		v.Touch(after.Id)
 	} else {
 		delete(v.unserved, before.Id)
+		delete(v.lost, before.Id)
+		v.touchUnits(before)
 	}
 }
 
@@ -180,6 +189,7 @@ func (v *View) Take(node string, report *pb.Report) {
 			v.noteProgress(n, v.Shard(r.Shard), n.reports[r.Shard], r)
 			v.setReport(n, r.Shard, r)
 			v.retrackOrders(r.Shard)
+			v.touchUnits(v.Shard(r.Shard))
 			v.Touch(r.Shard)
 		}
 	}
@@ -220,6 +230,7 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 		delete(v.dirty, id)
 		if s := v.Shard(id); s != nil {
 			v.noteService(s)
+			v.touchUnits(s)
 			v.trackOrders(id)
 			shards = append(shards, s)
 		}

@@ -49,8 +49,11 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 
 // finish returns the command that ends a settling job, or else what the job waits for.
 func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command *pb.Command, waitsFor string) {
-	for _, u := range v.Unreported() {
-		if s := shardAwaitingPublish(v, u); s != nil && u.Job == job.Number {
+	for u := range v.Unreported() {
+		if u.Job != job.Number {
+			continue
+		}
+		if s := v.AwaitedBy(u); s != nil {
 			return nil, fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), catalog.UnreportedNote))
 		}
 	}
