@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -15,19 +16,29 @@ func newBackupCommand(env *environment) *cobra.Command {
 	var (
 		request = &api.BackupRequest{Token: rand.Uint64()}
 		follow  followFlags
+		repo    string
 	)
 	command := &cobra.Command{
-		Use:   "backup --to URL",
+		Use:   "backup (--to URL | --repo URL)",
 		Short: "Back up live tables",
 		Long: `Back up tables as of one moment, while clients keep writing, and follow the job to its end.
 
-Every node and coordinator must be able to write to URL. An existing backup is never overwritten.`,
+Every node and coordinator must be able to write to URL. An existing backup is never overwritten.
+
+--to writes a backup that stands alone. --repo adds a recovery point to a repository: the first holds
+everything, and later ones store only what has changed. If the coordinators have a backup key, either is encrypted.`,
 		Example: `  longshore backup --to s3://backups/tuesday
+  longshore backup --repo s3://backups/main
   longshore backup --to ./orders-backup --tables 'orders*' --rate-limit 100MB/s`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.StringVar(&request.Url, "to", "", "`URL` of the new backup")
+	flags.StringVar(&repo, "repo", "", "`URL` of a repository to add a recovery point to; it is made if need be")
+	flags.BoolVar(&request.Full, "full", false, "with --repo, store everything anew and share nothing with earlier points")
+	flags.BoolVar(&request.Plaintext, "plaintext", false, "do not encrypt, although the coordinators have a backup key")
+	command.MarkFlagsMutuallyExclusive("to", "repo")
+	command.MarkFlagsMutuallyExclusive("to", "full")
 	flags.StringArrayVar(&request.Tables, "tables", nil, "back up only tables that match this `glob` (repeatable)")
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster writes to the store, such as 500MB/s")
 	flags.BoolVar(&request.AllowPartial, "allow-partial", false, "leave out selected tables that are not restored yet, and record that in the backup")
@@ -35,8 +46,8 @@ Every node and coordinator must be able to write to URL. An existing backup is n
 	follow.add(command)
 
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
-		if request.Url == "" {
-			return usagef("no destination is named: pass --to URL")
+		if request.Url, request.Repository = cmp.Or(repo, request.Url), repo != ""; request.Url == "" {
+			return usagef("no destination is named: pass --to URL or --repo URL")
 		}
 		if request.Url, err = objstore.NormalizeTyped(request.Url); err != nil {
 			return err

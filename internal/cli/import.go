@@ -15,6 +15,7 @@ import (
 
 func newImportCommand(env *environment) *cobra.Command {
 	var to string
+	var keys keyFlags
 	options := importer.Options{FileSize: importer.DefaultFileSize, Warn: func(err error) { env.logf("Warning: %v", err) }}
 	command := &cobra.Command{
 		Use:   "import FILE --to URL",
@@ -33,6 +34,10 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 		RunE: func(command *cobra.Command, args []string) error {
 			if options.FileSize < 1 || options.FileSize > importer.MaxFileSize {
 				return usagef("--file-size must be from 1B to %s", units.BinarySize(importer.MaxFileSize))
+			}
+			var err error
+			if options.Key, err = keys.load(); err != nil {
+				return err
 			}
 			return withBackupStore(command.Context(), to, func(store objstore.PatientStore, url string) error {
 				store, release, err := store.HoldShare(command.Context())
@@ -69,5 +74,6 @@ An existing backup is never overwritten. Once it has succeeded, it deletes what 
 	flags.Var((*units.SizeFlag)(&options.FileSize), "file-size", "most key and value bytes in a data file")
 	flags.StringVar(&options.TempDir, "temp-dir", "", "`folder` for sorting, with room for the compressed input (default $TMPDIR)")
 	cobra.CheckErr(command.MarkFlagRequired("to"))
+	keys.add(command)
 	return command
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // largestTablesShown is how many tables a backup's description lists.
@@ -46,16 +47,23 @@ its totals, and that it holds only pairs. Each damaged file is named, and the ex
 	flags.BoolVar(&i.check, "check", false, "read and verify every data file")
 	flags.BoolVar(&i.list, "list", false, "list the tables instead of describing the backup")
 	flags.StringArrayVar(&i.selection.Include, "tables", nil, "only the tables that match this `glob` (repeatable)")
+	i.keys.add(command)
+	addPointFlags(command, &i.point)
 	return command
 }
 
 type inspection struct {
 	check, list bool
 	selection   backup.Selection
+	point       repository.Choice
+	keys        keyFlags
 }
 
 type inspectReport struct {
 	backupReport
+	Point   string          `json:"point,omitempty"`
+	Time    string          `json:"time,omitempty"`
+	Key     string          `json:"key_id,omitempty"`
 	Missing *backup.Missing `json:"missing_tables,omitempty"`
 	// Selection is set with --tables. All the other fields but the digest are then about those tables only.
 	Selection object          `json:"selection,omitempty"`
@@ -71,8 +79,12 @@ type damagedReport struct {
 	Reason string `json:"reason"`
 }
 
-func (i inspection) run(ctx context.Context, env *environment, src backup.Source, url string) error {
-	b, err := backup.Open(ctx, src)
+func (i inspection) run(ctx context.Context, env *environment, store repository.Store, url string) error {
+	key, err := i.keys.load()
+	if err != nil {
+		return err
+	}
+	b, err := repository.Choose(ctx, store, key, i.point)
 	if err != nil {
 		return err
 	}
@@ -80,7 +92,10 @@ func (i inspection) run(ctx context.Context, env *environment, src backup.Source
 	if err != nil {
 		return err
 	}
-	report := inspectReport{backupReport: reportBackup(url, b.Digest, backup.Summarize(tables)), Checked: i.check}
+	report := inspectReport{backupReport: reportBackup(url, b.Digest, backup.Summarize(tables)), Checked: i.check, Key: key.ID()}
+	if b.Point != nil {
+		report.Point, report.Time = b.Point.ID, b.Point.Time.UTC().Format(repository.TimeLayout)
+	}
 	if patterns := i.selection.Include; len(patterns) > 0 {
 		report.selection = &api.Selection{Tables: patterns, BackupTables: b.Summary.Tables, NotSelected: b.Summary.Tables - int64(len(tables))}
 		report.Selection = objectOf(report.selection)
@@ -129,6 +144,12 @@ func (env *environment) describeBackup(r inspectReport, tables []backup.Table) e
 	if s := r.selection; s.GetNotSelected() > 0 {
 		verified += fmt.Sprintf("\nLeft out  %s of the backup's %s, not matched by %s",
 			units.Count(s.NotSelected), counted(s.BackupTables, "table"), printable(describeSelection(s, "backup")))
+	}
+	if r.Point != "" {
+		verified += "\nPoint     " + printable(describePoint(r.Point))
+	}
+	if r.Key != "" {
+		verified += "\nKey       " + r.Key
 	}
 	if r.Missing != nil {
 		verified += fmt.Sprintf("\nPartial   lacks %v", *r.Missing)

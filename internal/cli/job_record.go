@@ -22,6 +22,9 @@ func summarizeRecord(f *facts, job *api.Job) {
 	if job.Repeated {
 		f.add("Repeat", "this command did nothing: the job had already ended")
 	}
+	if job.Point != "" {
+		f.add("Point", "%s", job.Point)
+	}
 	if job.Digest != "" {
 		f.add("Digest", "%s", job.Digest)
 	}

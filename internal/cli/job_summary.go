@@ -40,6 +40,9 @@ func summarizeJob(job *api.Job) facts {
 	}
 	f.add("Data", "%s of %s, in %s and %s",
 		units.Size(job.BytesDone), units.Size(job.Bytes), counted(job.Files, "file"), counted(job.Shards, "shard"))
+	if job.Kind == "backup" && job.Point != "" {
+		f.add("Added", "%s to the repository", units.Size(job.AddedBytes))
+	}
 	summarizePace(&f, job)
 	if t := job.Traffic; t.GetRequests() > 0 {
 		lost := ""

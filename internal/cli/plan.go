@@ -22,6 +22,7 @@ const maxPlannedNodes = 10_000
 
 func newPlanCommand(env *environment) *cobra.Command {
 	var request manifest.Request
+	var keys keyFlags
 	zones, disk, emergency, noProbe := 1, int64(0), false, false
 	command := &cobra.Command{
 		Use:   "plan URL --nodes N",
@@ -48,7 +49,11 @@ The expected time comes from reading a sample of the data files for two seconds.
 					nodes[i].Free = balance.RoomOn(space.Usage{Total: disk}, space.ForJob(emergency))
 				}
 			}
-			request.URL = args[0]
+			key, err := keys.load()
+			if err != nil {
+				return err
+			}
+			request.URL, request.Key = args[0], key
 			m, err := manifest.Load(command.Context(), request)
 			if err != nil {
 				return err
@@ -81,6 +86,8 @@ The expected time comes from reading a sample of the data files for two seconds.
 	flags.StringArrayVar(&request.First, "first", nil, "restore tables that match this `glob` before the others (repeatable; the most urgent first)")
 	flags.StringVar(&request.GroupBy, "group-by", "", "keep together the tables whose names agree up to the first `separator`")
 	flags.BoolVar(&noProbe, "no-probe", false, "read no data file, and give no expected time")
+	keys.add(command)
+	addPointFlags(command, &request.Point)
 	return command
 }
 

@@ -23,6 +23,9 @@ func (env *environment) printPlan(plan *api.Plan) error {
 func summarizePlan(plan *api.Plan) facts {
 	var f facts
 	f.add("Backup", "%s, %s, %s", counted(plan.Tables, "table"), counted(plan.Files, "file"), units.Size(plan.Bytes))
+	if plan.Point != "" {
+		f.add("Point", "%s", describePoint(plan.Point))
+	}
 	f.add("Shards", "%s of about %s on %s; %s small",
 		units.Count(plan.Shards), units.BinarySize(plan.ShardSize), counted(plan.Nodes, "node"), units.Count(plan.SmallShards))
 	f.add("Balance", "%s", describeBalance(plan.Balance))

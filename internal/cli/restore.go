@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 var restoreSources = map[string]api.Source{
@@ -20,6 +21,7 @@ func newRestoreCommand(env *environment) *cobra.Command {
 		request = &api.RestoreRequest{Token: rand.Uint64()}
 		source  string
 		follow  followFlags
+		point   repository.Choice
 	)
 	command := &cobra.Command{
 		Use:   "restore URL",
@@ -30,6 +32,7 @@ URL is s3://bucket/prefix (with ?endpoint=URL&region=R if needed), gs://bucket/p
 azblob://container/prefix?account=NAME, file:///path or a plain path.
 Coordinators and nodes read it themselves. Each table becomes readable, whole, as soon as
 it is loaded and verified. With --mirror, each file comes from the first URL that serves it whole.
+From a repository, the newest recovery point is restored, unless --point or --as-of chooses another.
 
 The job runs in the cluster and outlives this command. Ctrl-C only detaches; repeating the command
 attaches to its unfinished job, also with the URL of another copy of the backup.`,
@@ -37,6 +40,7 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
   longshore restore s3://backups/monday --id monday --first 'orders*' --report monday.txt
   longshore restore s3://backups/monday --group-by / --first 'acme/*'
   longshore restore s3://backups/monday --mirror s3://replica/monday
+  longshore restore s3://backups/main --as-of 2027-01-08T09:30Z
   longshore restore ./backup --tables 'users/*' --prefix check/ --detach`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -54,6 +58,8 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	flags.StringVar(&request.Id, "id", "", "the job's `name`; the same name attaches to that job")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "check everything, time the store and print the plan, changing nothing")
 	flags.BoolVar(&request.Emergency, "emergency", false, "let this restore fill disks to 93% instead of 85%, leaving little room for writes and repair, and end unbalanced if small disks force that")
+	flags.BoolVar(&request.Plaintext, "plaintext", false, "accept a backup that is not encrypted, although the coordinators have a backup key")
+	addPointFlags(command, &point)
 	follow.add(command)
 	follow.addWait(command)
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
@@ -61,6 +67,9 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	command.PreRunE = func(_ *cobra.Command, args []string) (err error) {
 		if flags.Changed("group-by") && request.GroupBy == "" {
 			return usagef("--group-by needs a separator, such as /")
+		}
+		if request.Point = point.ID; !point.AsOf.IsZero() {
+			request.AsOfUnixMs = point.AsOf.UnixMilli()
 		}
 		var known bool
 		if request.Source, known = restoreSources[source]; !known {
@@ -102,6 +111,12 @@ func (env *environment) restore(ctx context.Context, a *admin, request *api.Rest
 		env.logf("Attached to job %s: %s, %s. It keeps its own limit and order.", id, tables, size)
 	default:
 		env.logf("Started job %s: %s, %s.", id, tables, size)
+	}
+	if job.Point != "" {
+		env.logf("Its recovery point is %s.", printable(describePoint(job.Point)))
+	}
+	for _, warning := range reply.Warnings {
+		env.logf("Warning: %s.", printable(warning))
 	}
 	for _, why := range reply.Unreadable {
 		env.logf("Warning: %s. The job uses the other copies meanwhile.", printable(why))

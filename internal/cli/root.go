@@ -40,6 +40,8 @@ func newRootCommand(env *environment) *cobra.Command {
 		newImportCommand(env),
 		newInspectCommand(env),
 		newBackupCommand(env),
+		newBackupsCommand(env),
+		newKeyCommand(env),
 	})
 	group("Restores", []*cobra.Command{
 		newPlanCommand(env),

@@ -44,6 +44,7 @@ type serveFlags struct {
 	config     process.Config
 	listen     string
 	health     string
+	keys       *keyFlags // only a coordinator has them
 	outboundIP net.IP
 	logLevel   slog.Level
 }
@@ -74,6 +75,10 @@ first hands its leaderships to others.`,
 	if role == "node" {
 		flags.Var((*units.SizeFlag)(&f.config.CacheSize), "cache-size",
 			"memory for cached blocks of data (default: a 32nd of the node's data, up to a quarter of its memory)")
+	}
+	if role == "coordinator" {
+		f.keys = new(keyFlags)
+		f.keys.addFile(command)
 	}
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	return command
@@ -108,6 +113,11 @@ func (env *environment) serve(ctx context.Context, f serveFlags, run runner) (er
 		return err
 	}
 	config := f.config
+	if f.keys != nil {
+		if config.BackupKey, err = f.keys.load(); err != nil {
+			return err
+		}
+	}
 	if config.Folder, err = env.folder(); err != nil {
 		return err
 	}

@@ -1,9 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/longshore-db/longshore/internal/process/local"
@@ -14,6 +21,7 @@ func newUpCommand(env *environment) *cobra.Command {
 		dir     string
 		options local.Options
 		timeout time.Duration
+		keys    keyFlags
 	)
 	command := &cobra.Command{
 		Use:   "up --dir DIR [--nodes N] [--zones Z]",
@@ -23,7 +31,7 @@ ready. Run again, it starts whichever are not running, or more nodes.
 
 DIR is the folder to give to --cluster. A process keeps its state in DIR/node-1/, its pid in
 DIR/node-1.pid and its log in DIR/node-1.log. The processes take their store credentials from this
-command's environment.`,
+command's environment. The path of a backup key is kept in DIR/backup-key-path for later runs.`,
 		Example: `  longshore up --dir cluster --nodes 6 --zones 3
   export LONGSHORE_CLUSTER=$PWD/cluster
   longshore nodes`,
@@ -34,6 +42,7 @@ command's environment.`,
 	flags.IntVar(&options.Nodes, "nodes", 0, "how many nodes to run (default: as many as before, or 3)")
 	flags.IntVar(&options.Zones, "zones", 0, "how many zones to deal new processes into (default: as before, or 1)")
 	flags.DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the cluster to be ready")
+	keys.addFile(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if flags.Changed("nodes") && (options.Nodes < 1 || options.Nodes > local.MaxNodes) {
 			return usagef("--nodes must be from 1 to %d", local.MaxNodes)
@@ -45,7 +54,7 @@ command's environment.`,
 		if err != nil {
 			return err
 		}
-		cluster, err := local.Open(dir, options)
+		cluster, err := openWithKey(dir, options, keys)
 		if err != nil {
 			return err
 		}
@@ -69,6 +78,32 @@ command's environment.`,
 			counted(coordinators, "coordinator"), counted(nodes, "node"), shellWord(dir))
 	}
 	return command
+}
+
+// openWithKey opens a local cluster whose coordinators get the named backup key, or else the one that they had before.
+// Otherwise one that is restarted would write backups in plain text.
+func openWithKey(dir string, options local.Options, keys keyFlags) (*local.Cluster, error) {
+	note := filepath.Join(dir, "backup-key-path")
+	before, err := os.ReadFile(note)
+	if keys.file = cmp.Or(keys.path(), string(before)); keys.file == "" {
+		if errors.Is(err, fs.ErrPermission) {
+			return nil, err
+		}
+		return local.Open(dir, options)
+	}
+	if _, err := keys.load(); err != nil {
+		return nil, err
+	}
+	path, err := filepath.Abs(keys.file)
+	if err != nil {
+		return nil, err
+	}
+	options.Launch = func(_ local.Process, command *exec.Cmd) { command.Env = append(command.Env, keyVariable+"="+path) }
+	cluster, err := local.Open(dir, options)
+	if err != nil || path == string(before) {
+		return cluster, err
+	}
+	return cluster, renameio.WriteFile(note, []byte(path), 0o600)
 }
 
 // dirOrCluster returns a command's --dir flag, or else the cluster folder.

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // cancelTimeout is how long a cancel waits for a root to be written, or for the job's objects to be deleted.
@@ -51,6 +52,9 @@ func checkBackup(r *api.BackupRequest) (err error) {
 	if r.RateLimit < 0 {
 		return errors.New("a rate cannot be negative")
 	}
+	if r.Full && !r.Repository {
+		return errors.New("only a backup to a repository can be anything but full")
+	}
 	r.Token = tokenOrNew(r.Token)
 	r.Tables = slices.Compact(slices.Sorted(slices.Values(r.Tables)))
 	return checkJobID(r.Id)
@@ -62,9 +66,10 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	} else if job != nil {
 		return job, l.checkKept(ctx, job, r)
 	}
+	key := l.backupKey(r.Plaintext)
 	job := &pb.JobRecord{
 		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
-		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID(), FolderMade: true},
+		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID(), FolderMade: true, KeyId: key.ID()},
 	}
 	plan, err := backupjob.NewPlan(l.layout(), r)
 	if backupjob.Refused(err) {
@@ -72,7 +77,7 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	} else if err == nil {
 		job.Tables, job.Shards = int64(len(plan.Tables)), plan.Shards
 	}
-	if err := l.withStore(ctx, r.Url, func(store objstore.PatientStore) error { return tryStore(ctx, store, job.Backup) }); err != nil {
+	if err := l.withStore(ctx, r.Url, func(store objstore.PatientStore) error { return tryStore(ctx, store, job.Backup, key) }); err != nil {
 		return nil, err
 	}
 
@@ -93,12 +98,12 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 // checkKept refuses to answer a new request with an earlier job's success, unless its backup is still there.
 func (l *leader) checkKept(ctx context.Context, job *pb.JobRecord, r *api.BackupRequest) error {
 	unlock := l.rlock()
-	earlier, want := job.State == pb.JobRecord_SUCCEEDED && job.Backup.Request.Token != r.Token, job.Digest
+	earlier, want, point := job.State == pb.JobRecord_SUCCEEDED && job.Backup.Request.Token != r.Token, job.Digest, job.Point
 	unlock()
 	if !earlier {
 		return nil
 	}
-	digest, err := l.rootDigest(ctx, r.Url)
+	digest, err := l.rootDigest(ctx, r.Url, point)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(digest, want) {
 		return fmt.Errorf("job %s succeeded, but its backup is no longer at this URL; choose another --id to back up again", job.Id)
 	}
@@ -106,8 +111,8 @@ func (l *leader) checkKept(ctx context.Context, job *pb.JobRecord, r *api.Backup
 }
 
 // tryStore does once all that the job will need to do in the store, and makes its folder.
-func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord) error {
-	if err := backup.CheckAbsent(ctx, store); err != nil {
+func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, key *backup.Key) error {
+	if err := checkDestination(ctx, store, b, key); err != nil {
 		return err
 	}
 	folder := backupjob.DataFolder(b)
@@ -122,6 +127,11 @@ func tryStore(ctx context.Context, store objstore.PatientStore, b *pb.BackupReco
 	if err != nil && !errors.Is(err, objstore.ErrDenied) { // a store that forbids deleting can still take a backup
 		return err
 	}
+	if b.Request.Repository {
+		if err := repository.Create(ctx, store, key); err != nil {
+			return err
+		}
+	}
 	return store.MakeFolder(ctx, backupjob.MountProof(b))
 }
 
@@ -132,7 +142,8 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 	defer l.rlock()()
 	same := func(job *pb.JobRecord) bool {
 		o := job.Backup.GetRequest()
-		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && o.AllowPartial == r.AllowPartial
+		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && o.AllowPartial == r.AllowPartial &&
+			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext
 	}
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !same(job) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // rootKeeper is a store that keeps the root back, for the catalog to have it first.
@@ -45,7 +46,11 @@ func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (er
 
 // writeManifest stores the pages of a copied cut, and records its root in the catalog.
 func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) error {
-	step, err := writePages(ctx, store, r.job.Backup, r.work)
+	options, err := r.manifestOptions(ctx, store)
+	if err != nil {
+		return err
+	}
+	step, err := writePages(ctx, store, r.job.Backup, r.work, options)
 	if err != nil {
 		return err
 	}
@@ -54,15 +59,16 @@ func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientSto
 }
 
 // writePages stores the manifest without its root.
-func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord, work *copying) (*pb.StepBackup_Commit, error) {
-	id, keeper := backupjob.WriterID(record), &rootKeeper{Store: store}
-	w, err := backup.Create(ctx, keeper, id)
+func writePages(ctx context.Context, store repository.Store, record *pb.BackupRecord, work *copying, o backup.Options) (*pb.StepBackup_Commit, error) {
+	point := cmp.Or(o.Point, new(backup.Point))
+	id, keeper := backupjob.WriterID(record), &rootKeeper{Store: repository.At(store, point.ID)}
+	w, err := backup.CreateWith(ctx, keeper, id, o)
 	if err != nil {
 		return nil, fatalIf(err, backup.ErrExists)
 	}
 	defer w.Abort()
 	w.SetMissing(backup.Missing{Count: record.NotRestored, Names: record.NotRestoredNames})
-	if err := work.entries.each(work.held, w.AddFile, w.EndTable); err != nil {
+	if err := work.entries.each(work.held, w.AddFile, w.EndTableFrom); err != nil {
 		return nil, keeper.blame(err)
 	}
 	b, err := w.Commit(ctx)
@@ -72,20 +78,21 @@ func writePages(ctx context.Context, store backup.Store, record *pb.BackupRecord
 	sum := b.Summary
 	return &pb.StepBackup_Commit{
 		Root: keeper.root, Pages: id, Files: sum.Files, Bytes: sum.StoredBytes,
-		Totals: pb.TotalsOf(sum.Totals),
+		Totals: pb.TotalsOf(sum.Totals), Point: point.ID, AddedBytes: cmp.Or(b.Point, point).AddedBytes,
 	}, nil
 }
 
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
 func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) error {
 	record := r.job.Backup
-	result, err := finalize.Root(ctx, store, record.Root, nil, backupjob.DataFolder(record))
-	if errors.Is(err, finalize.ErrIncomplete) || errors.Is(err, backup.ErrExists) {
-		return fatal{err}
-	} else if err != nil {
+	result, err := r.storeRoot(ctx, store)
+	if err != nil {
 		return err
 	}
-	if err := tidy(ctx, store, record, result.Strays); objstore.Lasting(err) && !errors.Is(err, objstore.ErrNoBucket) {
+	if err = tidy(ctx, store, record, result.Strays); err == nil {
+		err = r.releaseAttempts(ctx, store)
+	}
+	if objstore.Lasting(err) && !errors.Is(err, objstore.ErrNoBucket) {
 		r.Log.Warn("cannot delete a backup's unused objects", "job", r.job.Id, "error", err)
 	} else if err != nil {
 		return err

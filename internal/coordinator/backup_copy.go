@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -23,8 +25,11 @@ const stalled = time.Second
 
 // copying is the work on one cut. Only the run's own goroutine uses it.
 type copying struct {
-	held     []*backupjob.Held
-	entries  *entrySpool
+	held    []*backupjob.Held
+	entries *entrySpool
+	// parent is nil until it has been read, and if there is none. earlier then has its file entries.
+	parent   *backup.Backup
+	earlier  *entrySpool
 	board    *backupjob.Board
 	tally    *backupjob.Tally
 	calls    map[*backupjob.Copy]*copyCall
@@ -74,7 +79,7 @@ func (r *backupRun) endWork() {
 	if r.work == nil {
 		return
 	}
-	if err := r.work.entries.close(); err != nil {
+	if err := errors.Join(r.work.entries.close(), r.work.earlier.close()); err != nil {
 		r.Log.Warn("cannot delete a backup's file entries", "job", r.job.Id, "error", err)
 	}
 	r.work = nil
@@ -90,6 +95,9 @@ func (r *backupRun) copy(ctx context.Context, store objstore.PatientStore) error
 			return r.abandon("the nodes no longer have all of it")
 		}
 		r.beginWork(held)
+	}
+	if err := r.readParent(ctx, store); err != nil {
+		return err
 	}
 	orphan, err := r.copyPieces(ctx)
 	if err != nil {
@@ -185,9 +193,15 @@ func (r *backupRun) call(ctx context.Context, call *copyCall, news chan<- copyNe
 	watched, node, cancel := r.reach(ctx, call.Node)
 	defer cancel()
 	b := r.job.Backup
-	order := &pb.CopyOrder{Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: backupjob.WriterID(b), FileSize: call.fileSize, Existing: backupjob.MountProof(b)}
+	order := &pb.CopyOrder{
+		Cut: b.Cut, Piece: call.Piece, Url: b.Request.Url, Id: backupjob.WriterID(b), FileSize: call.fileSize, Existing: backupjob.MountProof(b),
+		Point: b.Request.Repository, Key: r.key().ObjectKey(),
+	}
 	stream, err := node.Copy(watched)
 	if err == nil {
+		if err := r.work.sendEarlier(call.Piece, stream.Send); err != nil {
+			r.Log.Warn("a piece will be stored in full, as its earlier entries cannot be read", "job", r.job.Id, "error", err)
+		}
 		go func() {
 			for ; ; order = nil {
 				select {
@@ -240,7 +254,8 @@ func (w *copying) take(n copyNews, now time.Time) (ended bool) {
 		w.board.Fail(c, backupjob.Silent, now)
 		w.troubles[c.Node] = "the node does not answer, or is catching up"
 	default:
-		w.board.Sent(c, n.Traffic.GetStoreBytes())
+		w.board.Sent(c, n.Traffic.GetStoreBytes()+n.KeptBytes)
+		w.tally.Keep(c.Piece, n.KeptBytes)
 		w.tally.Count(c.Piece, n.Traffic)
 		n.call.stored += n.Traffic.GetStoreBytes()
 		progressed := n.Traffic.GetStoreBytes() > 0 && n.call.stored > w.futile[c.Piece]

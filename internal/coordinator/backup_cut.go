@@ -28,7 +28,7 @@ const (
 var errNoCut = errors.New("cannot take a cut yet")
 
 // cut makes one attempt at pinning the job's tables as of one moment.
-func (r *backupRun) cut(ctx context.Context) error {
+func (r *backupRun) cut(ctx context.Context, parent string) error {
 	if err := r.informed(ctx); err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (r *backupRun) cut(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", errNoCut, err)
 	}
 	taken := &pb.StepBackup_Taken{
-		Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes,
+		Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes, Parent: parent,
 		NotRestored: plan.NotRestored.Count, NotRestoredNames: plan.NotRestored.Names,
 		NotSelected: plan.NotSelected, ClusterTables: int64(len(plan.Tables)) + plan.NotRestored.Count + plan.NotSelected,
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // entrySpool keeps the file entries of a backup's copied pieces on disk until the manifest is
@@ -37,7 +38,7 @@ func newEntrySpool(fs vfs.FS, dir string, pieces int) *entrySpool {
 	return &entrySpool{fs: fs, dir: dir, path: fs.PathJoin(dir, fmt.Sprintf("%016x", rand.Uint64())), parts: make([][]spooledPart, pieces)}
 }
 
-// add stores a piece's result. A table may come in several parts.
+// add stores more of a piece's entries. A table may come in several parts.
 func (s *entrySpool) add(piece int64, tables []*pb.CopiedTable) (err error) {
 	if s.file == nil {
 		if err := s.fs.MkdirAll(s.dir, 0o700); err != nil {
@@ -59,7 +60,7 @@ func (s *entrySpool) add(piece int64, tables []*pb.CopiedTable) (err error) {
 	if _, err := s.file.WriteAt(data, s.size); err != nil {
 		return err
 	}
-	s.parts[piece], s.size = parts, s.size+int64(len(data))
+	s.parts[piece], s.size = append(s.parts[piece], parts...), s.size+int64(len(data))
 	return nil
 }
 
@@ -75,7 +76,7 @@ func (s *entrySpool) read(part spooledPart) (*pb.CopiedTable, error) {
 }
 
 // each passes the backup to file and table in the order of a manifest: tables by name, each after its files.
-func (s *entrySpool) each(held []*backupjob.Held, file func(backup.File) error, table func(name string, totals backup.Totals) error) error {
+func (s *entrySpool) each(held []*backupjob.Held, file func(backup.File) error, table func(id uint64, name string, totals backup.Totals) error) error {
 	partsOf := map[uint64][]spooledPart{}
 	for _, parts := range s.parts { // pieces are in key order
 		for _, part := range parts {
@@ -91,12 +92,12 @@ func (s *entrySpool) each(held []*backupjob.Held, file func(backup.File) error, 
 			}
 			totals.Add(copied.Totals.Plain())
 			for _, f := range copied.Files {
-				if err := file(backupjob.Entry(f)); err != nil {
+				if err := file(repository.Entry(f)); err != nil {
 					return err
 				}
 			}
 		}
-		if err := table(t.Name, totals); err != nil {
+		if err := table(t.Id, t.Name, totals); err != nil {
 			return err
 		}
 	}
@@ -104,7 +105,7 @@ func (s *entrySpool) each(held []*backupjob.Held, file func(backup.File) error, 
 }
 
 func (s *entrySpool) close() error {
-	if s.file == nil {
+	if s == nil || s.file == nil {
 		return nil
 	}
 	return errors.Join(s.file.Close(), s.fs.Remove(s.path))

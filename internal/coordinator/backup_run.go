@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -106,6 +106,9 @@ func (r *backupRun) note(change func(*backupjob.Notes)) {
 }
 
 func (r *backupRun) step() error {
+	if err := r.key().Match(r.job.Backup.KeyId); err != nil {
+		return fmt.Errorf("coordinator %s cannot go on with the backup: %w", r.Name, err)
+	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -137,10 +140,11 @@ func (r *backupRun) begin(ctx context.Context, store objstore.PatientStore) erro
 		r.rest(time.Hour)
 		return nil
 	}
-	if err := backup.CheckAbsent(ctx, store); err != nil {
-		return fatalIf(err, backup.ErrExists)
+	parent, err := r.prepareAttempt(ctx, store)
+	if err != nil {
+		return err
 	}
-	return r.cut(ctx)
+	return r.cut(ctx, parent)
 }
 
 func fatalIf(err, target error) error {

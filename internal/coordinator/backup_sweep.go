@@ -62,12 +62,15 @@ func (r *backupRun) deleteObjects(ctx context.Context, store objstore.PatientSto
 		return err
 	})
 	if err == nil {
-		err = checkUnnamed(ctx, store, b)
+		err = r.checkUnnamed(ctx, store)
 	}
 	for _, folder := range []string{backupjob.DataFolder(b), backupjob.PageFolder(b)} {
 		if err == nil {
-			err = sweepUnnamed(ctx, store, b, folder)
+			err = r.sweepUnnamed(ctx, store, folder)
 		}
+	}
+	if err == nil {
+		err = r.releaseAttempts(ctx, store)
 	}
 	if err == nil && len(silent) > 0 {
 		return fmt.Errorf("%w, as the uploads of %s are not known to have ended", errStillWriting, units.Some(silent))
@@ -77,23 +80,23 @@ func (r *backupRun) deleteObjects(ctx context.Context, store objstore.PatientSto
 
 // sweepUnnamed empties one of the job's folders. It looks for the root again once it has seen objects,
 // since an earlier look may have been at a mount point without its share.
-func sweepUnnamed(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, folder string) error {
+func (r *backupRun) sweepUnnamed(ctx context.Context, store objstore.PatientStore, folder string) error {
 	var named error
-	look := sync.OnceFunc(func() { named = checkUnnamed(ctx, store, b) })
+	look := sync.OnceFunc(func() { named = r.checkUnnamed(ctx, store) })
 	err := store.Sweep(ctx, folder, func(name string) bool {
 		look()
-		return named != nil || backupjob.Later(b, name)
+		return named != nil || backupjob.Later(r.job.Backup, name)
 	})
 	return cmp.Or(named, err)
 }
 
 // checkUnnamed returns nil only on proof that no root names the job's objects.
-func checkUnnamed(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord) error {
-	stored, err := finalize.Naming(ctx, store, nil, backupjob.PageFolder(b))
+func (r *backupRun) checkUnnamed(ctx context.Context, store objstore.PatientStore) error {
+	stored, err := r.ownRoot(ctx, store)
 	if stored == nil {
 		return err
 	}
-	if _, err := finalize.Check(ctx, store, stored, backupjob.DataFolder(b)); errors.Is(err, finalize.ErrIncomplete) || errors.Is(err, backup.ErrInvalid) {
+	if _, err := finalize.Check(ctx, store, stored, backupjob.DataFolder(r.job.Backup)); errors.Is(err, finalize.ErrIncomplete) || errors.Is(err, backup.ErrInvalid) {
 		return fmt.Errorf("%w, but not all that it names is there", errNamed)
 	} else if err != nil {
 		return err

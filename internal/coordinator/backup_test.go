@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
@@ -35,7 +36,7 @@ func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer store.Close()
-		err = tryStore(t.Context(), objstore.Patient(store), &pb.BackupRecord{Folder: "job"})
+		err = tryStore(t.Context(), objstore.Patient(store), &pb.BackupRecord{Folder: "job", Request: &api.BackupRequest{}}, nil)
 		conditional := answers[1] == http.StatusPreconditionFailed
 		if conditional != (err == nil) || err != nil && (!objstore.Lasting(err) || !strings.Contains(err.Error(), "conditional writes")) {
 			t.Errorf("with the answers %v: %v", answers, err)

@@ -7,6 +7,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 func (l *leader) withStore(ctx context.Context, url string, use func(objstore.PatientStore) error) error {
@@ -34,13 +35,10 @@ func useStore(ctx context.Context, url string, options objstore.Options, use fun
 	return use(objstore.Patient(store))
 }
 
-// rootDigest returns the digest of the backup that is now at url.
-func (l *leader) rootDigest(ctx context.Context, url string) (digest []byte, err error) {
+// rootDigest returns the digest of the backup, or the recovery point, that is now at url.
+func (l *leader) rootDigest(ctx context.Context, url, point string) (digest []byte, err error) {
 	err = l.withStore(ctx, url, func(store objstore.PatientStore) error {
-		b, err := backup.Open(ctx, store)
-		if err == nil {
-			digest = b.Digest[:]
-		}
+		digest, err = backup.ReadDigest(ctx, repository.At(store, point))
 		return err
 	})
 	return digest, err

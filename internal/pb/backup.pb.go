@@ -1070,6 +1070,8 @@ type CopyResponse struct {
 	Done   bool           `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	// How long the node's uploads have waited since the store last took a byte or answered.
 	StoreSilentMs int64 `protobuf:"varint,5,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`
+	// Since the last message: stored bytes of the parent point that the piece has taken over.
+	KeptBytes     int64 `protobuf:"varint,490,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1137,13 @@ func (x *CopyResponse) GetDone() bool {
 func (x *CopyResponse) GetStoreSilentMs() int64 {
 	if x != nil {
 		return x.StoreSilentMs
+	}
+	return 0
+}
+
+func (x *CopyResponse) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
 	}
 	return 0
 }
@@ -1574,13 +1583,15 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\tfile_size\x18\x05 \x01(\x03R\bfileSize\x12\x1a\n" +
 	"\bexisting\x18\x06 \x01(\tR\bexisting\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\bR\x05point\x12\x11\n" +
-	"\x03key\x18\xeb\x03 \x01(\fR\x03key\"\xce\x01\n" +
+	"\x03key\x18\xeb\x03 \x01(\fR\x03key\"\xee\x01\n" +
 	"\fCopyResponse\x12/\n" +
 	"\atraffic\x18\x01 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x127\n" +
 	"\x06tables\x18\x03 \x03(\v2\x1f.longshore.internal.CopiedTableR\x06tables\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12&\n" +
-	"\x0fstore_silent_ms\x18\x05 \x01(\x03R\rstoreSilentMs\"\x87\x01\n" +
+	"\x0fstore_silent_ms\x18\x05 \x01(\x03R\rstoreSilentMs\x12\x1e\n" +
+	"\n" +
+	"kept_bytes\x18\xea\x03 \x01(\x03R\tkeptBytes\"\x87\x01\n" +
 	"\vCopiedTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals\x124\n" +

@@ -4,4 +4,8 @@
 // Each testdata/NAME.zip is one set, and is never changed once its release is out. To add one:
 //
 //	go test ./test/formats -run TestANewSet -save NAME
+//
+// testdata/repositories has sets of recovery points, in backup format 2 and later:
+//
+//	go test ./test/formats -run TestNewRepositories -save-repositories NAME
 package formats

@@ -25,6 +25,7 @@ const cleanUpLimit = time.Minute
 type attempt struct {
 	Store
 	id       string
+	key      *backup.Key
 	rootSent bool
 }
 
@@ -54,7 +55,7 @@ func (a *attempt) PutNew(ctx context.Context, _ string, body io.ReadSeeker) erro
 	if err != nil {
 		return err
 	}
-	_, err = finalize.Root(ctx, a, root, nil, "data/"+a.id)
+	_, err = finalize.Root(ctx, a, root, a.key, "data/"+a.id)
 	return err
 }
 

@@ -40,6 +40,8 @@ type Options struct {
 	// TempDir holds the sorted runs, about the size of the compressed input. They
 	// have no name there, so even a killed import leaves nothing behind.
 	TempDir string
+	// Key, if set, encrypts the backup.
+	Key *backup.Key
 	// Warn, if set, is told of unused objects that an import which succeeds could not delete.
 	Warn func(error)
 
@@ -54,8 +56,8 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 	if o.FileSize < 0 || o.FileSize > MaxFileSize {
 		return nil, fmt.Errorf("the file size must be from 1 to %d bytes", MaxFileSize)
 	}
-	a := &attempt{Store: store, id: backup.NewID()}
-	manifest, err := backup.Create(ctx, a, a.id)
+	a := &attempt{Store: store, id: backup.NewID(), key: o.Key}
+	manifest, err := backup.CreateWith(ctx, a, a.id, backup.Options{Key: o.Key})
 	if errors.Is(err, objstore.ErrDenied) {
 		return nil, fmt.Errorf("%w; an import must see that no backup is there, so on S3 it needs s3:GetObject and s3:ListBucket as well as s3:PutObject", err)
 	} else if err != nil {
@@ -71,7 +73,7 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 	if err := a.begin(ctx); err != nil {
 		return nil, err
 	}
-	out := &output{store: store, manifest: manifest, id: a.id, fileSize: limits.Buffer(cmp.Or(o.FileSize, DefaultFileSize))}
+	out := &output{store: store, key: o.Key.ObjectKey(), manifest: manifest, id: a.id, fileSize: limits.Buffer(cmp.Or(o.FileSize, DefaultFileSize))}
 	err = out.write(ctx, sorted)
 	if err == nil && out.totals != sorted.totals {
 		err = fmt.Errorf("sorting changed the data (%v became %v); check the disk that holds temporary files", sorted.totals, out.totals)

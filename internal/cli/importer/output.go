@@ -23,6 +23,7 @@ const (
 // An output cuts the sorted records into tables and files.
 type output struct {
 	store    Store
+	key      backup.ObjectKey
 	manifest *backup.Writer
 	id       string
 	fileSize int64
@@ -118,7 +119,7 @@ func (o *output) endFile(ctx context.Context) error {
 	stored := make(chan backup.File, 1)
 	o.workers.Go(func() error {
 		defer o.memory.Release(cost)
-		f, err := gathered.store(ctx, o.store, name)
+		f, err := gathered.store(ctx, o.store, o.key, name)
 		if err == nil {
 			stored <- f
 		}
@@ -163,7 +164,7 @@ func (b *batch) add(key, value []byte) {
 }
 
 // store writes the batch as a data file, freeing its blocks as it goes.
-func (b *batch) store(ctx context.Context, sink backup.Sink, name string) (backup.File, error) {
+func (b *batch) store(ctx context.Context, sink backup.Sink, key backup.ObjectKey, name string) (backup.File, error) {
 	data := bytes.NewBuffer(make([]byte, 0, b.bytes/2))
 	w := backup.NewFileWriter(data)
 	defer w.Abort()
@@ -182,5 +183,6 @@ func (b *batch) store(ctx context.Context, sink backup.Sink, name string) (backu
 	if err != nil {
 		return backup.File{}, err
 	}
+	key.Apply(name, 0, data.Bytes())
 	return f, sink.Put(ctx, name, bytes.NewReader(data.Bytes()))
 }

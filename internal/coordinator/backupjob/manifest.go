@@ -55,11 +55,3 @@ func Tables(held []*Held) []*pb.PieceTable {
 	}
 	return slices.SortedFunc(maps.Values(tables), func(a, b *pb.PieceTable) int { return strings.Compare(a.Name, b.Name) })
 }
-
-// Entry returns a copied file's entry in the manifest.
-func Entry(f *pb.CopiedFile) backup.File {
-	return backup.File{
-		Name: f.File.Name, Size: f.File.Size, SHA256: [32]byte(f.File.Sha256),
-		FirstKey: f.File.FirstKey, LastKey: f.File.LastKey, Totals: f.Totals.Plain(),
-	}
-}

@@ -35,7 +35,7 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 		Tables: job.Tables, TablesLeftOut: b.NotRestored, Shards: job.Shards, Bytes: job.Bytes, Files: job.Files, RateLimit: job.RateLimit,
 		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs, AsOfUnixMs: job.PlannedMs,
 		Traffic:      proto.CloneOf(cmp.Or(job.Outcome.GetTraffic(), notes.Traffic)),
-		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(),
+		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(), AddedBytes: b.AddedBytes,
 	}
 	if b.NotRestored > 0 {
 		p.BackupLacks = &api.MissingTables{Count: b.NotRestored, Names: b.NotRestoredNames}

@@ -61,6 +61,9 @@ func (t *Tally) Count(piece int64, more *api.Traffic) {
 	t.set(piece, t.sent[piece]+more.GetStoreBytes())
 }
 
+// Keep counts bytes that a copy has taken over from the parent point.
+func (t *Tally) Keep(piece, bytes int64) { t.set(piece, t.sent[piece]+bytes) }
+
 // Reset forgets what earlier copies of a piece have sent.
 func (t *Tally) Reset(piece int64) { t.set(piece, 0) }
 

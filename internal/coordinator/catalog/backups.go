@@ -95,6 +95,7 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		b.Phase, b.Attempt, b.Cut = pb.BackupRecord_CUTTING, b.Attempt+1, step.Begin
 	case *pb.StepBackup_Taken_:
 		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
+		b.Parent = step.Taken.Parent
 		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
 		job.Selection = &api.Selection{Tables: b.Request.Tables, BackupTables: step.Taken.ClusterTables, NotSelected: step.Taken.NotSelected}
 		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now
@@ -110,13 +111,14 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		commit := step.Commit
 		b.Phase, b.Root, b.Pages = pb.BackupRecord_COMMITTING, commit.Root, commit.Pages
 		job.Files, job.Bytes, job.Verified, job.LoadedMs = commit.Files, commit.Bytes, commit.Totals, c.now
+		job.Point, b.AddedBytes = commit.Point, commit.AddedBytes
 		job.Outcome = &pb.Outcome{Traffic: commit.Traffic}
 	case *pb.StepBackup_Succeed:
 		digest := sha256.Sum256(b.Root)
 		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
 		c.end(job, pb.JobRecord_SUCCEEDED)
 	case *pb.StepBackup_Fail:
-		b.Failure = step.Fail
+		b.Failure, b.Written = step.Fail, mayHaveObjects(b)
 		c.dropCut(job)
 		c.end(job, pb.JobRecord_FAILED)
 	}
@@ -149,7 +151,11 @@ func (c *Catalog) dropCut(job *pb.JobRecord) {
 	job.PlannedMs, job.LoadedMs, job.Files, job.Verified = 0, 0, 0, nil
 }
 
+// mayHaveObjects reports whether a backup that ends now leaves anything to delete. In a repository, its hold comes before its cut.
+func mayHaveObjects(b *pb.BackupRecord) bool { return b.Written || b.Request.GetRepository() }
+
 func (c *Catalog) cancelBackup(job *pb.JobRecord) {
+	job.Backup.Written = mayHaveObjects(job.Backup)
 	if b := job.Backup; b.Phase == pb.BackupRecord_COMMITTING {
 		b.Written, b.Left = false, "its root may have been written, and if `longshore inspect` finds one, the backup is whole"
 	}

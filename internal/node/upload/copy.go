@@ -13,8 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 const (
@@ -30,7 +32,7 @@ func lost(why string) error { return api.Errorf(api.Reason_REASON_WRONG_NODE, "%
 
 // Copy implements pb.BackupsServer.
 func (s *Server) Copy(stream copyStream) error {
-	first, err := stream.Recv()
+	first, earlier, err := receiveOrder(stream)
 	if err != nil {
 		return err
 	}
@@ -47,7 +49,7 @@ func (s *Server) Copy(stream copyStream) error {
 	defer c.users.Done()
 
 	if !copied {
-		if tables, err = s.copy(c, p, first, stream); err != nil {
+		if tables, err = s.copy(c, p, first, earlier, stream); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -57,7 +59,23 @@ func (s *Server) Copy(stream copyStream) error {
 	return sendTables(stream, tables)
 }
 
-func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream) ([]*pb.CopiedTable, error) {
+// receiveOrder returns the first message that has no entries, and the entries before it, by table.
+func receiveOrder(stream copyStream) (*pb.CopyRequest, map[uint64][]backup.File, error) {
+	earlier := map[uint64][]backup.File{}
+	for {
+		request, err := stream.Recv()
+		if len(request.GetEarlier()) == 0 {
+			return request, earlier, err
+		}
+		for _, t := range request.Earlier {
+			for _, f := range t.Files {
+				earlier[t.Id] = append(earlier[t.Id], repository.Entry(f))
+			}
+		}
+	}
+}
+
+func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint64][]backup.File, stream copyStream) ([]*pb.CopiedTable, error) {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
@@ -83,7 +101,8 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, stream copyStream
 
 	meter := &meter{pulse: &pulse{}, cut: c}
 	maker := &fileMaker{
-		order: first.Order, store: objstore.Patient(meter).Sharing(&c.uploadTimeout), window: newWindow(first.Order.FileSize, int(c.width.Load())),
+		order: first.Order, earlier: earlier, store: objstore.Patient(meter).Sharing(&c.uploadTimeout), window: newWindow(first.Order.FileSize, int(c.width.Load())),
+		kept: func(n int64) { meter.kept.Add(n) },
 		pace: func(ctx context.Context, n int) error {
 			return meter.pulse.during(func() error { return cmp.Or(pace.wait(ctx, n), s.config.Link.Wait(ctx, int64(n))) })
 		},
@@ -176,6 +195,7 @@ type meter struct {
 	pulse   *pulse
 	heard   pulse        // beats when the store takes bytes or answers
 	open    atomic.Int32 // uploads under way
+	kept    atomic.Int64 // bytes of the parent point, since the last report
 	cut     *cut
 	mu      sync.Mutex
 	traffic *api.Traffic // since the last report
@@ -217,6 +237,15 @@ func (m *meter) Put(ctx context.Context, name string, body io.ReadSeeker) error 
 	return err
 }
 
+// Read counts each read of the parent point as life.
+func (m *meter) Read(ctx context.Context, name string, offset, length int64) (objstore.Object, error) {
+	object, err := m.Store.Read(ctx, name, offset, length)
+	if m.pulse.beat(); err == nil {
+		object.ReadCloser = pulsedDownload{object.ReadCloser, m.pulse}
+	}
+	return object, err
+}
+
 // report returns what has happened since the last report, which is taken to be reportEvery ago.
 func (m *meter) report() *pb.CopyResponse {
 	if m.open.Load() == 0 {
@@ -225,7 +254,7 @@ func (m *meter) report() *pb.CopyResponse {
 	silent := time.Duration(m.heard.look()) * reportEvery
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	report := &pb.CopyResponse{Traffic: m.traffic, Trouble: m.trouble, StoreSilentMs: silent.Milliseconds()}
+	report := &pb.CopyResponse{Traffic: m.traffic, Trouble: m.trouble, StoreSilentMs: silent.Milliseconds(), KeptBytes: m.kept.Swap(0)}
 	m.traffic = nil
 	return report
 }

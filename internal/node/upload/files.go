@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,9 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
+	"github.com/longshore-db/longshore/internal/storage/increment"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
 // undoTimeout bounds the time that a failed copy spends deleting its files.
@@ -24,115 +27,118 @@ const undoTimeout = 2 * time.Second
 
 var errUnreadable = errors.New("the replica's pairs cannot be read")
 
+// maxUnchangedFile bounds the memory for a restored file that is stored as it is.
+const maxUnchangedFile = 128 << 20
+
 // A fileMaker turns one piece's pairs into stored files.
 type fileMaker struct {
-	order  *pb.CopyOrder
-	store  objstore.PatientStore
-	pace   func(ctx context.Context, n int) error // returns once n more bytes may be written
-	window *window
-
-	ctx     context.Context // ends with the first failure
-	uploads *errgroup.Group
-	made    int64
-	file    *backup.FileWriter // nil between files
-	buffer  []byte             // filled by a goroutine of the file's, until that is finished
+	order   *pb.CopyOrder
+	earlier map[uint64][]backup.File // the parent point's entries, by table
+	store   objstore.PatientStore
+	pace    func(ctx context.Context, n int) error // returns once n more bytes may be written
+	window  *window
+	kept    func(n int64)
 }
 
 // writeFiles stores a piece, and returns the entries of its tables that have pairs. It fails with the code
 // OutOfRange at a pair that no backup can hold.
 func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Piece) (tables []*pb.CopiedTable, err error) {
-	m.uploads, m.ctx = errgroup.WithContext(ctx)
-	m.uploads.Go(func() error {
+	uploads, ctx := errgroup.WithContext(ctx)
+	w := &increment.Writer{
+		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point, Earlier: backup.DataReader{Source: m.store, Key: m.order.Key},
+		Kept:  m.kept,
+		Pace:  func(n int) error { return m.pace(ctx, n) },
+		Store: func(name string, data []byte) error { return m.upload(ctx, uploads, name, data) },
+	}
+	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx) })
+	uploads.Go(func() error {
 		for _, t := range p.Tables {
-			table := &pb.CopiedTable{Id: t.Id}
-			if err := m.writeTable(from, keys.TableSpan(t.Id).Intersect(keys.Span{Start: p.Start, End: p.End}), table); err != nil {
+			span := keys.TableSpan(t.Id).Intersect(keys.Span{Start: p.Start, End: p.End})
+			files, totals, err := w.Table(ctx, tableSource{ctx, from, t.Id, span, unchanged}, m.earlier[t.Id])
+			if err != nil {
 				return err
 			}
-			if table.Totals.Keys > 0 {
+			table := &pb.CopiedTable{Id: t.Id, Totals: pb.TotalsOf(totals)}
+			for _, f := range files {
+				table.Files = append(table.Files, repository.Message(&f))
+			}
+			if totals.Keys > 0 {
 				tables = append(tables, table)
 			}
 		}
-		return nil
+		return w.Flush()
 	})
-	if err = m.uploads.Wait(); err != nil {
-		m.undo()
+	if err = uploads.Wait(); err != nil {
+		m.undo(ctx, w.Names)
+	}
+	if errors.Is(err, increment.ErrPair) {
+		return nil, status.Error(codes.OutOfRange, err.Error())
 	}
 	return tables, err
 }
 
-func (m *fileMaker) writeTable(from *engine.View, span keys.Span, table *pb.CopiedTable) error {
-	var source backup.Totals
-	var failed error
-	err := from.Each(m.ctx, span, func(key, value []byte) error {
-		_, key = keys.Decode(key)
-		if err := backup.CheckPair(key, value); err != nil { // an earlier release restored it
-			failed = status.Errorf(codes.OutOfRange, "the pair with the key %.64q cannot be backed up: %v", key, err)
-			return failed
-		}
-		source.AddPair(key, value)
-		if m.file == nil {
-			m.file = backup.NewFileWriter(m)
-		}
-		if failed = m.file.Add(key, value); failed == nil && m.file.Size() >= m.order.FileSize {
-			failed = m.endFile(table)
-		}
-		return failed
-	})
-	if err != nil && failed == nil {
-		return fmt.Errorf("%w: %w", errUnreadable, err)
-	}
-	table.Totals = pb.TotalsOf(source)
-	if failed != nil || m.file == nil {
-		return failed
-	}
-	return m.endFile(table)
-}
-
-// Write takes the next block of the file being made. Pacing here, and not in
-// the upload, paces the disk and the CPU too.
-func (m *fileMaker) Write(block []byte) (int, error) {
-	if full := int(m.order.FileSize); len(m.buffer)+len(block) > cap(m.buffer) && len(m.buffer) > full/16 {
-		// The file will probably be a full one, and growing to that in steps would copy it five times.
-		m.buffer = slices.Grow(m.buffer, max(full+full/16-len(m.buffer), 0))
-	}
-	m.buffer = append(m.buffer, block...)
-	return len(block), m.pace(m.ctx, len(block))
-}
-
-func (m *fileMaker) endFile(table *pb.CopiedTable) error {
-	f, err := m.file.Finish(backup.DataName(m.order.Id, m.made))
-	data := m.buffer
-	m.file, m.buffer = nil, nil
-	if err != nil {
+// upload starts storing an object, once the window has room.
+func (m *fileMaker) upload(ctx context.Context, uploads *errgroup.Group, name string, data []byte) error {
+	size := int64(len(data))
+	if err := m.window.enter(ctx, size); err != nil {
 		return err
 	}
-	if err := m.window.enter(m.ctx, f.Size); err != nil {
-		return err
-	}
-	m.made++
-	m.uploads.Go(func() error {
+	uploads.Go(func() error {
+		backup.ObjectKey(m.order.Key).Apply(name, 0, data)
 		began := time.Now()
-		defer func() { m.window.leave(f.Size, time.Since(began)) }()
-		return m.store.Put(m.ctx, f.Name, bytes.NewReader(data))
-	})
-	table.Files = append(table.Files, &pb.CopiedFile{
-		File:   &pb.File{Name: f.Name, Size: f.Size, Sha256: f.SHA256[:], FirstKey: f.FirstKey, LastKey: f.LastKey},
-		Totals: pb.TotalsOf(f.Totals),
+		defer func() { m.window.leave(size, time.Since(began)) }()
+		return m.store.Put(ctx, name, bytes.NewReader(data))
 	})
 	return nil
 }
 
 // undo deletes a failed copy's files, which no manifest can name. The coordinator
 // would too, but a node that was paused or cut off may write after it has looked.
-func (m *fileMaker) undo() {
-	if m.file != nil {
-		m.file.Abort()
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(m.ctx), undoTimeout)
+func (m *fileMaker) undo(ctx context.Context, names []string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
 	defer cancel()
-	var names []string
-	for n := m.made - 1; n >= 0; n-- {
-		names = append(names, backup.DataName(m.order.Id, n))
-	}
+	slices.Reverse(names)
 	_ = m.store.DeleteAll(ctx, names) // the coordinator deletes what is left
+}
+
+// tableSource is one table's part of a piece. It implements increment.Source.
+type tableSource struct {
+	ctx       context.Context
+	view      *engine.View
+	table     uint64
+	span      keys.Span
+	unchanged func() []engine.UnchangedFile // of the whole view
+}
+
+func (s tableSource) within(start, end []byte) keys.Span {
+	span := keys.TableSpan(s.table)
+	if span.Start = keys.Encode(s.table, start); end != nil {
+		span.End = keys.Encode(s.table, end)
+	}
+	return span.Intersect(s.span)
+}
+
+func (s tableSource) Each(start, end []byte, visit func(key, value []byte) error) error {
+	var failed error
+	err := s.view.Each(s.ctx, s.within(start, end), func(key, value []byte) error {
+		failed = visit(key[keys.PrefixLen:], value)
+		return failed
+	})
+	if err != nil && failed == nil {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return failed
+}
+
+func (s tableSource) Files(start, end []byte) (files []increment.LocalFile) {
+	all, span := s.unchanged(), s.within(start, end)
+	i, _ := slices.BinarySearchFunc(all, span.Start, func(f engine.UnchangedFile, key []byte) int { return bytes.Compare(f.First, key) })
+	for ; i < len(all) && span.Contains(all[i].Last); i++ {
+		if f := all[i]; f.Size <= maxUnchangedFile {
+			files = append(files, increment.LocalFile{
+				FirstKey: f.First[keys.PrefixLen:], LastKey: f.Last[keys.PrefixLen:], Read: func() ([]byte, error) { return f.Read(s.ctx) },
+			})
+		}
+	}
+	return files
 }

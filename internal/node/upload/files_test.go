@@ -27,8 +27,9 @@ func TestAPairBeyondTheLimitsFailsACopyForGood(t *testing.T) {
 	}
 	view, _ := lease.View()
 	defer view.Close()
-	maker := &fileMaker{ctx: t.Context()}
-	if err := maker.writeTable(view, view.Span(), &pb.CopiedTable{}); status.Code(err) != codes.OutOfRange {
+	maker := &fileMaker{order: &pb.CopyOrder{}}
+	piece := &pb.Piece{Start: view.Span().Start, End: view.Span().End, Tables: []*pb.PieceTable{{Id: 1}}}
+	if _, err := maker.writeFiles(t.Context(), view, piece); status.Code(err) != codes.OutOfRange {
 		t.Errorf("the copy ended with %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -121,4 +122,39 @@ func (f watchedFile) Stat() (vfs.FileInfo, error) {
 		f.failures.Add(1)
 	}
 	return info, err
+}
+
+// An UnchangedFile is a backup's data file, within whose bounds a view holds just what the file does.
+type UnchangedFile struct {
+	// First and Last are cluster keys of one table. The file may have more pairs beyond them, which are hidden.
+	First, Last []byte
+	Size        int64
+
+	engine *Engine
+	extent extent
+}
+
+// UnchangedFiles returns some of the view's unchanged files, in key order. They can be read until it is closed.
+func (v *View) UnchangedFiles(ctx context.Context) (files []UnchangedFile) {
+	for _, f := range v.unchangedFiles(ctx) {
+		files = append(files, UnchangedFile{f.StartKey, f.EndKey, int64(f.Size), v.engine, parseExtent(f.ObjName)})
+	}
+	return files
+}
+
+// Read returns the file's bytes, unchecked. It reads within the disk's budget.
+func (f UnchangedFile) Read(ctx context.Context) ([]byte, error) {
+	e := f.engine
+	if err := e.enter(); err != nil {
+		return nil, err
+	}
+	defer e.leave()
+	data := make([]byte, f.Size)
+	for at := int64(0); at < f.Size; at += checkEvery {
+		chunk := data[at:min(at+checkEvery, f.Size)]
+		if err := cmp.Or(e.budget.Wait(ctx, int64(len(chunk))), e.interrupted(ctx), extentReader{e.packs, f.extent}.ReadAt(ctx, chunk, at)); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
 }

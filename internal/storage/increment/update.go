@@ -97,7 +97,9 @@ func (t *table) update(ctx context.Context, old backup.File, start, end []byte) 
 		// A file that has grown a little should not end in a sliver.
 		return t.write(ctx, start, end, min(max(t.FileSize, old.Size*3/2), 2*t.FileSize))
 	}
-	t.totals.Add(now)
+	if t.totals.Add(now); t.Kept != nil {
+		t.Kept(old.Size)
+	}
 	t.entries = append(t.entries, *updated)
 	return nil
 }

@@ -62,6 +62,8 @@ type Writer struct {
 	Earlier backup.DataReader
 	// Pace is told of bytes as they are made, and at least once for each file. It may block.
 	Pace func(n int) error
+	// Kept, if set, is told the size of each earlier file that is used again.
+	Kept func(n int64)
 	// Store takes a finished object, and may keep or change data.
 	Store func(name string, data []byte) error
 

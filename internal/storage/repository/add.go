@@ -37,7 +37,7 @@ func (a Addition) Begin(ctx context.Context, full bool) (parent string, _ error)
 		err = a.hold().Take(ctx, a.Store, b)
 	}
 	if a.Attempt--; err == nil && a.Attempt > 0 {
-		err = a.Release(ctx)
+		_ = a.Release(ctx) // the job tries again when it ends
 	}
 	return parent, err
 }

@@ -96,6 +96,16 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 		}
 		gone[result.Holds[i].object()] = true
 	}
+	// A backup that may not delete leaves its holds even though it has added its point.
+	added := map[string]bool{}
+	for _, p := range points {
+		added[p.ID[len(idLayout):]] = true
+	}
+	for _, h := range result.Holds {
+		if h.Kind == BackupHold && added[idSuffix(h.Owner)] {
+			gone[h.object()] = true
+		}
+	}
 	result.Holds = slices.DeleteFunc(result.Holds, func(h Hold) bool { return gone[h.object()] })
 	for _, id := range o.expired(points) {
 		if !slices.ContainsFunc(result.Holds, func(h Hold) bool { return h.Point == id && h.Kind != commitHold }) {

@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+func newBackupsCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backups",
+		Short: "List, prune and copy recovery points, with no cluster",
+		Example: `  longshore backups list s3://backups/main
+  longshore backups prune s3://backups/main --keep-within 2d --keep-daily 30`,
+	}
+	command.AddCommand(newBackupsListCommand(env), newBackupsPruneCommand(env), newBackupsCopyCommand(env))
+	return command
+}
+
+// runWithRepository makes a command call run with the store that its first argument names, and with the key if there is one.
+func runWithRepository(command *cobra.Command, run func(ctx context.Context, store objstore.PatientStore, key *backup.Key, args []string) error) {
+	var keys keyFlags
+	keys.add(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		key, err := keys.load()
+		if err != nil {
+			return err
+		}
+		return withBackupStore(command.Context(), args[0], func(store objstore.PatientStore, url string) error {
+			if err := run(command.Context(), store, key, args); err != nil {
+				return fmt.Errorf("%s: %w", url, err)
+			}
+			return nil
+		})
+	}
+}
+
+// pointReport is the JSON form of a recovery point.
+type pointReport struct {
+	ID         string   `json:"id"`
+	Time       string   `json:"time"`
+	Tables     int64    `json:"tables"`
+	Keys       uint64   `json:"keys"`
+	Bytes      int64    `json:"bytes"`
+	AddedBytes int64    `json:"added_bytes"`
+	Encrypted  bool     `json:"encrypted"`
+	Full       bool     `json:"full"`
+	Partial    bool     `json:"partial"`
+	Cluster    string   `json:"cluster"`
+	Include    []string `json:"include,omitempty"`
+	Exclude    []string `json:"exclude,omitempty"`
+	Digest     string   `json:"digest"`
+}
+
+func (r pointReport) notes() string {
+	var notes []string
+	for i, applies := range []bool{r.Full, r.Partial, r.Encrypted} {
+		if applies {
+			notes = append(notes, []string{"full", "partial", "encrypted"}[i])
+		}
+	}
+	if len(r.Include)+len(r.Exclude) > 0 {
+		notes = append(notes, describeSelection(&api.Selection{Tables: r.Include, Exclude: r.Exclude}, "cluster"))
+	}
+	return strings.Join(notes, ", ")
+}
+
+func newBackupsListCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list URL",
+		Short:   "List a repository's recovery points",
+		Long:    `List a repository's recovery points, oldest first. SIZE is what a restore of the point reads, and ADDED what its backup stored.`,
+		Example: `  longshore backups list s3://backups/main --json`,
+		Args:    cobra.ExactArgs(1),
+	}
+	runWithRepository(command, func(ctx context.Context, store objstore.PatientStore, key *backup.Key, _ []string) error {
+		if err := repository.Check(ctx, store, key); err != nil {
+			return err
+		}
+		var damaged error // one bad root must not hide the other points
+		list := env.list("ID", "TIME", "TABLES", "SIZE", "ADDED", "CLUSTER", "NOTES")
+		err := repository.Each(ctx, store, key, func(b *backup.Backup, err error) error {
+			if errors.Is(err, backup.ErrInvalid) || errors.Is(err, backup.ErrKey) {
+				damaged = errors.Join(damaged, err)
+				return nil
+			} else if err != nil {
+				return err
+			}
+			p, s := b.Point, b.Summary
+			r := pointReport{
+				ID: p.ID, Time: p.Time.UTC().Format(repository.TimeLayout), Tables: s.Tables, Keys: s.Keys, Bytes: s.StoredBytes, AddedBytes: p.AddedBytes,
+				Encrypted: key != nil, Full: p.Parent == "", Partial: b.Missing.Count > 0,
+				Cluster: p.Cluster, Include: p.Include, Exclude: p.Exclude, Digest: fmt.Sprintf("%x", b.Digest),
+			}
+			return list.row(r, r.ID, r.Time, units.Count(r.Tables), units.Size(r.Bytes), units.Size(r.AddedBytes), r.Cluster, r.notes())
+		})
+		return cmp.Or(list.flush(), err, damaged)
+	})
+	return command
+}
+
+func newBackupsPruneCommand(env *environment) *cobra.Command {
+	var o repository.PruneOptions
+	command := &cobra.Command{
+		Use:   "prune URL [--keep-last N] [--keep-daily N] [--keep-within D]",
+		Short: "Delete old recovery points",
+		Long: `Delete the recovery points that no --keep flag keeps, and every object that no other point needs.
+
+The newest point always stays, and so does any that a running backup or restore holds. Points that were
+made with different --tables are counted apart. It is safe to interrupt a prune, and to run it beside
+backups, restores, copies and other prunes.`,
+		Example: `  longshore backups prune s3://backups/main --keep-within 2d --keep-daily 30 --dry-run
+  longshore backups prune s3://backups/main --keep-last 10`,
+		Args: cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) error {
+			if o.Last < 0 || o.Daily < 0 || o.Retention == (repository.Retention{}) {
+				return usagef("say what to keep, with a positive --keep-last, --keep-daily or --keep-within")
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&o.Last, "keep-last", 0, "keep the newest `N` points")
+	flags.IntVar(&o.Daily, "keep-daily", 0, "keep the newest point of each of the last `N` days (UTC) that have one")
+	flags.Func("keep-within", "keep the points that are at most this `duration` older than the newest, such as 36h or 7d", func(text string) (err error) {
+		o.Within, err = parseAge(text)
+		return err
+	})
+	flags.StringArrayVar(&o.Release, "release", nil, "first delete this `hold` of a job or command that has gone for good (repeatable)")
+	flags.BoolVar(&o.DryRun, "dry-run", false, "print what would be deleted, changing nothing")
+	runWithRepository(command, func(ctx context.Context, store objstore.PatientStore, key *backup.Key, _ []string) error {
+		pruned, err := repository.Prune(ctx, store, key, o)
+		if err != nil {
+			return err
+		}
+		return env.printPruned(pruned, o.DryRun)
+	})
+	return command
+}
+
+// parseAge reads a duration that may begin with a number of days.
+func parseAge(text string) (time.Duration, error) {
+	digits, rest, found := strings.Cut(text, "d")
+	if !found {
+		digits, rest = "0", text
+	} else if rest == "" {
+		rest = "0"
+	}
+	days, badDays := strconv.ParseUint(digits, 10, 16)
+	age, err := time.ParseDuration(rest)
+	if sum := age + time.Duration(days)*24*time.Hour; badDays == nil && err == nil && age >= 0 && sum >= 0 {
+		return sum, nil
+	}
+	return 0, errors.New("write a duration such as 90m, 36h or 7d")
+}
+
+func (env *environment) printPruned(p repository.Pruned, dryRun bool) error {
+	verb := "Deleted"
+	if dryRun {
+		verb = "Would delete"
+	}
+	var text strings.Builder
+	for _, id := range p.Points {
+		fmt.Fprintf(&text, "%s %s\n", verb, id)
+	}
+	holds := []string{}
+	for _, h := range p.Holds {
+		holds = append(holds, h.String())
+		fmt.Fprintf(&text, "Left the hold %s. If its owner has gone for good, name it with --release.\n", h)
+	}
+	report := map[string]any{"deleted": append([]string{}, p.Points...), "kept": p.Kept, "objects": p.Objects, "bytes": p.Bytes, "holds": holds, "dry_run": dryRun}
+	return env.result(report, "%s%s %s and %s (%s), leaving %s.", &text, verb,
+		counted(len(p.Points), "point"), counted(p.Objects, "object"), units.Size(p.Bytes), counted(p.Kept, "point"))
+}
+
+func newBackupsCopyCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "copy FROM TO",
+		Short: "Copy a backup or repository",
+		Long: `Copy to TO whatever it lacks of the backup or repository at FROM, through this machine. Every byte is
+checked on the way, and each root goes last, so TO only ever shows whole backups. It is safe to
+interrupt a copy, and to repeat it. TO can then be a --mirror of FROM.`,
+		Example: `  longshore backups copy s3://backups/main gs://offsite/main`,
+		Args:    cobra.ExactArgs(2),
+	}
+	runWithRepository(command, func(ctx context.Context, from objstore.PatientStore, key *backup.Key, args []string) error {
+		return withBackupStore(ctx, args[1], func(to objstore.PatientStore, url string) error {
+			c, err := repository.Copy(ctx, from, to, key)
+			if err != nil {
+				return fmt.Errorf("copy to %s: %w", url, err)
+			}
+			return env.result(map[string]int64{"backups": c.Backups, "objects": c.Objects, "bytes": c.Bytes},
+				"Copied %s and %s (%s) to %s.", counted(c.Backups, "backup"), counted(c.Objects, "object"), units.Size(c.Bytes), printable(url))
+		})
+	})
+	return command
+}

@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/longshore-db/longshore/backup"
+)
+
+const (
+	keyVariable = "LONGSHORE_BACKUP_KEY"
+	maxKeyFile  = 64 << 10
+)
+
+func newKeyCommand(env *environment) *cobra.Command {
+	const example = `  longshore key new --to /etc/longshore/backup.key
+  longshore serve coordinator --backup-key /etc/longshore/backup.key --data /var/lib/longshore --advertise c1.example:7400`
+	var to string
+	create := &cobra.Command{
+		Use:   "new --to FILE",
+		Short: "Make a backup key",
+		Long: `Make a random key that encrypts backups, in a file that only you can read. An existing file is never overwritten.
+
+Give it to every coordinator with --backup-key. Keep a copy away from the cluster and from the store:
+without it, nobody can read the backups.`,
+		Example: example,
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			key := backup.NewKey()
+			if err := writeNewFile(to, key.FileText()); errors.Is(err, fs.ErrExist) {
+				return fmt.Errorf("%s exists, and a key is never overwritten; choose another name", to)
+			} else if err != nil {
+				return err
+			}
+			return env.result(map[string]string{"id": key.ID(), "file": to},
+				"Wrote backup key %s to %s. Keep a copy elsewhere: without it, nobody can read the backups.", key.ID(), printable(to))
+		},
+	}
+	create.Flags().StringVar(&to, "to", "", "`file` for the key")
+	cobra.CheckErr(create.MarkFlagRequired("to"))
+	command := &cobra.Command{Use: "key", Short: "Make keys that encrypt backups", Example: example}
+	command.AddCommand(create)
+	return command
+}
+
+// writeNewFile durably creates a private file.
+func writeNewFile(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// keyFlags name a backup key.
+type keyFlags struct {
+	file      string
+	plaintext bool
+}
+
+// add is for a command that reads or writes a backup itself.
+func (f *keyFlags) add(command *cobra.Command) {
+	f.addFile(command)
+	command.Flags().BoolVar(&f.plaintext, "plaintext", false, "use no key, although one is named")
+}
+
+func (f *keyFlags) addFile(command *cobra.Command) {
+	command.Flags().StringVar(&f.file, "backup-key", "", "`file` with the key that encrypts backups (default $"+keyVariable+")")
+}
+
+func (f *keyFlags) path() string { return cmp.Or(f.file, os.Getenv(keyVariable)) }
+
+// load returns the key, or nil if none is to be used.
+func (f *keyFlags) load() (*backup.Key, error) {
+	path := f.path()
+	if path == "" || f.plaintext {
+		return nil, nil
+	}
+	if _, err := backup.ParseKey([]byte(path)); err == nil { // no error may quote it
+		return nil, usagef("--backup-key and %s take the name of the key's file, not the key", keyVariable)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the backup key: %w", err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxKeyFile))
+	key, malformed := backup.ParseKey(text)
+	if err := cmp.Or(err, malformed); err != nil {
+		return nil, fmt.Errorf("read the backup key %s: %w", path, err)
+	}
+	return key, nil
+}

@@ -1,0 +1,195 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
+	"github.com/longshore-db/longshore/internal/storage/repository"
+)
+
+// A backup to a repository takes the same steps as any other. This file has what it adds to them.
+
+// earlierBytes is about the size of one message with a parent point's entries.
+const earlierBytes = 64 << 10
+
+// key returns the job's key, or nil. Each step first checks that it is the one that the job began with.
+func (r *backupRun) key() *backup.Key { return r.backupKey(r.job.Backup.KeyId == "") }
+
+func (r *backupRun) addition(store objstore.PatientStore, attempt uint64) repository.Addition {
+	return repository.Addition{Store: store, Key: r.key(), Folder: r.job.Backup.Folder, Attempt: attempt}
+}
+
+// checkDestination fails if what the store holds rules the backup out.
+func checkDestination(ctx context.Context, store objstore.PatientStore, b *pb.BackupRecord, key *backup.Key) error {
+	if !b.Request.Repository {
+		return backup.CheckAbsent(ctx, store)
+	}
+	if err := repository.Check(ctx, store, key); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// prepareAttempt checks the destination before the next attempt. In a repository, it also chooses and holds the parent.
+func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.PatientStore) (parent string, err error) {
+	b := r.job.Backup
+	if !b.Request.Repository {
+		return "", fatalIf(backup.CheckAbsent(ctx, store), backup.ErrExists)
+	}
+	parent, err = r.addition(store, b.Attempt+1).Begin(ctx, b.Request.Full)
+	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) {
+		return "", fatal{err}
+	}
+	return parent, blameParent(parent, err)
+}
+
+// blameParent makes an error fatal if it may come from damage to the parent point.
+func blameParent(parent string, err error) error {
+	if parent != "" && (errors.Is(err, backup.ErrInvalid) || errors.Is(err, finalize.ErrIncomplete)) {
+		return fatal{fmt.Errorf("%w; `longshore inspect URL --point %s --check` shows whether that point is damaged, "+
+			"and `longshore backup --full` needs no earlier one", err, parent)}
+	}
+	return err
+}
+
+func (r *backupRun) clusterID() string {
+	defer r.rlock()()
+	return fmt.Sprintf("%016x", r.view.Cluster())
+}
+
+// readParent divides the parent point's file entries among the cut's pieces, unless that is done or there is no parent.
+func (r *backupRun) readParent(ctx context.Context, store objstore.PatientStore) error {
+	w, id := r.work, r.job.Backup.Parent
+	if id == "" || w.parent != nil {
+		return nil
+	}
+	earlier := newEntrySpool(r.FS, r.spools(), len(w.held))
+	parent, err := backup.OpenWithKey(ctx, repository.Held(store, id), r.key())
+	if err == nil {
+		err = r.spoolParent(ctx, parent, earlier)
+	}
+	if err != nil {
+		return blameParent(id, errors.Join(fmt.Errorf("read recovery point %s: %w", id, err), earlier.close()))
+	}
+	w.parent, w.earlier = parent, earlier
+	return nil
+}
+
+func (r *backupRun) spoolParent(ctx context.Context, parent *backup.Backup, earlier *entrySpool) error {
+	all, err := parent.Tables(ctx, backup.Selection{})
+	if err != nil {
+		return err
+	}
+	sameCluster := parent.Point != nil && parent.Point.Cluster == r.clusterID()
+	successors := backupjob.Successors(all, sameCluster, backupjob.Tables(r.work.held), r.layout().Table)
+	// A run is the entries of one table and piece that are not in the spool yet.
+	type run struct {
+		*pb.CopiedTable
+		piece int64
+		bytes int
+	}
+	var runs []run // one for each successor of the present table
+	flush := func(runs []run) (err error) {
+		for i, u := range runs {
+			if runs[i] = (run{}); u.CopiedTable != nil && err == nil {
+				err = earlier.add(u.piece, []*pb.CopiedTable{u.CopiedTable})
+			}
+		}
+		return err
+	}
+	present := -1
+	err = parent.Files(ctx, all, func(table int, f backup.File) (err error) {
+		if table != present {
+			err = flush(runs)
+			present, runs = table, make([]run, len(successors[table]))
+		}
+		entry := repository.Message(&f)
+		for i, id := range successors[table] {
+			piece := backupjob.PieceWith(r.work.held, id, &f)
+			if piece == nil {
+				continue
+			}
+			if u := runs[i]; u.CopiedTable == nil || u.piece != piece.Number || u.bytes > earlierBytes {
+				err = errors.Join(err, flush(runs[i:i+1]))
+				runs[i] = run{CopiedTable: &pb.CopiedTable{Id: id}, piece: piece.Number}
+			}
+			runs[i].Files, runs[i].bytes = append(runs[i].Files, entry), runs[i].bytes+proto.Size(entry)
+		}
+		return err
+	})
+	return errors.Join(err, flush(runs))
+}
+
+// sendEarlier sends the parent point's entries for a piece, if there are any.
+func (w *copying) sendEarlier(piece int64, send func(*pb.CopyRequest) error) error {
+	if w.earlier == nil {
+		return nil
+	}
+	for _, part := range w.earlier.parts[piece] {
+		table, err := w.earlier.read(part)
+		if err != nil {
+			return err
+		}
+		if send(&pb.CopyRequest{Earlier: []*pb.CopiedTable{table}}) != nil {
+			break // Recv has the cause
+		}
+	}
+	return nil
+}
+
+// manifestOptions describes the backup that the job writes.
+func (r *backupRun) manifestOptions(ctx context.Context, store objstore.PatientStore) (backup.Options, error) {
+	b, o := r.job.Backup, backup.Options{Key: r.key(), Parent: r.work.parent}
+	if !b.Request.Repository {
+		return o, nil
+	}
+	o.Point = &backup.Point{Time: time.UnixMilli(r.job.PlannedMs), Cluster: r.clusterID(), Include: b.Request.Tables, Parent: b.Parent}
+	return o, r.addition(store, b.Attempt).Stamp(ctx, o.Point)
+}
+
+// storeRoot makes the backup whole.
+func (r *backupRun) storeRoot(ctx context.Context, store objstore.PatientStore) (result finalize.Result, err error) {
+	b := r.job.Backup
+	if b.Request.Repository {
+		result, err = r.addition(store, b.Attempt).Commit(ctx, r.job.Point, b.Parent, b.Root)
+	} else {
+		result, err = finalize.Root(ctx, store, b.Root, r.key(), backupjob.DataFolder(b))
+	}
+	if b.Parent != "" && errors.Is(err, finalize.ErrIncomplete) {
+		return result, blameParent(b.Parent, err)
+	}
+	return result, fatalIf(fatalIf(err, finalize.ErrIncomplete), backup.ErrExists)
+}
+
+// releaseAttempts deletes the holds of the job's attempts, once none of them can store a root.
+func (r *backupRun) releaseAttempts(ctx context.Context, store objstore.PatientStore) error {
+	b, last := r.job.Backup, r.job.Backup.Attempt
+	if !b.Request.Repository {
+		return nil
+	}
+	if r.job.State != pb.JobRecord_RUNNING {
+		last++ // an attempt takes its hold before the catalog counts it
+	}
+	return r.addition(store, last).Release(ctx)
+}
+
+// ownRoot returns the stored backup that names the job's objects. It returns nil only on proof that there is none.
+func (r *backupRun) ownRoot(ctx context.Context, store objstore.PatientStore) (_ *backup.Backup, err error) {
+	b, id := r.job.Backup, ""
+	if b.Request.Repository {
+		if id, err = repository.AddedBy(ctx, store, b.Folder); id == "" || err != nil {
+			return nil, err
+		}
+	}
+	return finalize.Naming(ctx, repository.At(store, id), r.key(), backupjob.PageFolder(b))
+}
