@@ -65,8 +65,9 @@ check_processes() { test_with_race -p 1 "${processes[@]}"; }
 check_e2e() { test_with_race ./test/e2e; }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
-# It also runs the tests that measure memory, which skip under the race detector.
+# It also runs the tests that measure memory, and two of the engine, which cannot run under the race detector.
 check_large() {
-  go test ./internal/lab/chaos -run '^TestLarge$' -large &&
-    go test ./test/e2e -parallel 1 -run 'StaysNearTheBudget|StayWithinASmall'
+  go test ./internal/lab/chaos -run '^TestLarge$' -large
+  go test ./internal/storage/engine -run 'RecordsNoSizesIsRewritten|AnAbsurdSizeMisleadsNothing'
+  go test ./test/e2e -parallel 1 -run 'StaysNearTheBudget|StayWithinASmall'
 }
