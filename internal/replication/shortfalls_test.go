@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/knownbug"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
@@ -69,6 +70,7 @@ func (w *world) rebootAWitnessWithoutAZone(n *simNode, zone string) {
 }
 
 func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	playScript(t, 9, func(w *world, _ *simRecord) { w.rebootAWitnessWithoutAZone(pick(w, w.zone("1")...), "0") })
 }
 

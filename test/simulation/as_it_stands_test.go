@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 )
@@ -61,6 +62,7 @@ func replaceFleet(t *testing.T, seed uint64) (w *world, draining []string) {
 }
 
 func TestAJobWaitsUntilDrainingNodesAreWithinTheMaximum(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		w, draining := replaceFleet(t, seed)
@@ -108,6 +110,7 @@ func TestAJobDoesNotWaitForADrainingNodeWithinTheMaximum(t *testing.T) {
 
 // With zones of 7, 6 and 5 nodes, one replica a zone puts 1.2 times the mean on each of the five.
 func TestAZoneThatLosesTwoNodesAndGainsOneEndsWithNothingDoubledUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, gain := range map[string]func(*world){
 		"a new node":       func(w *world) { w.addNode("zone-2") },

@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 )
 
@@ -62,6 +63,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 func TestStoredBytesMeetTheRequest(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, c := range []gen.Config{
 		{Tables: 1, Files: 1, Bytes: 1e6},
 		{Tables: 3, Files: 10, Bytes: 1e6},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -38,6 +39,7 @@ func unsteady(s store, seed uint64) store {
 
 // Backups, restores, prunes and copies run at once on a repository and its copy. They stall and die at random.
 func TestNothingThatRunsOrDiesHarmsAPoint(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			if t.Parallel(); testing.Short() && seed > 0 {
