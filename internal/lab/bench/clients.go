@@ -43,22 +43,30 @@ func (r *run) timeJobBesideClients(work task) error {
 	if err := r.applyCaps(); err != nil {
 		return err
 	}
-	clients := workload{client: r.Client, dataset: r.Backups[1].Dataset, prefix: livePrefix, rate: r.scenario.Clients, coldGets: r.scenario.ColdGets}
+	s := r.scenario
+	clients := workload{client: r.Client, dataset: r.Backups[1].Dataset, prefix: livePrefix, rate: s.Clients, writes: s.WriteShare, coldGets: s.ColdGets}
 	r.note(clients.runFor(r.ctx, warmUpTime).wrong)
-	idle := clients.runFor(r.ctx, referenceTime)
+	var idle latencies
+	if err := r.contested(0, func() error { idle = clients.runFor(r.ctx, referenceTime); return nil }); err != nil {
+		return err
+	}
 	r.note(idle.wrong)
 
 	restoring, restored := context.WithCancel(r.ctx)
 	seen := make(chan latencies)
 	go func() { seen <- clients.run(r.ctx, restoring) }()
 	suspected := r.countSuspicions()
-	err := r.timeJob(work)
+	err := r.contested(s.Volume.Rate, func() error { return r.timeJob(work) })
 	restored()
 	busy := <-seen
 	r.recordClients(busy)
 	r.set(peersSuspected, float64(r.countSuspicions()-suspected))
 	r.set(clientP99OverIdle, milliseconds(busy.p99()-idle.p99()))
 	r.set("client_idle_p99_ms", milliseconds(idle.p99()))
+	r.set("client_idle_p50_ms", milliseconds(idle.percentile(50)))
+	r.set(clientP50Ratio, float64(busy.percentile(50))/float64(idle.percentile(50)))
+	r.set("put_p99_ms", milliseconds(busy.putP99()))
+	r.set(putP99Ratio, float64(busy.putP99())/float64(idle.putP99()))
 	r.set(clientP99OverAllowed, float64(busy.p99())/float64(max(2*idle.p99(), idle.p99()+p99Grace)))
 	return err
 }

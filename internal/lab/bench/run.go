@@ -81,6 +81,8 @@ type run struct {
 	timed    map[string]time.Duration // figures that events measure, while the restore runs
 	degraded bool                     // a node was killed after the restore, so some replicas cannot answer
 
+	cores []uint64 // that processes may be pinned to
+
 	steer            func(context.Context) (map[string]float64, error) // runs beside the timed job, if set
 	stopWatchingDisk func()
 }
@@ -131,6 +133,9 @@ func (r *run) start() (err error) {
 	if s.Cores > 0 {
 		if _, err := exec.LookPath(taskset); err != nil {
 			return fmt.Errorf("%s pins its nodes to cores, and needs %s from util-linux: %w", s.Name, taskset, err)
+		}
+		if r.cores, err = allowedCores(); err != nil {
+			return err
 		}
 		if config.Launch = r.pinNode; s.ShareCores {
 			config.Launch = r.shareCores

@@ -45,6 +45,9 @@ type Scenario struct {
 	PlanOnly   bool // only plan the restore, with no data and no cluster
 	WatchDisk  bool // sample the size of the nodes' folders
 
+	Contested  float64 // the share of each node's core that other work takes, at its volume's full rate
+	WriteShare float64 // of the clients' operations; zero is a fifth
+
 	steer steering         // what an operator does to the job
 	after func(*run) error // measures more, as soon as the restore has succeeded
 	rival func(*run) error // times another program on the same files, after the checks

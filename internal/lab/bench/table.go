@@ -83,6 +83,7 @@ func Scenarios() (all []Scenario) {
 	addStorePaths(add, even)
 	addTenants(add, even)
 	addSlowDisks(add)
+	addWeakMachines(add)
 	addRealData(add)
 
 	steered := func(name, about string, steer steering, goal Goal) {

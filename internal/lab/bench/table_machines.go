@@ -74,3 +74,18 @@ func addSlowDisks(add adder) {
 	s.Work = Verify
 	add("disk/busy/verify", "those clients during verify", s, clients...)
 }
+
+// addWeakMachines adds the scenarios in which clients and a restore compete for the nodes' processors.
+func addWeakMachines(add adder) {
+	s := capped(3, 85*mb, gen.Config{Bytes: 1760 * mb, Tables: 260, Files: 4400})
+	s.Volume, s.Cores, s.Contested = volume.Caps{Rate: 55 << 20}, 1, 0.64
+	s.Clients, s.WriteShare = 100, 0.5
+	goals := append(nearFloor(1.08), atMost(putP99Ratio, 1.3), atMost(clientErrors, 0))
+	add("weak/small", "one contested core and a 55 MiB/s disk for each node, beside clients; 400 kB files", s, goals...)
+	s.Data = gen.FixedFiles(11, s.Data.Bytes, 32*mb, 0)
+	add("weak/large", "the same with 32 MB files", s, goals...)
+
+	s = Scenario{Nodes: 3, Cores: 2, InRAM: true, Data: gen.FixedFiles(12, 6*gb, 32*mb, 0), Clients: clientRate / 5}
+	add("cpu-bound/busy", "two cores for each node and no caps, beside clients", s,
+		atMost(clientP50Ratio, 2), atMost(clientP99OverIdle, 40), atMost(clientErrors, 0))
+}

@@ -7,12 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -21,15 +22,33 @@ import (
 
 const taskset = "taskset"
 
-// pin makes a command run on the cores of the node with that index. On a small machine, nodes share cores.
+// allowedCores lists the cores that the benchmark was started on, so that several can run apart under taskset.
+var allowedCores = sync.OnceValues(func() ([]uint64, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, err
+	}
+	status, err := self.NewStatus()
+	return status.CpusAllowedList, err
+})
+
+// coresOf returns the cores of the node with that index. On a small machine, nodes share cores.
+func (r *run) coresOf(index int) (cores []int) {
+	for i := range min(r.scenario.Cores, len(r.cores)) {
+		cores = append(cores, int(r.cores[(index*r.scenario.Cores+i)%len(r.cores)]))
+	}
+	return cores
+}
+
+// pin makes a command run on the cores of the node with that index.
 func (r *run) pin(index int, command *exec.Cmd) {
 	var cores []string
-	for i := range min(r.scenario.Cores, runtime.NumCPU()) {
-		cores = append(cores, strconv.Itoa((index*r.scenario.Cores+i)%runtime.NumCPU()))
+	for _, core := range r.coresOf(index) {
+		cores = append(cores, strconv.Itoa(core))
 	}
 	command.Args = slices.Concat([]string{taskset, "--cpu-list", strings.Join(cores, ","), command.Path}, command.Args[1:])
 	command.Path, command.Err = exec.LookPath(taskset)
-	command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", len(cores)))
+	command.Env = append(command.Env, "GOMAXPROCS=") // as on a machine of that size
 }
 
 func (r *run) pinNode(p local.Process, command *exec.Cmd) {

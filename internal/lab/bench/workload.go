@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type workload struct {
 	dataset *gen.Dataset
 	prefix  string
 	rate    int
+	writes  float64 // their share of the operations; zero is writeShare
 	// coldGets makes half of the gets choose among all pairs equally, so that they miss the caches.
 	coldGets bool
 }
@@ -42,11 +44,14 @@ type workload struct {
 // latencies is what a workload saw.
 type latencies struct {
 	all    []time.Duration // ascending
+	puts   []time.Duration // those of all that were writes
 	errors int
 	wrong  error // the first wrong answer
 }
 
 func (l latencies) p99() time.Duration { return l.percentile(99) }
+
+func (l latencies) putP99() time.Duration { return latencies{all: l.puts}.p99() }
 
 func (l latencies) percentile(p int) time.Duration {
 	if len(l.all) == 0 {
@@ -78,7 +83,7 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 	for due := time.Now(); parallel.Sleep(stop, time.Until(due)); due = due.Add(time.Second / time.Duration(w.rate)) {
 		high, low := bits.Mul64(zipf.Uint64()+1, scatterPrime)
 		n := bits.Rem64(high, low, pairs)
-		write := random.Float64() < writeShare
+		write := random.Float64() < cmp.Or(w.writes, writeShare)
 		if w.coldGets && !write && random.IntN(2) == 0 {
 			n = random.Uint64N(pairs)
 		}
@@ -89,6 +94,9 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 			mu.Lock()
 			defer mu.Unlock()
 			seen.all = append(seen.all, took)
+			if write {
+				seen.puts = append(seen.puts, took)
+			}
 			if err != nil {
 				seen.errors++
 			}
@@ -99,6 +107,7 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 	}
 	operations.Wait()
 	slices.Sort(seen.all)
+	slices.Sort(seen.puts)
 	return seen
 }
 
