@@ -115,6 +115,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		Format:   n.engine.Format,
 		OnTooOld: n.versions.Stop,
 		Frozen:   n.takesNoWrites,
+		Slow:     n.engine.Slow,
 		OnChange: func(g *replication.Group) { n.work.kick(g.ID()) },
 	})
 	if err != nil {

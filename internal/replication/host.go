@@ -64,6 +64,9 @@ type Config struct {
 	// Frozen, if set, reports whether the owner has found that the disk takes no writes. The host then counts as stalled, although
 	// its own writes may go to volumes that work. It must be quick.
 	Frozen func() bool
+	// Slow, if set, reports whether the disk takes long to sync even without other work. An Apply that waits
+	// then stalls the host as a log write would, since it may need dozens of syncs.
+	Slow func() bool
 	// OnTooOld, if set, is called when a replica has stopped with version.ErrTooOld. The replica
 	// is not broken: a later release goes on from the entry that this one cannot read.
 	OnTooOld func(error)

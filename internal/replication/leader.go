@@ -129,7 +129,10 @@ func (r *replica) lead() {
 		}
 	}
 	if r.leading() {
-		r.reconfigure()
+		// A handover comes first. A change of members takes many syncs, and a slow disk may be the reason for both.
+		if l.failedHandOver || r.nextLeader() == raft.None {
+			r.reconfigure()
+		}
 		r.handOver()
 	}
 	if !r.needsNudge() {

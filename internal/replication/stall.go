@@ -137,8 +137,10 @@ func (w *waits) longest(now int64) (beats int64) {
 // something else, so it counts only by way of a test write. The machines' data may be stuck on a volume
 // of its own, or in a flush that does not fit, while the log still takes writes.
 func (h *Host) judgeDisk(now int64) {
-	h.stalled.Store(h.writes.stalled(now) || h.config.Frozen != nil && h.config.Frozen())
-	if waited := h.applies.longest(now); waited > probeAfter {
+	waited := h.applies.longest(now)
+	slow := waited > stalledAfter && h.config.Slow != nil && h.config.Slow()
+	h.stalled.Store(slow || h.writes.stalled(now) || h.config.Frozen != nil && h.config.Frozen())
+	if waited > probeAfter {
 		h.probe(waited > probeDataAfter)
 	}
 }

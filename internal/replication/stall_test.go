@@ -41,6 +41,41 @@ func TestASlowDiskIsStalledOnlyUntilItsPaceIsKnown(t *testing.T) {
 	}
 }
 
+func TestAnApplyThatWaitsStallsOnlyAHostWithASlowDisk(t *testing.T) {
+	for _, slow := range []bool{false, true} {
+		h := &Host{config: Config{Slow: func() bool { return slow }}}
+		h.applies.began = map[int64]int{}
+		h.probing.Store(true) // it has no log to test
+		h.watch(&h.applies, func() {
+			if h.judgeDisk(stalledAfter + 1); h.stalled.Load() != slow {
+				t.Errorf("slow is %v, and stalled is %v", slow, !slow)
+			}
+		})
+		if h.judgeDisk(stalledAfter + 2); h.stalled.Load() {
+			t.Error("it is still stalled after the apply has returned")
+		}
+	}
+}
+
+func TestALeaderHandsOverBeforeItChangesMembers(t *testing.T) {
+	c := three(t, 4)
+	leader := c.replica("a", 1).handle
+	c.eventually("b has caught up", func() (caughtUp bool) {
+		leader.call(func() { caughtUp = leader.replica.health(2).caughtUp })
+		return caughtUp
+	})
+	want := *c.want(1)
+	want.Gen, want.Leader, want.Leaving = want.Gen+1, 2, want.Members[:1]
+	want.Members = append([]Member{{99, "d"}}, want.Members[1:]...)
+	leader.call(func() {
+		r := leader.replica
+		r.order(&want)
+		if r.review(); r.leadership.moving {
+			t.Error("it proposed a change of members, for which the handover must wait")
+		}
+	})
+}
+
 func TestAWriteThatWaitsForTwentySecondsIsStuck(t *testing.T) {
 	h := &Host{config: Config{Beat: time.Second}}
 	for _, w := range []*waits{&h.writes, &h.applies} {

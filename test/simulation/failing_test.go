@@ -126,6 +126,25 @@ func TestASlowDiskStaysFailingUntilItIsMended(t *testing.T) {
 	w.checkEven()
 }
 
+func TestASharedCauseThatHasEndedHidesNoFailingNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3)
+	for range 3 {
+		for _, name := range w.names {
+			w.stop(w.nodes[name])
+			w.start(w.nodes[name])
+		}
+		w.step()
+	}
+	w.nodes["node-2"].disk.syncDelay = time.Second
+	for range 12 * time.Second / stepTime {
+		w.step()
+	}
+	if !slices.Equal(w.failing(), []string{"node-2"}) {
+		t.Errorf("%v are failing", w.failing())
+	}
+}
+
 func TestLeadersLeaveASlowDiskBeforeItIsNamed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 6, 3)

@@ -17,7 +17,7 @@ import (
 // of some kind, and has finished none for much longer than its peers need. It also grows by lapseCost when the
 // node drops its session, or an overdue order is called off. At debtLimit the node is failing, and the cluster
 // works around it until it has behaved for a probation period. If half of the nodes are in debt, the cause is
-// not theirs and none is failing.
+// not theirs: none is failing, and all start afresh.
 //
 // The verdict only steers placement. A failing node still votes and serves, and its reports still count.
 
@@ -192,9 +192,12 @@ func (v *View) Judge() {
 			inDebt++
 		}
 	}
-	v.giveVerdicts(2*inDebt < len(present))
+	mostAreSound := 2*inDebt < len(present)
+	v.giveVerdicts(mostAreSound)
 	for _, n := range present {
-		if a := &n.account; a.clean > 0 {
+		if a := &n.account; !mostAreSound {
+			a.debt = 0 // or it would hide a failing node long after the shared cause has ended
+		} else if a.clean > 0 {
 			a.debt = max(0, a.debt-step/repayRatio)
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	frozenTicks = 20 // without one finished write or sync on a volume, while its test write waits
 
 	// busyRate is the bytes a second at which other writes are taken to hold a test write up.
-	busyRate = 4 << 20
+	busyRate = 16 << 20
 	// After any sync of over retestDelay the next test follows in one tick, so that SyncDelay is soon up to date.
 	retestDelay = 100 * time.Millisecond
 )
@@ -35,6 +35,9 @@ func (d *Disk) Unresponsive() bool { return d.unresponsive.Load() }
 // SyncDelay returns how long the last test write took, less the time that other writes to its volume explain.
 // It is large for a disk that is slow, and not for one that is busy. It needs Watch.
 func (d *Disk) SyncDelay() time.Duration { return time.Duration(d.syncDelay.Load()) }
+
+// Slow reports whether SyncDelay is more than a sound disk's would be.
+func (d *Disk) Slow() bool { return d.SyncDelay() > 2*retestDelay }
 
 // ReadOnly reports whether the file system refused the last test write as read-only. It needs Watch.
 func (d *Disk) ReadOnly() bool { return d.readOnly.Load() }

@@ -66,7 +66,7 @@ func TestADelayCountsUnlessOtherWritesExplainIt(t *testing.T) {
 	t.Parallel()
 	const wait = 50 * time.Millisecond
 	folder := nodeFolders[0]
-	for _, others := range []int{0, 2 * busyRate} {
+	for _, others := range []int{0, busyRate} {
 		disk := stuckProbeFS{mountedFS{mountPoints(folder), folder, 0}, new(atomic.Bool), make(chan struct{}), make(chan struct{})}
 		e := open(t, testConfig(disk))
 		file := must(e.fs.Create(disk.PathJoin(e.path(folder), "other"), vfs.WriteCategoryUnspecified))
