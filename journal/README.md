@@ -38,6 +38,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [One rule for moving work](restore/one-scheduling-rule.md)
 - [Nodes that only looked slow](restore/false-slow-nodes.md)
 - [Nodes that go away and come back](restore/absent-nodes.md)
+- [Nodes that are up but get little done](restore/failing-nodes.md)
 - [First tables, rate limits and jobs side by side](restore/steering.md)
 - [Tables that are wanted first](restore/first-tables.md)
 - [Groups, ranks and a time for each table](restore/groups-and-ranks.md)

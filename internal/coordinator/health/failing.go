@@ -17,7 +17,7 @@ import (
 // of some kind, and has finished none for much longer than its peers need. It also grows by lapseCost when the
 // node drops its session, or an overdue order is called off. At debtLimit the node is failing, and the cluster
 // works around it until it has behaved for a probation period. If half of the nodes are in debt, the cause is
-// not theirs: none is failing, and all start afresh.
+// not theirs, and all but those with late disks start afresh.
 //
 // The verdict only steers placement. A failing node still votes and serves, and its reports still count.
 
@@ -195,12 +195,17 @@ func (v *View) Judge() {
 	mostAreSound := 2*inDebt < len(present)
 	v.giveVerdicts(mostAreSound)
 	for _, n := range present {
-		if a := &n.account; !mostAreSound {
+		if a := &n.account; a.excused(mostAreSound) {
 			a.debt = 0 // or it would hide a failing node long after the shared cause has ended
 		} else if a.clean > 0 {
 			a.debt = max(0, a.debt-step/repayRatio)
 		}
 	}
+}
+
+// excused reports whether a node's debt may have a cause that it shares. A late write is its disk's alone.
+func (a *account) excused(mostAreSound bool) bool {
+	return !mostAreSound && !a.queues[orderWrite].overdue
 }
 
 func (a *account) firstOverdue() int {
@@ -256,14 +261,14 @@ func (v *View) loadHeldBack(n *Status, job uint64) bool {
 	return !v.Active(v.Job(job)) || limited || v.FirstPending(job) || storeFails || slices.Contains(outside, report.GetLimit())
 }
 
-// giveVerdicts starts and ends the nodes' times as failing. None is failing unless most are sound.
+// giveVerdicts starts and ends the nodes' times as failing.
 func (v *View) giveVerdicts(mostAreSound bool) {
 	takers := 0
 	for _, record := range v.Nodes() {
 		n := v.nodes[record.Name]
 		a := &n.account
 		switch failing := v.Failing(record.Name); {
-		case !mostAreSound || record.State == pb.NodeRecord_GONE || failing && a.clean >= a.probation:
+		case a.excused(mostAreSound) || record.State == pb.NodeRecord_GONE || failing && a.clean >= a.probation:
 			a.failingSince = time.Time{}
 		case !failing && a.debt >= debtLimit:
 			a.failingSince, a.probation = v.Now, min(max(minProbation, 2*a.probation), maxProbation)

@@ -41,6 +41,8 @@ const (
 	rotTime = 2 * time.Minute
 )
 
+var errNoRestoredFile = errors.New("it uses no large restored file")
+
 // fillDisk puts a node on a small disk, with as much other data as makes that a percentage full.
 func (n *nemesis) fillDisk(name string, percent int64) error {
 	dir := n.DataDir(name)
@@ -96,13 +98,22 @@ func (n *nemesis) rotUnreadFile(ctx context.Context, _ *rand.Rand, w *workload.W
 		return err
 	}
 	parallel.Sleep(ctx, quietTime)
-	name := n.running(local.Node)[n.victim%zones]
-	n.excuse(corrupt, []string{name})
-	if err := n.Pause(name); err != nil { // so that the chosen file is still in use when it is damaged
-		return err
+	var name, path string
+	err := errNoRestoredFile
+	// Compactions may have rewritten all of a node's restored files. Then the other node of its zone is taken.
+	for i, nodes := n.victim%zones, n.running(local.Node); i < uint64(len(nodes)) && errors.Is(err, errNoRestoredFile); i += zones {
+		name = nodes[i]
+		if err := n.Pause(name); err != nil { // so that the chosen file is still in use when it is damaged
+			return err
+		}
+		if path, err = rotNewestRestoredFile(n.DataDir(name)); err == nil {
+			n.excuse(corrupt, []string{name})
+		}
+		if err := n.Resume(name); err != nil {
+			return err
+		}
 	}
-	path, err := rotNewestRestoredFile(n.DataDir(name))
-	if err := errors.Join(err, n.Resume(name)); err != nil {
+	if err != nil {
 		return fmt.Errorf("the lab could not damage a file of %s: %w", name, err)
 	}
 	n.record.Addf(history.Fault, "rot in %s", path)
@@ -149,5 +160,5 @@ func newestRestoredFile(dir string) (pack string, offset, size int64, err error)
 			return filepath.Join(dir, pack), offset, size, nil
 		}
 	}
-	return "", 0, 0, cmp.Or(err, errors.New("it uses no large restored file"))
+	return "", 0, 0, cmp.Or(err, errNoRestoredFile)
 }
