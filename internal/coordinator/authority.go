@@ -54,6 +54,12 @@ func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error
 	if r != nil {
 		defer func() { r.done <- err }()
 	}
+	// Until an upgrade can begin, nothing is stored that would keep the earlier release from starting again.
+	if r == nil && c.kept.State.Head() == nil && !c.blank() {
+		if _, err := c.firstKeepers(c.findHolders(ctx)); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.versions.Require(version.Oldest); err != nil {
 		return nil, wait{err}
 	}
@@ -103,12 +109,16 @@ func (c *coordinator) heardFrom(h *pb.Hello) {
 	}
 }
 
+func (c *coordinator) blank() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.catalog.Cluster() == 0
+}
+
 // checkUnkept fails unless a catalog without keepers may lead, and appoints them if it is not blank.
 func (c *coordinator) checkUnkept(ctx context.Context) error {
 	var holders []keptlog.Holder
-	c.mu.RLock()
-	blank := c.catalog.Cluster() == 0
-	c.mu.RUnlock()
+	blank := c.blank()
 	if !blank {
 		holders = c.findHolders(ctx)
 	}
@@ -142,6 +152,9 @@ func (c *coordinator) firstKeepers(holders []keptlog.Holder) ([]*keeperpb.Keeper
 	}
 	if c.catalog.Cluster() == 0 {
 		return nil, nil
+	}
+	if err := checkRebuilt(c.catalog, c.quorum.LastRebuild(), c.contacts.all()); err != nil {
+		return nil, wait{err}
 	}
 	return c.keepersAmong(holders, c.catalog), needMostNodes(c.catalog, holders)
 }

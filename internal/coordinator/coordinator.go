@@ -73,6 +73,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	if c.copies, err = keeper.Open(c.quorum.Disk()); err != nil {
 		return err
 	}
+	c.copies.Versions = c.versions
 	keeper.Register(server, c.copies)
 	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach}
 	close(c.opened)

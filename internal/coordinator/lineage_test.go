@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -79,5 +80,29 @@ func TestAForcedCatalogSweepsNoBackupAndReusesNoID(t *testing.T) {
 	}
 	if next := c.Backups(); len(jobs) != 2 || len(next) != 1 || next[0].Number < 1<<36 {
 		t.Errorf("the backups at work were %v, and are %v", jobs, next)
+	}
+}
+
+func TestANodeOfAnEarlierReleaseIsRefusedIfItHoldsTablesThatTheCatalogLost(t *testing.T) {
+	span := keys.TableSpan(5)
+	hello := func(published bool) *pb.Hello {
+		return &pb.Hello{Name: "n1", Cluster: 7, Copies: []*pb.Copy{{Shard: 3, Start: span.Start, End: span.End, Published: published}}}
+	}
+	for what, forced := range map[string]bool{"rebuilt by that release": false, "recovered by force": true} {
+		c := catalog.New()
+		applyAt(t, c, 1, &pb.Command{Kind: &pb.Command_Found{Found: 7}})
+		if checkRebuilt(c, 99, nil) == nil || checkRebuilt(c, 0, map[string]*pb.Hello{"n1": hello(true)}) == nil {
+			t.Error("a catalog that has yet to learn from its nodes is upgraded")
+		}
+		if !forced {
+			applyAt(t, c, 2, &pb.Command{Kind: &pb.Command_BeginSurvey{BeginSurvey: &pb.BeginSurvey{Rebuild: 99}}})
+			if err := checkRebuilt(c, 99, map[string]*pb.Hello{"n1": hello(false)}); err != nil {
+				t.Errorf("after the survey: %v", err)
+			}
+		}
+		applyAt(t, c, 3, beginLineage(c, 1, forced))
+		if kept, loaded := checkLineage(hello(true), c), checkLineage(hello(false), c); kept == nil || loaded != nil {
+			t.Errorf("%s: a published copy gets %v, and part of an unfinished restore %v", what, kept, loaded)
+		}
 	}
 }

@@ -94,7 +94,7 @@ func (noFolder) MarkFormat(uint32) error { return nil }
 
 // ahead reports whether a node has acted on changes that a copy of the catalog lacks.
 func ahead(h *pb.Hello, c *catalog.Catalog) bool {
-	return h.GetCluster() != 0 && !c.Includes(h.Lineage, h.SeenGen)
+	return h.GetCluster() != 0 && (!c.Includes(h.Lineage, h.SeenGen) || c.Overlooks(h.Copies))
 }
 
 // forcingRisks says what going on from a copy may lose.
@@ -204,7 +204,11 @@ func (c *coordinator) Preserve(ctx context.Context) (err error) {
 	c.mu.Lock()
 	cluster, revision, write := c.catalog.Cluster(), c.catalog.Revision(), c.catalog.Capture()
 	head := &keeperpb.Head{Lineage: cluster, Id: cluster, Index: revision, LastEntry: revision - c.catalog.Leap()}
+	unfinished := c.catalog.AwaitsSurvey(c.quorum.LastRebuild())
 	c.mu.Unlock()
+	if unfinished {
+		return errUnfinishedRebuild
+	}
 	if cluster != 0 {
 		_, err = keptlog.Install(ctx, c.copies, disk, head, write)
 	}

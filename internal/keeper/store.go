@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 // This package's keys in the log database begin with 'k'. Numbers follow in big-endian order.
@@ -46,6 +47,9 @@ type Disk interface {
 // Store holds a disk's copies, one for each lineage that it has kept. It shares the database of the Raft
 // logs, and with it their syncs, their priority at the disk and their reserved space. It is safe for concurrent use.
 type Store struct {
+	// Versions, if set, marks the data folder before anything is stored.
+	Versions *version.Gate
+
 	disk    Disk
 	writing chan struct{}                             // holds a token during each write
 	copies  atomic.Pointer[map[uint64]*keeperpb.Copy] // as synced; replaced, never changed
@@ -131,6 +135,11 @@ func (s *Store) update(ctx context.Context, target *keeperpb.Target, change func
 	}
 	if err := put(b, key(copyPrefix, target.Lineage), next); err != nil {
 		return nil, err
+	}
+	if s.Versions != nil {
+		if err := s.Versions.Require(version.Oldest); err != nil {
+			return nil, err
+		}
 	}
 	if err := b.Commit(pebble.Sync); err != nil {
 		return nil, err

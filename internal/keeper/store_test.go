@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
+	"github.com/longshore-db/longshore/internal/version"
 )
 
 var here = &keeperpb.Target{Disk: 7, Lineage: 9}
@@ -155,5 +156,21 @@ func TestAnyTwoQuorumsShareTwoKeepers(t *testing.T) {
 		if q := Quorum(n); q > n || 2*q-n < 2 || 2*(q-1)-n >= 2 {
 			t.Errorf("a quorum of %d is %d", n, q)
 		}
+	}
+}
+
+type unmarkableFolder struct{}
+
+func (unmarkableFolder) Format() uint32          { return version.Unstated }
+func (unmarkableFolder) MarkFormat(uint32) error { return errors.New("no space") }
+
+func TestNothingIsKeptInAFolderThatAnEarlierReleaseWouldOpen(t *testing.T) {
+	r := newRig(t)
+	r.Versions = version.NewGate(unmarkableFolder{})
+	_, promised := r.Promise(t.Context(), &keeperpb.PromiseRequest{Target: here, Epoch: 1})
+	_, installed := r.Install(t.Context(), here, chunks("a", nil))
+	r.crashAfter(nil)
+	if kept, _ := r.List(t.Context()); promised == nil || installed == nil || len(kept.Copies) > 0 {
+		t.Errorf("a promise gave %v, a checkpoint %v, and the disk has %v", promised, installed, kept)
 	}
 }

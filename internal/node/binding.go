@@ -148,3 +148,22 @@ func (n *node) seenGen() uint64 {
 	}
 	return seen
 }
+
+// earlierCopies describes the replicas, if an earlier release was the last to give the disk orders.
+func (n *node) earlierCopies() (copies []*pb.Copy) {
+	n.mu.RLock()
+	upgraded, all := n.binding.lineage.ID != 0, slices.Clone(n.holders)
+	n.mu.RUnlock()
+	if upgraded {
+		return nil
+	}
+	for _, r := range all {
+		span := r.state.Load().Span
+		held := &pb.Copy{Shard: r.shard, Start: span.Start, End: span.End, Published: r.wasPublished()}
+		for _, m := range r.status().Voters {
+			held.Members = append(held.Members, &pb.Replica{Id: m.ID, Node: m.Node})
+		}
+		copies = append(copies, held)
+	}
+	return copies
+}

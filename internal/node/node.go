@@ -155,6 +155,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	copies.Versions = n.versions
 	keeper.Register(n.server, copies)
 	n.server.Handle(load.PeerPattern, trust.Node, n.loader)
 	n.server.Handle("POST /debug/compact", trust.Operator, http.HandlerFunc(n.compact))

@@ -69,14 +69,14 @@ func (o *orders) meet(peers []*pb.Peer) (changed bool) {
 
 // Hello implements session.Node.
 func (n *node) Hello() *pb.Hello {
-	seen := n.seenGen()
+	seen, copies := n.seenGen(), n.earlierCopies()
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	run := n.host.Lineage()
 	return &pb.Hello{
 		Name: n.cfg.Name, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Versions: version.Supported(),
 		Disk: n.engine.DiskID(), Incarnation: n.host.Incarnation(), Cluster: n.binding.cluster,
-		Lineage: n.binding.lineage.ID, SeenGen: seen,
+		Lineage: n.binding.lineage.ID, SeenGen: seen, Copies: copies,
 		Epoch: run.Epoch, RepairedEpoch: run.Repaired, EarlierEpochs: run.Earlier,
 	}
 }

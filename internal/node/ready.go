@@ -20,10 +20,10 @@ func (n *node) readiness() func() bool {
 	}
 }
 
-// hasJoined reports whether the node has a coordinator's orders, and none of its replicas is still recovering from the restart.
+// hasJoined reports whether the node has a coordinator's orders or borrowed records, and none of its replicas is still recovering from the restart.
 func (n *node) hasJoined() bool {
 	n.mu.RLock()
-	admitted, replicas := n.orders.revision > 0, slices.Concat(slices.Collect(maps.Values(n.replicas))...)
+	admitted, replicas := n.orders.revision > 0 || len(n.orders.borrowed) > 0, slices.Concat(slices.Collect(maps.Values(n.replicas))...)
 	n.mu.RUnlock()
 	return admitted && !slices.ContainsFunc(replicas, func(r *replica) bool {
 		group := r.group.Load()

@@ -221,6 +221,8 @@ type Hello struct {
 	EarlierEpochs []uint64 `protobuf:"fixed64,72,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	// The highest catalog revision that the disk has acted on: see replication.Host.Basis.
 	SeenGen uint64 `protobuf:"varint,100,opt,name=seen_gen,json=seenGen,proto3" json:"seen_gen,omitempty"`
+	// Its replicas, until the disk has a lineage: see catalog.Overlooks.
+	Copies []*Copy `protobuf:"bytes,181,rep,name=copies,proto3" json:"copies,omitempty"`
 	// As in the last orders that this run had, from any leader.
 	SuspectedStores []*SuspectedStore `protobuf:"bytes,120,rep,name=suspected_stores,json=suspectedStores,proto3" json:"suspected_stores,omitempty"`
 	// What the node's program supports.
@@ -334,6 +336,13 @@ func (x *Hello) GetSeenGen() uint64 {
 		return x.SeenGen
 	}
 	return 0
+}
+
+func (x *Hello) GetCopies() []*Copy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
 }
 
 func (x *Hello) GetSuspectedStores() []*SuspectedStore {
@@ -3035,7 +3044,7 @@ var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xc3\x03\n" +
+	"\x19internal/pb/cluster.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x17internal/pb/shard.proto\"\xf6\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3047,7 +3056,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18F \x01(\x06R\x05epoch\x12%\n" +
 	"\x0erepaired_epoch\x18G \x01(\x06R\rrepairedEpoch\x12%\n" +
 	"\x0eearlier_epochs\x18H \x03(\x06R\rearlierEpochs\x12\x19\n" +
-	"\bseen_gen\x18d \x01(\x04R\aseenGen\x12M\n" +
+	"\bseen_gen\x18d \x01(\x04R\aseenGen\x121\n" +
+	"\x06copies\x18\xb5\x01 \x03(\v2\x18.longshore.internal.CopyR\x06copies\x12M\n" +
 	"\x10suspected_stores\x18x \x03(\v2\".longshore.internal.SuspectedStoreR\x0fsuspectedStores\x123\n" +
 	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversionsJ\x04\be\x10fJ\x04\bf\x10g\"v\n" +
 	"\x0eSuspectedStore\x12\x10\n" +
@@ -3374,81 +3384,83 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*LentShard)(nil),            // 35: longshore.internal.LentShard
 	nil,                          // 36: longshore.internal.ReplicaReport.StuckCopiesEntry
 	nil,                          // 37: longshore.internal.ReplicaSums.TablesEntry
-	(*api.Versions)(nil),         // 38: longshore.v1.Versions
-	(*Totals)(nil),               // 39: longshore.internal.Totals
-	(*KeySpan)(nil),              // 40: longshore.internal.KeySpan
-	(*api.Traffic)(nil),          // 41: longshore.v1.Traffic
-	(*Fork)(nil),                 // 42: longshore.internal.Fork
-	(*Shard)(nil),                // 43: longshore.internal.Shard
-	(api.Source)(0),              // 44: longshore.v1.Source
-	(*api.Policy)(nil),           // 45: longshore.v1.Policy
-	(api.Preference)(0),          // 46: longshore.v1.Preference
+	(*Copy)(nil),                 // 38: longshore.internal.Copy
+	(*api.Versions)(nil),         // 39: longshore.v1.Versions
+	(*Totals)(nil),               // 40: longshore.internal.Totals
+	(*KeySpan)(nil),              // 41: longshore.internal.KeySpan
+	(*api.Traffic)(nil),          // 42: longshore.v1.Traffic
+	(*Fork)(nil),                 // 43: longshore.internal.Fork
+	(*Shard)(nil),                // 44: longshore.internal.Shard
+	(api.Source)(0),              // 45: longshore.v1.Source
+	(*api.Policy)(nil),           // 46: longshore.v1.Policy
+	(api.Preference)(0),          // 47: longshore.v1.Preference
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	4,  // 0: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	38, // 1: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
-	3,  // 2: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
-	10, // 3: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
-	6,  // 4: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
-	13, // 5: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
-	22, // 6: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
-	8,  // 7: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
-	0,  // 8: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
-	9,  // 9: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
-	1,  // 10: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
-	39, // 11: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
-	12, // 12: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
-	11, // 13: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
-	36, // 14: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
-	40, // 15: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
-	41, // 16: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
-	2,  // 17: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
-	14, // 18: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
-	42, // 19: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
-	43, // 20: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
-	18, // 21: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
-	19, // 22: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
-	20, // 23: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
-	17, // 24: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
-	16, // 25: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
-	4,  // 26: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
-	18, // 27: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
-	44, // 28: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
-	45, // 29: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
-	46, // 30: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
-	21, // 31: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
-	27, // 32: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
-	39, // 33: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
-	28, // 34: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
-	29, // 35: longshore.internal.File.changes:type_name -> longshore.internal.Changes
-	28, // 36: longshore.internal.File.hashes:type_name -> longshore.internal.File
-	28, // 37: longshore.internal.Changes.lists:type_name -> longshore.internal.File
-	39, // 38: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
-	39, // 39: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
-	32, // 40: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
-	37, // 41: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
-	18, // 42: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
-	18, // 43: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
-	35, // 44: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
-	43, // 45: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
-	39, // 46: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
-	5,  // 47: longshore.internal.Control.Session:input_type -> longshore.internal.Report
-	25, // 48: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
-	7,  // 49: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
-	23, // 50: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
-	30, // 51: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
-	33, // 52: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
-	15, // 53: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
-	26, // 54: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
-	8,  // 55: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
-	24, // 56: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
-	31, // 57: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
-	34, // 58: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
-	53, // [53:59] is the sub-list for method output_type
-	47, // [47:53] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	38, // 0: longshore.internal.Hello.copies:type_name -> longshore.internal.Copy
+	4,  // 1: longshore.internal.Hello.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	39, // 2: longshore.internal.Hello.versions:type_name -> longshore.v1.Versions
+	3,  // 3: longshore.internal.Report.hello:type_name -> longshore.internal.Hello
+	10, // 4: longshore.internal.Report.replicas:type_name -> longshore.internal.ReplicaReport
+	6,  // 5: longshore.internal.Report.disk:type_name -> longshore.internal.DiskReport
+	13, // 6: longshore.internal.Report.jobs:type_name -> longshore.internal.JobReport
+	22, // 7: longshore.internal.Report.probes:type_name -> longshore.internal.ProbeResult
+	8,  // 8: longshore.internal.Report.connectivity:type_name -> longshore.internal.Connectivity
+	0,  // 9: longshore.internal.DiskReport.state:type_name -> longshore.internal.DiskReport.State
+	9,  // 10: longshore.internal.Connectivity.broken:type_name -> longshore.internal.BrokenPath
+	1,  // 11: longshore.internal.ReplicaReport.state:type_name -> longshore.internal.ReplicaReport.State
+	40, // 12: longshore.internal.ReplicaReport.read_back:type_name -> longshore.internal.Totals
+	12, // 13: longshore.internal.ReplicaReport.damage:type_name -> longshore.internal.Damage
+	11, // 14: longshore.internal.ReplicaReport.sizes:type_name -> longshore.internal.Sizes
+	36, // 15: longshore.internal.ReplicaReport.stuck_copies:type_name -> longshore.internal.ReplicaReport.StuckCopiesEntry
+	41, // 16: longshore.internal.ReplicaReport.gaps:type_name -> longshore.internal.KeySpan
+	42, // 17: longshore.internal.JobReport.traffic:type_name -> longshore.v1.Traffic
+	2,  // 18: longshore.internal.JobReport.limit:type_name -> longshore.internal.JobReport.Limit
+	14, // 19: longshore.internal.JobReport.unserved:type_name -> longshore.internal.UnservedFile
+	43, // 20: longshore.internal.Orders.forks:type_name -> longshore.internal.Fork
+	44, // 21: longshore.internal.Orders.shards:type_name -> longshore.internal.Shard
+	18, // 22: longshore.internal.Orders.peers:type_name -> longshore.internal.Peer
+	19, // 23: longshore.internal.Orders.jobs:type_name -> longshore.internal.JobOrder
+	20, // 24: longshore.internal.Orders.probes:type_name -> longshore.internal.Probe
+	17, // 25: longshore.internal.Orders.witnesses:type_name -> longshore.internal.Witnesses
+	16, // 26: longshore.internal.Orders.dismissal:type_name -> longshore.internal.Dismissal
+	4,  // 27: longshore.internal.Orders.suspected_stores:type_name -> longshore.internal.SuspectedStore
+	18, // 28: longshore.internal.Witnesses.candidates:type_name -> longshore.internal.Peer
+	45, // 29: longshore.internal.JobOrder.source:type_name -> longshore.v1.Source
+	46, // 30: longshore.internal.JobOrder.policy:type_name -> longshore.v1.Policy
+	47, // 31: longshore.internal.JobOrder.prefer:type_name -> longshore.v1.Preference
+	21, // 32: longshore.internal.Probe.sample:type_name -> longshore.internal.FileRange
+	27, // 33: longshore.internal.ManifestPart.tables:type_name -> longshore.internal.TableFiles
+	40, // 34: longshore.internal.TableFiles.expected:type_name -> longshore.internal.Totals
+	28, // 35: longshore.internal.TableFiles.files:type_name -> longshore.internal.File
+	29, // 36: longshore.internal.File.changes:type_name -> longshore.internal.Changes
+	28, // 37: longshore.internal.File.hashes:type_name -> longshore.internal.File
+	28, // 38: longshore.internal.Changes.lists:type_name -> longshore.internal.File
+	40, // 39: longshore.internal.Changes.base:type_name -> longshore.internal.Totals
+	40, // 40: longshore.internal.Changes.changed:type_name -> longshore.internal.Totals
+	32, // 41: longshore.internal.ChecksumResponse.replicas:type_name -> longshore.internal.ReplicaSums
+	37, // 42: longshore.internal.ReplicaSums.tables:type_name -> longshore.internal.ReplicaSums.TablesEntry
+	18, // 43: longshore.internal.Loan.borrower:type_name -> longshore.internal.Peer
+	18, // 44: longshore.internal.Loan.peers:type_name -> longshore.internal.Peer
+	35, // 45: longshore.internal.Loan.shards:type_name -> longshore.internal.LentShard
+	44, // 46: longshore.internal.LentShard.record:type_name -> longshore.internal.Shard
+	40, // 47: longshore.internal.ReplicaSums.TablesEntry.value:type_name -> longshore.internal.Totals
+	5,  // 48: longshore.internal.Control.Session:input_type -> longshore.internal.Report
+	25, // 49: longshore.internal.Control.Manifest:input_type -> longshore.internal.ManifestRequest
+	7,  // 50: longshore.internal.Control.GetConnectivity:input_type -> longshore.internal.ConnectivityRequest
+	23, // 51: longshore.internal.Control.Availability:input_type -> longshore.internal.AvailabilityRequest
+	30, // 52: longshore.internal.Replicas.Checksum:input_type -> longshore.internal.ChecksumRequest
+	33, // 53: longshore.internal.Loans.Borrow:input_type -> longshore.internal.LoanRequest
+	15, // 54: longshore.internal.Control.Session:output_type -> longshore.internal.Orders
+	26, // 55: longshore.internal.Control.Manifest:output_type -> longshore.internal.ManifestPart
+	8,  // 56: longshore.internal.Control.GetConnectivity:output_type -> longshore.internal.Connectivity
+	24, // 57: longshore.internal.Control.Availability:output_type -> longshore.internal.AvailabilityResponse
+	31, // 58: longshore.internal.Replicas.Checksum:output_type -> longshore.internal.ChecksumResponse
+	34, // 59: longshore.internal.Loans.Borrow:output_type -> longshore.internal.Loan
+	54, // [54:60] is the sub-list for method output_type
+	48, // [48:54] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }

@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{
 	{"votes need no witnesses", "gate.go", "r.gate.of(e.From).add(1, e.Stamp)", "r.gate.of(e.From).add(1, nil)"},
 	{"a leader's own promise needs no witnesses", "gate.go", "self.add(own, r.host.stamps.next())", "self.add(own, nil)"},
 	{"a stamp may precede its promise", "stamps.go", "Count: s.begun + 1}", "Count: s.begun}"},
-	{"a disk is proven without its witnesses", "olddisk.go", "if r.host.Proven() {", "if true {"},
+	{"a disk is proven without its witnesses", "olddisk.go", "if r.recovery.proven {", "if true {"},
 	{"a disk is proven by any witness", "stamps.go", "min(unsure, 1)) < witnessQuorum", "0) < witnessCount"},
 	{"a witness does not store stamps", "witness.go", "h.store(key, next)", "h.store(key, &wire.WitnessRecord{Complete: true})"},
 	{"absent members are never excused", "recovery.go", "if heard && slices", "if heard && false && slices"},

@@ -34,6 +34,14 @@ recovery fails the backups that were at work, and leaves their objects.
 would drop the last acknowledged write. Nodes store no table names. Sending them with the orders would cost a write on three nodes for each table, so the export takes them from a keeper's
 copy or from a file.
 
+## Catalogs that an earlier release rebuilt
+
+The third release corrected a rebuilt catalog from the nodes' copies, and that code is gone. Orders from a catalog that is still wrong would delete the tables that it lacks, so the upgrade is refused.
+Disks of that release have no basis. Their hellos list their replicas instead, which also catches a node that stayed away until after the upgrade.
+
+The first version refused correctly, and left no way out: with the real binaries, the third release would not open the folders again. Every internal call marked the callee's folder with the new format.
+A folder is now marked when it first stores something new, and the leader checks before it writes.
+
 ## What no design can do
 
 Nodes that reach neither the new catalog nor a client of it go on serving their old clients. They stop at the first hello or later signed name.

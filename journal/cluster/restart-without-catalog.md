@@ -30,7 +30,7 @@ The simulation got a spell in which a group moves away from such a lender, and a
 | Rule | Seeds with two leaders or different commands |
 |---|---|
 | Without the agreement | 17 of 200 |
-| With it | 0 of 1,000 |
+| With it | 0 of 11,000 |
 
 The condition on a later roster in a log is needed by argument, and has only a unit test.
 

@@ -55,16 +55,16 @@ type tables = map[string]map[string]string
 // cluster is a store, and nodes and coordinators that run in this process.
 type cluster struct {
 	*testing.T
-	ctx     context.Context
-	dir     string // holds each process's data folder
-	nodes   []string
-	store   objstoretest.Emulated
-	folders trusttest.Set
-	ports   sync.Map    // by stored address, the real one
-	cutOff  atomic.Bool // cutOffNode cannot reach the store
-	admin   api.AdminClient
-	client  *client.Client
-	stop    func()
+	ctx                 context.Context
+	dir                 string // holds each process's data folder
+	nodes, coordinators []string
+	store               objstoretest.Emulated
+	folders             trusttest.Set
+	ports               sync.Map    // by stored address, the real one
+	cutOff              atomic.Bool // cutOffNode cannot reach the store
+	admin               api.AdminClient
+	client              *client.Client
+	stop                func()
 }
 
 // newCluster starts only the store.
@@ -73,13 +73,18 @@ func newCluster(t *testing.T) *cluster {
 	objstoretest.SetEnv(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
+	c := &cluster{T: t, ctx: ctx, dir: t.TempDir(), store: objstoretest.Emulator(t, emulator.Config{})}
+	c.listCoordinators(coordinators)
+	c.ports.Store(storeAddress, strings.TrimPrefix(c.store.Endpoint, "http://"))
+	return c
+}
+
+func (c *cluster) listCoordinators(coordinators []string) {
 	var addresses []string
 	for _, name := range coordinators {
 		addresses = append(addresses, addressOf(name))
 	}
-	c := &cluster{T: t, ctx: ctx, dir: t.TempDir(), store: objstoretest.Emulator(t, emulator.Config{}), folders: trusttest.Folders(t, addresses...)}
-	c.ports.Store(storeAddress, strings.TrimPrefix(c.store.Endpoint, "http://"))
-	return c
+	c.coordinators, c.folders = coordinators, trusttest.Folders(c.T, addresses...)
 }
 
 func (c *cluster) must(err error) {
@@ -100,21 +105,27 @@ func (c *cluster) dial(ctx context.Context, network, address string) (net.Conn, 
 	return new(net.Dialer).DialContext(ctx, network, port.(string))
 }
 
+type runner = func(context.Context, process.Config) error
+
+func (c *cluster) configure(name string) process.Config {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.must(err)
+	c.ports.Store(addressOf(name), listener.Addr().String())
+	return process.Config{
+		Name: name, Data: filepath.Join(c.dir, name), Advertise: addressOf(name), Zone: "zone" + name[len(name)-2:],
+		Listener: listener, Folder: c.folders.Node, Dial: c.dialAs(name), FS: vfs.Default,
+		Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("process", name),
+	}
+}
+
 // start runs every process but the absent nodes, with new credentials, until stop is called or the test ends.
 func (c *cluster) start(absent ...string) {
 	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(name string) bool { return slices.Contains(absent, name) })
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
-	serve := func(names []string, run func(context.Context, process.Config) error) {
+	serve := func(names []string, run runner) {
 		for _, name := range names {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			c.must(err)
-			c.ports.Store(addressOf(name), listener.Addr().String())
-			config := process.Config{
-				Name: name, Data: filepath.Join(c.dir, name), Advertise: addressOf(name), Zone: "zone" + name[len(name)-2:],
-				Listener: listener, Folder: c.folders.Node, Dial: c.dialAs(name), FS: vfs.Default,
-				Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("process", name),
-			}
+			config := c.configure(name)
 			running.Go(func() {
 				if err := run(ctx, config); err != nil && ctx.Err() == nil {
 					c.Errorf("%s: %v", name, err)
@@ -124,7 +135,7 @@ func (c *cluster) start(absent ...string) {
 			})
 		}
 	}
-	serve(coordinators, coordinator.Run)
+	serve(c.coordinators, coordinator.Run)
 	serve(nodes, node.Run)
 	pool := rpc.NewPool(c.folders.Operator, c.dial)
 	c.admin = api.NewAdminClient(rpc.NewLeader(pool, c.folders.Operator.Coordinators))
@@ -146,7 +157,7 @@ func (c *cluster) start(absent ...string) {
 				live++
 			}
 		}
-		return live == len(coordinators)+len(nodes)
+		return live == len(c.coordinators)+len(nodes)
 	})
 }
 

@@ -8,4 +8,6 @@
 // testdata/repositories has sets of recovery points, in backup format 2 and later:
 //
 //	go test ./test/formats -run TestNewRepositories -save-repositories NAME
+//
+// The sets in testdata/unfinished were stopped amid a rebuild of the catalog, and must be refused.
 package formats

@@ -23,6 +23,8 @@ const (
 	contentsFile = "contents.gob" // what they must read as
 )
 
+var fewCoordinators = map[string]int{"format-3-one-coordinator.zip": 1, "format-3-two-coordinators.zip": 2}
+
 // contents comes from what was put in, never from reading it back. Its fields are never renamed.
 type contents struct {
 	Backups map[string]tables
@@ -98,6 +100,9 @@ func (c *cluster) unpack(path string) (want contents) {
 	folders, err := fs.Glob(os.DirFS(c.dir), "node-*")
 	c.must(err)
 	c.nodes = folders
+	if count := fewCoordinators[filepath.Base(path)]; count > 0 {
+		c.listCoordinators(coordinators[:count])
+	}
 	file, err := archive.Open(contentsFile)
 	c.must(err)
 	defer file.Close()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -39,7 +40,10 @@ func (c *Catalog) beginLineage(cmd *pb.BeginLineage) error {
 	}
 	if cmd.Forced {
 		h.Forks = append(slices.Clip(h.Forks), &pb.Fork{Parent: h.Lineage, Revision: cmd.CopyRevision})
-		c.SkipIDs(uint64(c.now), 0)
+		lastTable := h.LastTable
+		if c.SkipIDs(uint64(c.now), 0); h.Lineage == 0 {
+			c.markUnknown(keys.TablesSpan(lastTable+1, h.Leap-lastTable)) // for Overlooks
+		}
 		c.leaveBackups()
 	}
 	if h.Lineage == 0 {

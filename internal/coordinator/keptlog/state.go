@@ -29,6 +29,7 @@ type State struct {
 	inner  raftgroup.State
 	head   atomic.Pointer[keeperpb.Head]
 	recent recent
+	gate   *version.Gate // nil until UseGate
 
 	mu      sync.Mutex        // held while inner and head may disagree; taken before the inner state's locks
 	transit *keeperpb.Transit // replaced, never changed
@@ -56,6 +57,10 @@ func (s *State) Apply(index uint64, command []byte) (any, error) {
 		}
 		result, err := s.inner.Apply(index, command)
 		return outcome{results: []any{result}}, err
+	}
+	if s.gate != nil {
+		// A release without keepers cannot read the step. A full disk must not break the replica, so the next step tries again.
+		_ = s.gate.Require(version.Oldest)
 	}
 	step := &keeperpb.Step{}
 	if err := version.Decode(command[1:], step); err != nil {
@@ -149,7 +154,10 @@ func (s *State) capture() (*keeperpb.Preamble, func(io.Writer) error) {
 }
 
 // UseGate implements raftgroup.State.
-func (s *State) UseGate(gate *version.Gate) { s.inner.UseGate(gate) }
+func (s *State) UseGate(gate *version.Gate) {
+	s.gate = gate
+	s.inner.UseGate(gate)
+}
 
 // Preserve implements raftgroup.State.
 func (s *State) Preserve(ctx context.Context) error { return s.inner.Preserve(ctx) }

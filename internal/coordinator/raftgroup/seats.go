@@ -14,6 +14,9 @@ func (q *Quorum) Disk() *engine.Disk { return q.disk }
 // Group identifies the group that this coordinator belongs to, and is zero if there is none.
 func (q *Quorum) Group() uint64 { return q.store.Roster().GetGroup() }
 
+// LastRebuild identifies the last time that an earlier release rebuilt the group from one member, and is zero if none did.
+func (q *Quorum) LastRebuild() uint64 { return q.store.Roster().GetRebuilt() }
+
 // Leading reports whether this coordinator believes that it leads the group.
 func (q *Quorum) Leading() bool { return q.status().Leading }
 

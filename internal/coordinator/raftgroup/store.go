@@ -44,7 +44,7 @@ func openStore(db *pebble.DB, fs vfs.FS, data string, onChange func()) (*store, 
 		return s, err
 	}
 	if displaced.Gen != 0 {
-		return s, errors.New("an earlier release began `recover --catalog` on this folder; start the cluster with that release until it serves, and then upgrade")
+		return s, errors.New("the third release began `recover --catalog` on this folder; stop every process, start them all with that release, and upgrade once `longshore status` lists no problem")
 	}
 	return s, nil
 }

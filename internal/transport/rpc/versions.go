@@ -48,10 +48,6 @@ func (s *Server) checkCaller(ctx context.Context, need trust.Role) error {
 	}
 	err := version.CheckOverlap(callerOf(ctx).versions, s.gate.Versions())
 	if err == nil {
-		// The call may store what a release without versions would misread.
-		if err := s.gate.Require(version.Oldest); err != nil {
-			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
-		}
 		return nil
 	}
 	s.logMismatch.Do(func() {

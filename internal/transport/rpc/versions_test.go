@@ -1,7 +1,6 @@
 package rpc_test
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -32,21 +31,6 @@ func (f *dataFolder) Format() uint32 { return f.format.Load() }
 func (f *dataFolder) MarkFormat(format uint32) error {
 	f.format.Store(format)
 	return nil
-}
-
-func TestAFolderIsMarkedBeforeTheFirstInternalCall(t *testing.T) {
-	folder, data := trusttest.Folders(t).Node, markedFolder(version.Unstated)
-	_, addr := serve(t, folder, func(s *rpc.Server) {
-		s.CheckVersions(version.NewGate(data), newPool(t, folder, nil))
-		s.Handle("GET /internal", trust.Node, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, data.Format()) }))
-	})
-	pool := newPool(t, folder, nil)
-	if got := answerTo(pool, addr, "/healthz"); got != "ok\n" || data.Format() != version.Unstated {
-		t.Errorf("a public call gave %q, and left the format %d", got, data.Format())
-	}
-	if got := answerTo(pool, addr, "/internal"); got != fmt.Sprint(version.Oldest) {
-		t.Errorf("an internal call found the format %s", got)
-	}
 }
 
 // answerTo returns the body of the answer to a GET, or the error's text.
