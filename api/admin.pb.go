@@ -321,6 +321,8 @@ type RestoreRequest struct {
 	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	// Or the latest time that it may have. With neither, the newest point is restored.
 	AsOfUnixMs int64 `protobuf:"varint,491,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	// How many replicas must hold a table for it to open: 1, 2 or 3, or zero for the default. The others load afterwards.
+	ReadyCopies uint32 `protobuf:"varint,480,opt,name=ready_copies,json=readyCopies,proto3" json:"ready_copies,omitempty"`
 	// Accept a backup that is not encrypted, although the coordinators have a backup key.
 	Plaintext     bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -486,6 +488,13 @@ func (x *RestoreRequest) GetPoint() string {
 func (x *RestoreRequest) GetAsOfUnixMs() int64 {
 	if x != nil {
 		return x.AsOfUnixMs
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetReadyCopies() uint32 {
+	if x != nil {
+		return x.ReadyCopies
 	}
 	return 0
 }
@@ -1170,9 +1179,17 @@ type Job struct {
 	// The id of the recovery point that the job restores, or has added.
 	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	// For a backup that has added a point: what it stored. Its `bytes` are what a restore reads.
-	AddedBytes    int64 `protobuf:"varint,491,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AddedBytes int64 `protobuf:"varint,491,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	// For a restore: how many replicas hold a table when it opens.
+	ReadyCopies uint32 `protobuf:"varint,480,opt,name=ready_copies,json=readyCopies,proto3" json:"ready_copies,omitempty"`
+	// Its late replicas: members of verified shards that have the log, and have yet to load the data.
+	LateReplicas int64 `protobuf:"varint,481,opt,name=late_replicas,json=lateReplicas,proto3" json:"late_replicas,omitempty"`
+	// How long after its start the last table opened. Zero until then.
+	ReadySeconds float64 `protobuf:"fixed64,482,opt,name=ready_seconds,json=readySeconds,proto3" json:"ready_seconds,omitempty"`
+	// While it runs: about how long until the last table opens. Negative while unknown.
+	ReadySecondsLeft float64 `protobuf:"fixed64,483,opt,name=ready_seconds_left,json=readySecondsLeft,proto3" json:"ready_seconds_left,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1530,6 +1547,34 @@ func (x *Job) GetPoint() string {
 func (x *Job) GetAddedBytes() int64 {
 	if x != nil {
 		return x.AddedBytes
+	}
+	return 0
+}
+
+func (x *Job) GetReadyCopies() uint32 {
+	if x != nil {
+		return x.ReadyCopies
+	}
+	return 0
+}
+
+func (x *Job) GetLateReplicas() int64 {
+	if x != nil {
+		return x.LateReplicas
+	}
+	return 0
+}
+
+func (x *Job) GetReadySeconds() float64 {
+	if x != nil {
+		return x.ReadySeconds
+	}
+	return 0
+}
+
+func (x *Job) GetReadySecondsLeft() float64 {
+	if x != nil {
+		return x.ReadySecondsLeft
 	}
 	return 0
 }
@@ -3606,7 +3651,9 @@ type VerifiedTable struct {
 	// The table still equals what was restored.
 	MatchesBackup bool `protobuf:"varint,6,opt,name=matches_backup,json=matchesBackup,proto3" json:"matches_backup,omitempty"`
 	// Damaged copies that were met on the way, in words. With no `problem`, they have been replaced.
-	Damage        []string `protobuf:"bytes,7,rep,name=damage,proto3" json:"damage,omitempty"`
+	Damage []string `protobuf:"bytes,7,rep,name=damage,proto3" json:"damage,omitempty"`
+	// The nodes whose copies of some of it were not compared, because a restore has yet to load them.
+	LateNodes     []string `protobuf:"bytes,480,rep,name=late_nodes,json=lateNodes,proto3" json:"late_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3686,6 +3733,13 @@ func (x *VerifiedTable) GetMatchesBackup() bool {
 func (x *VerifiedTable) GetDamage() []string {
 	if x != nil {
 		return x.Damage
+	}
+	return nil
+}
+
+func (x *VerifiedTable) GetLateNodes() []string {
+	if x != nil {
+		return x.LateNodes
 	}
 	return nil
 }
@@ -4167,7 +4221,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xd1\x04\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf5\x04\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -4191,7 +4245,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12\"\n" +
 	"\ras_of_unix_ms\x18\xeb\x03 \x01(\x03R\n" +
-	"asOfUnixMs\x12\x1d\n" +
+	"asOfUnixMs\x12\"\n" +
+	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12\x1d\n" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
@@ -4252,7 +4307,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xe9\v\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x88\r\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4312,7 +4367,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"pastBounds\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12 \n" +
 	"\vadded_bytes\x18\xeb\x03 \x01(\x03R\n" +
-	"addedBytes\"A\n" +
+	"addedBytes\x12\"\n" +
+	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12$\n" +
+	"\rlate_replicas\x18\xe1\x03 \x01(\x03R\flateReplicas\x12$\n" +
+	"\rready_seconds\x18\xe2\x03 \x01(\x01R\freadySeconds\x12-\n" +
+	"\x12ready_seconds_left\x18\xe3\x03 \x01(\x01R\x10readySecondsLeft\"A\n" +
 	"\x04Rank\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x1d\n" +
 	"\n" +
@@ -4487,7 +4546,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\"h\n" +
 	"\x0eVerifyResponse\x123\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1b.longshore.v1.VerifiedTableR\x06tables\x12!\n" +
-	"\fnot_restored\x18\x02 \x01(\x03R\vnotRestored\"\xc2\x01\n" +
+	"\fnot_restored\x18\x02 \x01(\x03R\vnotRestored\"\xe2\x01\n" +
 	"\rVerifiedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\x04R\x04keys\x12\x14\n" +
@@ -4495,7 +4554,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12%\n" +
 	"\x0ematches_backup\x18\x06 \x01(\bR\rmatchesBackup\x12\x16\n" +
-	"\x06damage\x18\a \x03(\tR\x06damage\"T\n" +
+	"\x06damage\x18\a \x03(\tR\x06damage\x12\x1e\n" +
+	"\n" +
+	"late_nodes\x18\xe0\x03 \x03(\tR\tlateNodes\"T\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +

@@ -54,6 +54,7 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.StringVar(&options.Binary, "program", "", "the longshore `program` that the cluster runs (default: this one)")
 	flags.BoolVar(&options.Plain, "plain", false, "leave out the extras that a seed may choose, such as tiny files and a slow link")
 	flags.BoolVar(&options.Large, "large", false, "also restore 500 to 800 MiB in files of up to 100 MiB")
+	flags.Uint32Var(&options.ReadyCopies, "ready-copies", 0, "open tables once they have this many copies (default: as for restore)")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
 	flags.BoolVar(&options.Keep, "keep", false, "keep the history and logs of runs that pass too")
 	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")

@@ -60,6 +60,8 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	flags.BoolVar(&request.Emergency, "emergency", false, "let this restore fill disks to 93% instead of 85%, leaving little room for writes and repair, and end unbalanced if small disks force that")
 	flags.BoolVar(&request.Plaintext, "plaintext", false, "accept a backup that is not encrypted, although the coordinators have a backup key")
 	addPointFlags(command, &point)
+	flags.Uint32Var(&request.ReadyCopies, "ready-copies", 0, "open each table once it has this many copies, and load the others afterwards: 1, 2 or 3")
+	flags.Lookup("ready-copies").Hidden = true
 	follow.add(command)
 	follow.addWait(command)
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
@@ -70,6 +72,9 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 		}
 		if request.Point = point.ID; !point.AsOf.IsZero() {
 			request.AsOfUnixMs = point.AsOf.UnixMilli()
+		}
+		if flags.Changed("ready-copies") && (request.ReadyCopies < 1 || request.ReadyCopies > 3) {
+			return usagef("--ready-copies is 1, 2 or 3")
 		}
 		var known bool
 		if request.Source, known = restoreSources[source]; !known {

@@ -37,7 +37,7 @@ Damage that is found is shown too, even if it has been repaired by the end.`,
 }
 
 func (env *environment) printVerified(pages []*api.VerifyResponse) error {
-	var total, bad, asRestored, repaired int
+	var total, bad, asRestored, repaired, short int
 	var notRestored int64
 	list := env.list("TABLE", "KEYS", "BYTES", "CHECKSUM", "RESULT")
 	for _, page := range pages {
@@ -54,6 +54,10 @@ func (env *environment) printVerified(pages []*api.VerifyResponse) error {
 			if len(table.Damage) > 0 && table.Problem == "" {
 				repaired++
 				result += "; damage was found and repaired in " + strings.Join(table.Damage, ", ")
+			}
+			if len(table.LateNodes) > 0 {
+				short++
+				result += "; copies have yet to be loaded on " + units.Some(table.LateNodes)
 			}
 			err := list.row(append(objectOf(table), member{"ok", table.Problem == ""}), table.Name, units.Count(table.Keys),
 				units.Size(int64(table.Bytes)), fmt.Sprintf("%016x", table.Checksum), cmp.Or(table.Problem, result))
@@ -75,6 +79,10 @@ func (env *environment) printVerified(pages []*api.VerifyResponse) error {
 		return fmt.Errorf("%s of %s could not be verified; each row says why, and `longshore shards` shows the replicas",
 			units.Count(bad), counted(total, "table"))
 	}
-	env.logf("Verified %s on every replica; %s unchanged since the restore.", counted(total, "table"), units.Count(asRestored))
+	where := "every replica"
+	if short > 0 {
+		where += fmt.Sprintf(" that has been loaded, which for %s is fewer than three", units.Count(short))
+	}
+	env.logf("Verified %s on %s; %s unchanged since the restore.", counted(total, "table"), where, units.Count(asRestored))
 	return nil
 }

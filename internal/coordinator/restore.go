@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ import (
 	"github.com/longshore-db/longshore/internal/plan"
 	"github.com/longshore-db/longshore/internal/plan/manifest"
 )
+
+// defaultReadyCopies is how many replicas hold a table when it opens, unless the request says.
+const defaultReadyCopies = 3
 
 // Restore implements api.AdminServer. It changes nothing until the whole
 // manifest has been checked, every node can read the backup, the names are
@@ -51,6 +55,9 @@ func checkRestore(r *api.RestoreRequest) error {
 	}
 	if r.Point != "" && r.AsOfUnixMs != 0 {
 		return errors.New("a recovery point is chosen by its id or by a time, not both")
+	}
+	if r.ReadyCopies = cmp.Or(r.ReadyCopies, defaultReadyCopies); r.ReadyCopies > catalog.Copies {
+		return fmt.Errorf("tables can open with 1, 2 or 3 copies, not %d", r.ReadyCopies)
 	}
 	r.Token = tokenOrNew(r.Token)
 	return checkJobID(r.Id)

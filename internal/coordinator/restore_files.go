@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +22,8 @@ const (
 )
 
 // Manifest implements pb.ControlServer. A shard's content at an epoch never
-// changes, so even a deposed leader's answer is right.
+// changes, so even a deposed leader's answer is right. A late replica is not sent the tables that
+// have been dropped since the seal, which its log would remove again.
 func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamingServer[pb.ManifestPart]) error {
 	l, err := c.leading()
 	if err != nil {
@@ -33,7 +35,7 @@ func (c *coordinator) Manifest(r *pb.ManifestRequest, stream grpc.ServerStreamin
 		m      *manifest.Manifest
 	)
 	err = l.await(stream.Context(), func() bool {
-		if s = l.view.Shard(r.Shard); s == nil || s.State != pb.Shard_LOADING || s.Content.Epoch != r.Epoch {
+		if s = l.view.Shard(r.Shard); s == nil || !slices.ContainsFunc(s.Members(), s.Loads) || s.Content.Epoch != r.Epoch {
 			s = nil
 			return true
 		}

@@ -57,6 +57,12 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 			}
 			continue
 		}
+		if s != nil && s.Published && v.Lost(s) && v.Reloading(s) && !v.Job(s.Job).Held {
+			response.Shards = append(response.Shards, id)
+			response.Risks = append(response.Risks, fmt.Sprintf("Shard %d goes on from the backup and the log of its last replica, "+
+				"once job %s has loaded that. Writes that only the lost replicas had received are lost.", id, v.Job(s.Job).Id))
+			continue
+		}
 		last, err := survivorOf(v, id)
 		if err != nil && !r.AllShards {
 			return nil, nil, err

@@ -180,6 +180,7 @@ func (l *leader) spansOf(tables []*pb.TableRecord) (spans []keys.Span, window in
 type summed struct {
 	span     keys.Span
 	replicas []*pb.ReplicaSums
+	late     []string // the nodes of the replicas that have no data yet
 	problem  string
 	// hopeless says that the shard is gone, or that a replica's node has been away for all the patience already.
 	hopeless bool
@@ -239,7 +240,7 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 	defer cancel()
 	request := &pb.ChecksumRequest{Shard: shard.Id, Start: part.span.Start, End: part.span.End}
 	response, err := pb.NewReplicasClient(l.pool.Conn(address)).Checksum(ctx, request)
-	part.replicas = response.GetReplicas()
+	part.replicas, part.late = response.GetReplicas(), response.GetLate()
 	for _, r := range part.replicas {
 		if r.Damaged {
 			part.damage = append(part.damage, fmt.Sprintf("shard %d on %s", shard.Id, r.Node))
@@ -250,7 +251,7 @@ func (l *leader) sumFirst(ctx context.Context, span keys.Span) summed {
 		part.problem = fmt.Sprintf("shard %d: %v", shard.Id, err)
 	case i >= 0:
 		part.problem = fmt.Sprintf("shard %d on %s: %s", shard.Id, part.replicas[i].Node, part.replicas[i].Error)
-	case len(part.replicas) < catalog.Copies:
+	case len(part.replicas)+len(part.late) < catalog.Copies:
 		part.problem = fmt.Sprintf("shard %d has only %d replicas", shard.Id, len(part.replicas))
 	}
 	return part
@@ -261,7 +262,7 @@ func (v *verification) add(part summed) {
 	i, _ := slices.BinarySearchFunc(v.records, first, func(t *pb.TableRecord, id uint64) int { return cmp.Compare(t.Id, id) })
 	for ; i < len(v.records) && v.records[i].Id <= last; i++ {
 		id, result := v.records[i].Id, v.results[i]
-		result.Damage = union(result.Damage, part.damage)
+		result.Damage, result.LateNodes = union(result.Damage, part.damage), union(result.LateNodes, part.late)
 		if part.problem != "" {
 			result.Problem = part.problem
 			continue

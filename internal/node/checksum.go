@@ -62,6 +62,10 @@ func (c *checksums) Checksum(ctx context.Context, request *pb.ChecksumRequest) (
 		if voter.ID == r.id && api.ReasonOf(errs[i]) == api.Reason_REASON_WRONG_NODE {
 			return nil, errs[i]
 		}
+		if sums[i].GetLate() {
+			response.Late = append(response.Late, voter.Node)
+			continue
+		}
 		answer := &pb.ReplicaSums{Node: voter.Node, Tables: sums[i].GetTables()}
 		if errs[i] != nil {
 			answer.Error, answer.Damaged = status.Convert(errs[i]).Message(), status.Code(errs[i]) == codes.DataLoss
@@ -80,8 +84,8 @@ func (c *checksums) ask(ctx context.Context, address string, request *pb.SumRequ
 	if err != nil {
 		return nil, err
 	}
-	if _, err := stream.Recv(); err != nil {
-		return nil, err
+	if first, err := stream.Recv(); err != nil || first.Late {
+		return first, err
 	}
 	watching()
 	return stream.Recv()

@@ -18,7 +18,7 @@ func (n *node) order(r *replica, g *replication.Group, record *pb.Shard) {
 		g.ForceSoleMember(record.Survivor.Gen)
 	}
 	want := n.want(record)
-	want.Damaged = r.unreadable.Load() != nil
+	want.Damaged, want.Snapshot = r.unreadable.Load() != nil, r.wantsSnapshot
 	g.Want(want)
 }
 

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/longshore-db/longshore/internal/node/load"
 	"github.com/longshore-db/longshore/internal/node/shard"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
@@ -36,7 +38,11 @@ func (n *node) dropLoad(id uint64) {
 func (n *node) loaderReport(report *pb.ReplicaReport) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if record := n.orders.records[report.Shard]; record != nil && record.State != pb.Shard_SEALED && n.mine(record).GetId() == report.Replica {
+	switch record := n.orders.records[report.Shard]; {
+	case n.mine(record).GetId() != report.Replica:
+	case record.State == pb.Shard_SEALED:
+		n.work.kick(report.Shard) // for followLate
+	default:
 		n.outbox.Put(report)
 	}
 }
@@ -52,22 +58,65 @@ func foundersOf(record *pb.Shard) []*pb.Replica {
 
 // found starts r's group on the data that the loader attached. The loader keeps
 // its own record until the group's is durable (see tend), so a crash in between
-// leaves one of the two.
+// leaves one of the two. A late replica starts without data.
 func (n *node) found(r *replica, record *pb.Shard, me *pb.Replica, founders []*pb.Replica) error {
-	lease, err := n.loader.Take(r.shard, r.id, record.Content.Epoch)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errMissing, err)
+	state := shard.First(record.Span(), record.Content.Tables)
+	if !me.Late {
+		lease, err := n.loader.Take(r.shard, r.id, record.Content.Epoch)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errMissing, err)
+		}
+		state = shard.First(lease.Span(), record.Content.Tables) // the shard may have split since
+		r.assume(state)
+		r.hold(lease)
+		r.loaded = true
 	}
-	state := shard.First(lease.Span(), record.Content.Tables)
-	r.assume(state)
-	r.hold(lease)
-	r.loaded = true
 	g, err := n.host.Found(replication.Founding{
 		Group: r.shard, Replica: r.id, Members: members(founders), State: state.Marshal(), Machine: r,
-		Campaign: record.Leader == r.id, Fresh: me.Incarnation == n.host.Incarnation(),
+		Campaign: record.Leader == r.id, Fresh: me.Incarnation == n.host.Incarnation(), LogOnly: me.Late,
 	})
 	if err == nil {
 		r.start(g)
 	}
 	return err
+}
+
+// takeLoad gives a late replica the data that the loader has attached, which belongs to the group's first state.
+func (r *replica) takeLoad(epoch uint64, stored []byte) error {
+	state, err := shard.Unmarshal(stored)
+	if err != nil {
+		return err
+	}
+	lease, err := r.n.loader.Take(r.shard, r.id, epoch)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.assume(state)
+	r.hold(lease)
+	return nil
+}
+
+// followLate has a replica that holds only the log loaded, and then filled. Such a replica has neither state nor lease,
+// so whatever a crash leaves of its data is the loader's, or is swept away.
+func (n *node) followLate(r *replica, record *pb.Shard) (late load.Late) {
+	me, status := record.Member(r.id), r.status()
+	switch {
+	case status.LogOnly && !me.Late:
+		r.fail(errors.New("its disk is old: it no longer has the data that it had loaded"))
+	case status.LogOnly && status.Phase != replication.Broken && record.Loads(me):
+		if late = n.loader.WantLate(record, r.id); late.Loaded {
+			r.group.Load().Fill(func(state []byte) error { return r.takeLoad(record.Content.Epoch, state) })
+		}
+		return late
+	}
+	// The group has stored that it is filled, or it will be by a snapshot, which a load would keep out.
+	if me.Late || r.state.Load() == nil {
+		n.dropLoad(r.shard)
+	}
+	if me.Late && !status.LogOnly && r.state.Load() != nil && (status.Phase == replication.Running || status.Phase == replication.Recovering) {
+		late.Fetched, r.filled = record.StoredBytes, true
+	}
+	return late
 }

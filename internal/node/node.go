@@ -195,7 +195,7 @@ func (n *node) claimStored() ([]*replica, error) {
 		r.sizes.restarted = true
 		all = append(all, r)
 		n.add(r)
-		if s.Empty || s.Installing != nil {
+		if s.Empty || s.LogOnly || s.Installing != nil {
 			continue
 		}
 		state, err := shard.Unmarshal(s.State)

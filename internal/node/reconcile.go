@@ -134,6 +134,8 @@ func (n *node) create(record *pb.Shard, me *pb.Replica) (awaits *replica) {
 
 // reconcileReplica gives a replica its record, reports on it, and leads if it should.
 func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Duration) {
+	late := n.followLate(r, record)
+	r.wantsSnapshot = late.GivenUp
 	if g := r.group.Load(); g != nil {
 		if n.revives(record, r.id) {
 			if err := r.revive(g, record); err != nil {
@@ -150,9 +152,6 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 	}
 	if status.Phase == replication.Broken {
 		r.fail(status.Err)
-	}
-	if r.state.Load() == nil {
-		n.dropLoad(r.shard) // it was not founded on a load, which would keep a snapshot out
 	}
 	r.followPublishing(record)
 	if r.loaded && status.Settled > 0 {
@@ -171,6 +170,7 @@ func (n *node) reconcileReplica(r *replica, record *pb.Shard) (retry time.Durati
 	report := &pb.ReplicaReport{
 		Shard: r.shard, Replica: r.id, State: reportStates[status.Phase], WaitingFor: status.WaitingFor,
 		Term: status.Term, Leading: status.Leading, FrozenGen: r.durable.Load().FrozenGen(), Unpublished: r.marked,
+		Fetched: late.Fetched, WantsSnapshot: late.GivenUp, Filled: r.filled,
 	}
 	r.describeCopy(record, status, report)
 	if status.Phase == replication.Broken {

@@ -48,6 +48,9 @@ type replica struct {
 	freeze freeze
 	// loaded says that the loader still has a record. It is the reconciler's own.
 	loaded bool
+	// filled says that a late replica durably has its data, and wantsSnapshot that the backup will not supply it.
+	// They are the reconciler's own.
+	filled, wantsSnapshot bool
 
 	// ending is held, before mu, by whoever deletes the replica.
 	ending sync.Mutex

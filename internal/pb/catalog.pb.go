@@ -1307,13 +1307,15 @@ type JobRecord struct {
 	// As of the last seal, for the next leader to count on from.
 	Traffic *api.Traffic `protobuf:"bytes,32,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Unix times, for display only.
-	SubmittedMs int64          `protobuf:"varint,26,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
-	OpenedMs    int64          `protobuf:"varint,27,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
-	PlannedMs   int64          `protobuf:"varint,28,opt,name=planned_ms,json=plannedMs,proto3" json:"planned_ms,omitempty"`
-	LoadedMs    int64          `protobuf:"varint,29,opt,name=loaded_ms,json=loadedMs,proto3" json:"loaded_ms,omitempty"`
-	EndedMs     int64          `protobuf:"varint,30,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	Outcome     *Outcome       `protobuf:"bytes,31,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Selection   *api.Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
+	SubmittedMs int64 `protobuf:"varint,26,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	OpenedMs    int64 `protobuf:"varint,27,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
+	PlannedMs   int64 `protobuf:"varint,28,opt,name=planned_ms,json=plannedMs,proto3" json:"planned_ms,omitempty"`
+	LoadedMs    int64 `protobuf:"varint,29,opt,name=loaded_ms,json=loadedMs,proto3" json:"loaded_ms,omitempty"`
+	// When one of its late replicas was last filled.
+	FilledMs  int64          `protobuf:"varint,480,opt,name=filled_ms,json=filledMs,proto3" json:"filled_ms,omitempty"`
+	EndedMs   int64          `protobuf:"varint,30,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Outcome   *Outcome       `protobuf:"bytes,31,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Selection *api.Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
 	// Until all the tables are written: the sorted hashes of their names, which
 	// nothing else may take. A job without them holds every name until then.
 	Claims []uint64 `protobuf:"fixed64,61,rep,packed,name=claims,proto3" json:"claims,omitempty"`
@@ -1604,6 +1606,13 @@ func (x *JobRecord) GetLoadedMs() int64 {
 	return 0
 }
 
+func (x *JobRecord) GetFilledMs() int64 {
+	if x != nil {
+		return x.FilledMs
+	}
+	return 0
+}
+
 func (x *JobRecord) GetEndedMs() int64 {
 	if x != nil {
 		return x.EndedMs
@@ -1888,6 +1897,7 @@ type Command struct {
 	//	*Command_SetEnd
 	//	*Command_Salvage
 	//	*Command_FitSurvivor
+	//	*Command_UpdateLate
 	//	*Command_ChangeTable
 	//	*Command_Refuse
 	//	*Command_TraceTable
@@ -2300,6 +2310,15 @@ func (x *Command) GetFitSurvivor() *FitSurvivor {
 	return nil
 }
 
+func (x *Command) GetUpdateLate() *UpdateLate {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_UpdateLate); ok {
+			return x.UpdateLate
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChangeTable() *ChangeTable {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ChangeTable); ok {
@@ -2561,6 +2580,10 @@ type Command_FitSurvivor struct {
 	FitSurvivor *FitSurvivor `protobuf:"bytes,71,opt,name=fit_survivor,json=fitSurvivor,proto3,oneof"`
 }
 
+type Command_UpdateLate struct {
+	UpdateLate *UpdateLate `protobuf:"bytes,480,opt,name=update_late,json=updateLate,proto3,oneof"`
+}
+
 type Command_ChangeTable struct {
 	ChangeTable *ChangeTable `protobuf:"bytes,40,opt,name=change_table,json=changeTable,proto3,oneof"`
 }
@@ -2686,6 +2709,8 @@ func (*Command_SetEnd) isCommand_Kind() {}
 func (*Command_Salvage) isCommand_Kind() {}
 
 func (*Command_FitSurvivor) isCommand_Kind() {}
+
+func (*Command_UpdateLate) isCommand_Kind() {}
 
 func (*Command_ChangeTable) isCommand_Kind() {}
 
@@ -3344,7 +3369,9 @@ type NewShard struct {
 	StoredBytes  int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	LogicalBytes int64                  `protobuf:"varint,5,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	// The leader first.
-	Nodes         []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The positions in `nodes` of the late replicas.
+	Late          []uint32 `protobuf:"varint,7,rep,packed,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3421,11 +3448,18 @@ func (x *NewShard) GetNodes() []string {
 	return nil
 }
 
+func (x *NewShard) GetLate() []uint32 {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The id of each replica, and the run of its node that reported it loaded.
+	// The id of each replica, the run of its node that reported, and whether it is still late.
 	Replicas []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	ReadBack *Totals    `protobuf:"bytes,4,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
 	// The job's traffic so far. Of several seals in a batch, one has it.
@@ -4262,6 +4296,76 @@ func (x *Salvage) GetFence() bool {
 	return false
 }
 
+// UpdateLate changes a late replica of a sealed shard.
+type UpdateLate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Replica uint64                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// It durably has the data, and so is no longer late.
+	Filled        bool    `protobuf:"varint,3,opt,name=filled,proto3" json:"filled,omitempty"`
+	Urgency       Urgency `protobuf:"varint,4,opt,name=urgency,proto3,enum=longshore.internal.Urgency" json:"urgency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateLate) Reset() {
+	*x = UpdateLate{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateLate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateLate) ProtoMessage() {}
+
+func (x *UpdateLate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateLate.ProtoReflect.Descriptor instead.
+func (*UpdateLate) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *UpdateLate) GetShard() uint64 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *UpdateLate) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *UpdateLate) GetFilled() bool {
+	if x != nil {
+		return x.Filled
+	}
+	return false
+}
+
+func (x *UpdateLate) GetUrgency() Urgency {
+	if x != nil {
+		return x.Urgency
+	}
+	return Urgency_URGENCY_LATER
+}
+
 type Lead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -4272,7 +4376,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4388,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4401,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -4326,7 +4430,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4442,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4455,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -4388,7 +4492,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4504,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4517,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -4456,7 +4560,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4572,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4585,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -4518,7 +4622,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4530,7 +4634,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4543,7 +4647,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -4693,7 +4797,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xb5\r\n" +
+	"\bRENAMING\x10\x05\"\xd3\r\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -4734,7 +4838,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\topened_ms\x18\x1b \x01(\x03R\bopenedMs\x12\x1d\n" +
 	"\n" +
 	"planned_ms\x18\x1c \x01(\x03R\tplannedMs\x12\x1b\n" +
-	"\tloaded_ms\x18\x1d \x01(\x03R\bloadedMs\x12\x19\n" +
+	"\tloaded_ms\x18\x1d \x01(\x03R\bloadedMs\x12\x1c\n" +
+	"\tfilled_ms\x18\xe0\x03 \x01(\x03R\bfilledMs\x12\x19\n" +
 	"\bended_ms\x18\x1e \x01(\x03R\aendedMs\x125\n" +
 	"\aoutcome\x18\x1f \x01(\v2\x1b.longshore.internal.OutcomeR\aoutcome\x125\n" +
 	"\tselection\x18> \x01(\v2\x17.longshore.v1.SelectionR\tselection\x12\x16\n" +
@@ -4771,7 +4876,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xa8\x16\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xec\x16\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -4822,7 +4927,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aabandon\x18& \x01(\v2\x1b.longshore.internal.AbandonH\x00R\aabandon\x125\n" +
 	"\aset_end\x18' \x01(\v2\x1a.longshore.internal.SetEndH\x00R\x06setEnd\x127\n" +
 	"\asalvage\x18F \x01(\v2\x1b.longshore.internal.SalvageH\x00R\asalvage\x12D\n" +
-	"\ffit_survivor\x18G \x01(\v2\x1f.longshore.internal.FitSurvivorH\x00R\vfitSurvivor\x12D\n" +
+	"\ffit_survivor\x18G \x01(\v2\x1f.longshore.internal.FitSurvivorH\x00R\vfitSurvivor\x12B\n" +
+	"\vupdate_late\x18\xe0\x03 \x01(\v2\x1e.longshore.internal.UpdateLateH\x00R\n" +
+	"updateLate\x12D\n" +
 	"\fchange_table\x18( \x01(\v2\x1f.longshore.internal.ChangeTableH\x00R\vchangeTable\x125\n" +
 	"\x06refuse\x18) \x01(\v2\x1b.longshore.internal.RefusalH\x00R\x06refuse\x12!\n" +
 	"\vtrace_table\x18+ \x01(\x04H\x00R\n" +
@@ -4878,14 +4985,15 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\tAddShards\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x03R\bposition\x124\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1c.longshore.internal.NewShardR\x06shards\"\xc7\x01\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1c.longshore.internal.NewShardR\x06shards\"\xdb\x01\n" +
 	"\bNewShard\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x125\n" +
 	"\acontent\x18\x03 \x01(\v2\x1b.longshore.internal.ContentR\acontent\x12!\n" +
 	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x03R\flogicalBytes\x12\x14\n" +
-	"\x05nodes\x18\x06 \x03(\tR\x05nodes\"\xd5\x01\n" +
+	"\x05nodes\x18\x06 \x03(\tR\x05nodes\x12\x12\n" +
+	"\x04late\x18\a \x03(\rR\x04late\"\xd5\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x127\n" +
@@ -4948,7 +5056,13 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\aSalvage\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\bR\x05fence\"6\n" +
+	"\x05fence\x18\x03 \x01(\bR\x05fence\"\x8b\x01\n" +
+	"\n" +
+	"UpdateLate\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x16\n" +
+	"\x06filled\x18\x03 \x01(\bR\x06filled\x125\n" +
+	"\aurgency\x18\x04 \x01(\x0e2\x1b.longshore.internal.UrgencyR\aurgency\"6\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"}\n" +
@@ -4986,7 +5100,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -5029,139 +5143,143 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Move)(nil),                      // 38: longshore.internal.Move
 	(*Abandon)(nil),                   // 39: longshore.internal.Abandon
 	(*Salvage)(nil),                   // 40: longshore.internal.Salvage
-	(*Lead)(nil),                      // 41: longshore.internal.Lead
-	(*Settle)(nil),                    // 42: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 43: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 44: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 45: longshore.internal.ChangeTable
-	nil,                               // 46: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 47: longshore.internal.Shard
-	(*Fork)(nil),                      // 48: longshore.internal.Fork
-	(*KeySpan)(nil),                   // 49: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 50: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 51: longshore.internal.Totals
-	(api.Reason)(0),                   // 52: longshore.v1.Reason
-	(*api.Versions)(nil),              // 53: longshore.v1.Versions
-	(api.Preference)(0),               // 54: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 55: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 56: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 57: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 58: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 59: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 60: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 61: longshore.v1.Balance
-	(*Copy)(nil),                      // 62: longshore.internal.Copy
-	(*StepBackup)(nil),                // 63: longshore.internal.StepBackup
-	(*Content)(nil),                   // 64: longshore.internal.Content
-	(*Replica)(nil),                   // 65: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 66: longshore.v1.ControlJobRequest.Action
-	(*api.ChangeTableRequest)(nil),    // 67: longshore.v1.ChangeTableRequest
+	(*UpdateLate)(nil),                // 41: longshore.internal.UpdateLate
+	(*Lead)(nil),                      // 42: longshore.internal.Lead
+	(*Settle)(nil),                    // 43: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 44: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 45: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 46: longshore.internal.ChangeTable
+	nil,                               // 47: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 48: longshore.internal.Shard
+	(*Fork)(nil),                      // 49: longshore.internal.Fork
+	(*KeySpan)(nil),                   // 50: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 51: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 52: longshore.internal.Totals
+	(api.Reason)(0),                   // 53: longshore.v1.Reason
+	(*api.Versions)(nil),              // 54: longshore.v1.Versions
+	(api.Preference)(0),               // 55: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 56: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 57: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 58: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 59: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 60: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 61: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 62: longshore.v1.Balance
+	(*Copy)(nil),                      // 63: longshore.internal.Copy
+	(*StepBackup)(nil),                // 64: longshore.internal.StepBackup
+	(*Content)(nil),                   // 65: longshore.internal.Content
+	(*Replica)(nil),                   // 66: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 67: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 68: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 69: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
-	4,  // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
-	9,  // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
-	11, // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
-	10, // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	47, // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
-	10, // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
-	5,  // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	48, // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
-	7,  // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	49, // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
-	6,  // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	49, // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	49, // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	50, // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	51, // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
-	8,  // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	52, // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
-	0,  // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	53, // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
-	1,  // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,  // 20: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	54, // 21: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	55, // 22: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	51, // 23: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	56, // 24: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12, // 25: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	57, // 26: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	58, // 27: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	59, // 28: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	60, // 29: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	56, // 30: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	61, // 31: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14, // 32: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,  // 33: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	20, // 34: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15, // 35: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	17, // 36: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	62, // 37: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	43, // 38: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	23, // 39: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	22, // 40: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	24, // 41: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	25, // 42: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	27, // 43: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	28, // 44: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	29, // 45: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	31, // 46: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	32, // 47: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	33, // 48: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	35, // 49: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	36, // 50: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	37, // 51: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	34, // 52: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	21, // 53: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	16, // 54: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	38, // 55: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	41, // 56: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	42, // 57: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	43, // 58: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	44, // 59: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	16, // 60: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	16, // 61: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	16, // 62: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	16, // 63: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	39, // 64: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	19, // 65: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	40, // 66: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	18, // 67: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	45, // 68: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,  // 69: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	30, // 70: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	11, // 71: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	63, // 72: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	16, // 73: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	16, // 74: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	16, // 75: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,  // 76: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11, // 77: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10, // 78: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	26, // 79: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	64, // 80: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	65, // 81: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	51, // 82: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	56, // 83: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	46, // 84: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	16, // 85: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	16, // 86: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	66, // 87: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	54, // 88: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12, // 89: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	58, // 90: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	16, // 91: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	16, // 92: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	16, // 93: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	16, // 94: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	16, // 95: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	16, // 96: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	16, // 97: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	67, // 98: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	4,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
+	9,   // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
+	11,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
+	10,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
+	48,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	10,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
+	5,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
+	49,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	7,   // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
+	50,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	6,   // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
+	50,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	50,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	51,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	52,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	8,   // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
+	53,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	0,   // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
+	54,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	1,   // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
+	2,   // 20: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	55,  // 21: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	56,  // 22: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	52,  // 23: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	57,  // 24: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12,  // 25: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	58,  // 26: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	59,  // 27: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	60,  // 28: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	61,  // 29: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	57,  // 30: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	62,  // 31: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14,  // 32: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,   // 33: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	20,  // 34: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15,  // 35: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	17,  // 36: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	63,  // 37: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	44,  // 38: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	23,  // 39: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	22,  // 40: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	24,  // 41: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	25,  // 42: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	27,  // 43: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	28,  // 44: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	29,  // 45: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	31,  // 46: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	32,  // 47: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	33,  // 48: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	35,  // 49: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	36,  // 50: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	37,  // 51: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	34,  // 52: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	21,  // 53: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	16,  // 54: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	38,  // 55: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	42,  // 56: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	43,  // 57: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	44,  // 58: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	45,  // 59: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	16,  // 60: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	16,  // 61: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	16,  // 62: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	16,  // 63: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	39,  // 64: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	19,  // 65: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	40,  // 66: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	18,  // 67: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	41,  // 68: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	46,  // 69: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,   // 70: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	30,  // 71: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	11,  // 72: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	64,  // 73: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	16,  // 74: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	16,  // 75: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	16,  // 76: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 77: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11,  // 78: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10,  // 79: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	26,  // 80: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	65,  // 81: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	66,  // 82: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	52,  // 83: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	57,  // 84: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	47,  // 85: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	16,  // 86: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	16,  // 87: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	67,  // 88: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	55,  // 89: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12,  // 90: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	59,  // 91: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	16,  // 92: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	16,  // 93: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	16,  // 94: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	68,  // 95: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	16,  // 96: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	16,  // 97: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	16,  // 98: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	16,  // 99: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	69,  // 100: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5222,6 +5340,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_SetEnd)(nil),
 		(*Command_Salvage)(nil),
 		(*Command_FitSurvivor)(nil),
+		(*Command_UpdateLate)(nil),
 		(*Command_ChangeTable)(nil),
 		(*Command_Refuse)(nil),
 		(*Command_TraceTable)(nil),
@@ -5239,7 +5358,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

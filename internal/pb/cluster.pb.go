@@ -858,7 +858,13 @@ type ReplicaReport struct {
 	LogTerm  uint64 `protobuf:"varint,121,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	LogIndex uint64 `protobuf:"varint,122,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The replica's disk still says that the shard is part of an unfinished restore.
-	Unpublished   bool `protobuf:"varint,123,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
+	Unpublished bool `protobuf:"varint,123,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
+	// A late replica of a loading shard is loading together with the others after all, so the seal waits for it.
+	OnePass bool `protobuf:"varint,480,opt,name=one_pass,json=onePass,proto3" json:"one_pass,omitempty"`
+	// A late replica of a sealed shard durably has the data.
+	Filled bool `protobuf:"varint,481,opt,name=filled,proto3" json:"filled,omitempty"`
+	// It waits for a snapshot, in place of the backup's files.
+	WantsSnapshot bool `protobuf:"varint,482,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1147,27 @@ func (x *ReplicaReport) GetLogIndex() uint64 {
 func (x *ReplicaReport) GetUnpublished() bool {
 	if x != nil {
 		return x.Unpublished
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetOnePass() bool {
+	if x != nil {
+		return x.OnePass
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetFilled() bool {
+	if x != nil {
+		return x.Filled
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetWantsSnapshot() bool {
+	if x != nil {
+		return x.WantsSnapshot
 	}
 	return false
 }
@@ -2741,8 +2768,10 @@ func (x *ChecksumRequest) GetEnd() []byte {
 }
 
 type ChecksumResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*ReplicaSums         `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*ReplicaSums         `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The nodes of the late replicas, which have no sums.
+	Late          []string `protobuf:"bytes,2,rep,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2780,6 +2809,13 @@ func (*ChecksumResponse) Descriptor() ([]byte, []int) {
 func (x *ChecksumResponse) GetReplicas() []*ReplicaSums {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ChecksumResponse) GetLate() []string {
+	if x != nil {
+		return x.Late
 	}
 	return nil
 }
@@ -3098,8 +3134,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"BrokenPath\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xe9\n" +
-	"\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xc6\v\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12=\n" +
@@ -3146,7 +3181,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\aapplied\x18x \x01(\x04R\aapplied\x12\x19\n" +
 	"\blog_term\x18y \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18z \x01(\x04R\blogIndex\x12 \n" +
-	"\vunpublished\x18{ \x01(\bR\vunpublished\x1a>\n" +
+	"\vunpublished\x18{ \x01(\bR\vunpublished\x12\x1a\n" +
+	"\bone_pass\x18\xe0\x03 \x01(\bR\aonePass\x12\x17\n" +
+	"\x06filled\x18\xe1\x03 \x01(\bR\x06filled\x12&\n" +
+	"\x0ewants_snapshot\x18\xe2\x03 \x01(\bR\rwantsSnapshot\x1a>\n" +
 	"\x10StuckCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
@@ -3298,9 +3336,10 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x0fChecksumRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"O\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"c\n" +
 	"\x10ChecksumResponse\x12;\n" +
-	"\breplicas\x18\x01 \x03(\v2\x1f.longshore.internal.ReplicaSumsR\breplicas\"\xed\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1f.longshore.internal.ReplicaSumsR\breplicas\x12\x12\n" +
+	"\x04late\x18\x02 \x03(\tR\x04late\"\xed\x01\n" +
 	"\vReplicaSums\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12C\n" +

@@ -1,6 +1,12 @@
 package pb
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
+
+// secondPass is added to the priority of a late replica, which puts it after all others.
+const secondPass = 3
 
 // LoadOrder is the one sort key for loading a job's shards. Each node works through its replicas in
 // this order, and the coordinator moves work and predicts times by it. Keys are comparable, and no
@@ -22,6 +28,24 @@ func (s *Shard) LoadOrder() LoadOrder {
 	table, _ := s.Span().Tables()
 	return LoadOrder{Rank: s.Content.GetRank(), Priority: s.Content.GetPriority(), Table: table, Shard: s.Id}
 }
+
+// LoadOrderOf returns the place of one of the shard's replicas. onePass is as in its report.
+func (s *Shard) LoadOrderOf(r *Replica, onePass bool) LoadOrder {
+	order := s.LoadOrder()
+	switch {
+	case !r.GetLate() || onePass && s.State == Shard_LOADING:
+	case r.Urgency == Urgency_URGENCY_NOW:
+		order.Rank, order.Priority = math.MaxInt32+order.Rank, 0
+	case r.Urgency == Urgency_URGENCY_SOON:
+		order.Rank, order.Priority, order.Table = 0, 1, 0
+	default:
+		order.Rank, order.Priority = 0, secondPass+order.Priority
+	}
+	return order
+}
+
+// SecondPass reports whether the place is after those of all replicas that tables wait for.
+func (a LoadOrder) SecondPass() bool { return a.Priority >= secondPass }
 
 // Compare returns a negative number if a loads before b, a positive one if after, and otherwise zero.
 func (a LoadOrder) Compare(b LoadOrder) int {

@@ -203,8 +203,10 @@ func (x *SumRequest) GetEnd() []byte {
 }
 
 type SumResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        map[uint64]*Totals     `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables map[uint64]*Totals     `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In the only answer of a late replica, which has nothing to sum.
+	Late          bool `protobuf:"varint,2,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *SumResponse) GetTables() map[uint64]*Totals {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *SumResponse) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // ShardCommand is one entry in a shard's log.
@@ -661,9 +670,10 @@ const file_internal_pb_machine_proto_rawDesc = "" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\x06R\x04mark\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\fR\x03end\"\xa9\x01\n" +
+	"\x03end\x18\x05 \x01(\fR\x03end\"\xbd\x01\n" +
 	"\vSumResponse\x12C\n" +
-	"\x06tables\x18\x01 \x03(\v2+.longshore.internal.SumResponse.TablesEntryR\x06tables\x1aU\n" +
+	"\x06tables\x18\x01 \x03(\v2+.longshore.internal.SumResponse.TablesEntryR\x06tables\x12\x12\n" +
+	"\x04late\x18\x02 \x01(\bR\x04late\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x05value:\x028\x01\"\xda\x01\n" +

@@ -17,3 +17,6 @@ func Phases(names []string, beganMs []int64, endMs int64) (list []*api.Phase) {
 	}
 	return list
 }
+
+// ReadyCopies returns how many replicas must hold a table of a restore for it to open. The job may be nil.
+func (j *JobRecord) ReadyCopies() int { return int(cmp.Or(j.GetRequest().GetReadyCopies(), 3)) }

@@ -69,3 +69,22 @@ func (s *Shard) WantsSplit(stored int64) bool {
 
 // SoughtMiddle reports whether the measurement looked for a key to split at.
 func (s *Sizes) SoughtMiddle() bool { return s.GetMiddle() != nil || s.GetIndivisible() }
+
+// HasLate reports whether some member, leaving or not, is late.
+func (s *Shard) HasLate() bool { return s.CountLate() > 0 }
+
+// CountLate returns how many members are late.
+func (s *Shard) CountLate() (count int) {
+	for _, r := range s.Members() {
+		if r.Late {
+			count++
+		}
+	}
+	return count
+}
+
+// Loads reports whether a member is to load the shard's content from the backup. A late one that is
+// leaving does so only if the shard cannot serve without it.
+func (s *Shard) Loads(r *Replica) bool {
+	return s.State == Shard_LOADING || s.State == Shard_SEALED && r.Late && (r.Urgency == Urgency_URGENCY_NOW || !slices.Contains(s.Leaving, r))
+}

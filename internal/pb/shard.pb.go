@@ -21,12 +21,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Urgency int32
+
+const (
+	// After the replicas that tables wait for.
+	Urgency_URGENCY_LATER Urgency = 0
+	// Before them, since its shard is at risk or must split.
+	Urgency_URGENCY_SOON Urgency = 1
+	// Before all else, and from the backup, since no member that has the data is present.
+	Urgency_URGENCY_NOW Urgency = 2
+)
+
+// Enum value maps for Urgency.
+var (
+	Urgency_name = map[int32]string{
+		0: "URGENCY_LATER",
+		1: "URGENCY_SOON",
+		2: "URGENCY_NOW",
+	}
+	Urgency_value = map[string]int32{
+		"URGENCY_LATER": 0,
+		"URGENCY_SOON":  1,
+		"URGENCY_NOW":   2,
+	}
+)
+
+func (x Urgency) Enum() *Urgency {
+	p := new(Urgency)
+	*p = x
+	return p
+}
+
+func (x Urgency) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Urgency) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_shard_proto_enumTypes[0].Descriptor()
+}
+
+func (Urgency) Type() protoreflect.EnumType {
+	return &file_internal_pb_shard_proto_enumTypes[0]
+}
+
+func (x Urgency) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Urgency.Descriptor instead.
+func (Urgency) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_shard_proto_rawDescGZIP(), []int{0}
+}
+
 type Shard_State int32
 
 const (
 	// Each replica loads the content by itself. There is no Raft group.
 	Shard_LOADING Shard_State = 0
-	// Every replica held the same content. The Raft group runs, and members
+	// Every replica but the late ones held the same content.
+	// The Raft group runs, and members
 	// change and are filled only through it.
 	Shard_SEALED Shard_State = 1
 	// A file of this piece of a table is damaged. Replicas keep nothing.
@@ -58,11 +111,11 @@ func (x Shard_State) String() string {
 }
 
 func (Shard_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_pb_shard_proto_enumTypes[0].Descriptor()
+	return file_internal_pb_shard_proto_enumTypes[1].Descriptor()
 }
 
 func (Shard_State) Type() protoreflect.EnumType {
-	return &file_internal_pb_shard_proto_enumTypes[0]
+	return &file_internal_pb_shard_proto_enumTypes[1]
 }
 
 func (x Shard_State) Number() protoreflect.EnumNumber {
@@ -95,7 +148,7 @@ type Shard struct {
 	Leaving []*Replica `protobuf:"bytes,7,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	// The id of the replica that should lead.
 	Leader uint64 `protobuf:"varint,8,opt,name=leader,proto3" json:"leader,omitempty"`
-	// Once the shard is published, only the epoch remains.
+	// Once the shard is published and has no late replica, only the epoch remains.
 	Content *Content `protobuf:"bytes,9,opt,name=content,proto3" json:"content,omitempty"`
 	Fences  []*Fence `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
 	// At most one of split, freeze and absorb is set, and then members do not change.
@@ -803,7 +856,12 @@ type Replica struct {
 	Joiner bool `protobuf:"varint,5,opt,name=joiner,proto3" json:"joiner,omitempty"`
 	// The group is to go on without it, until it is replaced. Once the shard has
 	// settled, it is no longer a member.
-	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// The shard may be sealed before this replica has loaded. It then votes and stores the log,
+	// and the shard neither splits nor merges until the catalog has heard that it has the data.
+	Late bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
+	// How soon a late replica of a sealed shard is needed.
+	Urgency       Urgency `protobuf:"varint,8,opt,name=urgency,proto3,enum=longshore.internal.Urgency" json:"urgency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +936,20 @@ func (x *Replica) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *Replica) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *Replica) GetUrgency() Urgency {
+	if x != nil {
+		return x.Urgency
+	}
+	return Urgency_URGENCY_LATER
 }
 
 // Content says what a restored shard is made of.
@@ -1430,14 +1502,16 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03gen\x18\x03 \x01(\x04R\x03gen\x12\x18\n" +
-	"\asurplus\x18\x04 \x01(\x04R\asurplus\"\x99\x01\n" +
+	"\asurplus\x18\x04 \x01(\x04R\asurplus\"\xe4\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06joiner\x18\x05 \x01(\bR\x06joiner\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"\x80\x03\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\x12\x12\n" +
+	"\x04late\x18\a \x01(\bR\x04late\x125\n" +
+	"\aurgency\x18\b \x01(\x0e2\x1b.longshore.internal.UrgencyR\aurgency\"\x80\x03\n" +
 	"\aContent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\bR\x05piece\x12\x1d\n" +
@@ -1473,7 +1547,11 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x05right\x18\x01 \x01(\x04R\x05right\x12\x1d\n" +
 	"\n" +
 	"frozen_gen\x18\x02 \x01(\x04R\tfrozenGen\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03endB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
+	"\x03end\x18\x03 \x01(\fR\x03end*?\n" +
+	"\aUrgency\x12\x11\n" +
+	"\rURGENCY_LATER\x10\x00\x12\x10\n" +
+	"\fURGENCY_SOON\x10\x01\x12\x0f\n" +
+	"\vURGENCY_NOW\x10\x02B/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_shard_proto_rawDescOnce sync.Once
@@ -1487,51 +1565,53 @@ func file_internal_pb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_pb_shard_proto_rawDescData
 }
 
-var file_internal_pb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_pb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_pb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_pb_shard_proto_goTypes = []any{
-	(Shard_State)(0),    // 0: longshore.internal.Shard.State
-	(*Shard)(nil),       // 1: longshore.internal.Shard
-	(*Unconfirmed)(nil), // 2: longshore.internal.Unconfirmed
-	(*Copy)(nil),        // 3: longshore.internal.Copy
-	(*ShardSet)(nil),    // 4: longshore.internal.ShardSet
-	(*Fork)(nil),        // 5: longshore.internal.Fork
-	(*KeySpan)(nil),     // 6: longshore.internal.KeySpan
-	(*Survivor)(nil),    // 7: longshore.internal.Survivor
-	(*Replica)(nil),     // 8: longshore.internal.Replica
-	(*Content)(nil),     // 9: longshore.internal.Content
-	(*GroupSpan)(nil),   // 10: longshore.internal.GroupSpan
-	(*Totals)(nil),      // 11: longshore.internal.Totals
-	(*Fence)(nil),       // 12: longshore.internal.Fence
-	(*Split)(nil),       // 13: longshore.internal.Split
-	(*Freeze)(nil),      // 14: longshore.internal.Freeze
-	(*Absorb)(nil),      // 15: longshore.internal.Absorb
+	(Urgency)(0),        // 0: longshore.internal.Urgency
+	(Shard_State)(0),    // 1: longshore.internal.Shard.State
+	(*Shard)(nil),       // 2: longshore.internal.Shard
+	(*Unconfirmed)(nil), // 3: longshore.internal.Unconfirmed
+	(*Copy)(nil),        // 4: longshore.internal.Copy
+	(*ShardSet)(nil),    // 5: longshore.internal.ShardSet
+	(*Fork)(nil),        // 6: longshore.internal.Fork
+	(*KeySpan)(nil),     // 7: longshore.internal.KeySpan
+	(*Survivor)(nil),    // 8: longshore.internal.Survivor
+	(*Replica)(nil),     // 9: longshore.internal.Replica
+	(*Content)(nil),     // 10: longshore.internal.Content
+	(*GroupSpan)(nil),   // 11: longshore.internal.GroupSpan
+	(*Totals)(nil),      // 12: longshore.internal.Totals
+	(*Fence)(nil),       // 13: longshore.internal.Fence
+	(*Split)(nil),       // 14: longshore.internal.Split
+	(*Freeze)(nil),      // 15: longshore.internal.Freeze
+	(*Absorb)(nil),      // 16: longshore.internal.Absorb
 }
 var file_internal_pb_shard_proto_depIdxs = []int32{
-	0,  // 0: longshore.internal.Shard.state:type_name -> longshore.internal.Shard.State
-	8,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
-	8,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
-	9,  // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
-	12, // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
-	13, // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
-	14, // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
-	15, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
-	7,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
-	2,  // 9: longshore.internal.Shard.unconfirmed:type_name -> longshore.internal.Unconfirmed
-	13, // 10: longshore.internal.Unconfirmed.split:type_name -> longshore.internal.Split
-	8,  // 11: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
-	12, // 12: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
-	6,  // 13: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
-	4,  // 14: longshore.internal.Copy.published_with:type_name -> longshore.internal.ShardSet
-	11, // 15: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
-	10, // 16: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
-	12, // 17: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
-	4,  // 18: longshore.internal.Content.published_with:type_name -> longshore.internal.ShardSet
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 0: longshore.internal.Shard.state:type_name -> longshore.internal.Shard.State
+	9,  // 1: longshore.internal.Shard.replicas:type_name -> longshore.internal.Replica
+	9,  // 2: longshore.internal.Shard.leaving:type_name -> longshore.internal.Replica
+	10, // 3: longshore.internal.Shard.content:type_name -> longshore.internal.Content
+	13, // 4: longshore.internal.Shard.fences:type_name -> longshore.internal.Fence
+	14, // 5: longshore.internal.Shard.split:type_name -> longshore.internal.Split
+	15, // 6: longshore.internal.Shard.freeze:type_name -> longshore.internal.Freeze
+	16, // 7: longshore.internal.Shard.absorb:type_name -> longshore.internal.Absorb
+	8,  // 8: longshore.internal.Shard.survivor:type_name -> longshore.internal.Survivor
+	3,  // 9: longshore.internal.Shard.unconfirmed:type_name -> longshore.internal.Unconfirmed
+	14, // 10: longshore.internal.Unconfirmed.split:type_name -> longshore.internal.Split
+	9,  // 11: longshore.internal.Copy.members:type_name -> longshore.internal.Replica
+	13, // 12: longshore.internal.Copy.fences:type_name -> longshore.internal.Fence
+	7,  // 13: longshore.internal.Copy.unknown:type_name -> longshore.internal.KeySpan
+	5,  // 14: longshore.internal.Copy.published_with:type_name -> longshore.internal.ShardSet
+	0,  // 15: longshore.internal.Replica.urgency:type_name -> longshore.internal.Urgency
+	12, // 16: longshore.internal.Content.read_back:type_name -> longshore.internal.Totals
+	11, // 17: longshore.internal.Content.group:type_name -> longshore.internal.GroupSpan
+	13, // 18: longshore.internal.Content.tables:type_name -> longshore.internal.Fence
+	5,  // 19: longshore.internal.Content.published_with:type_name -> longshore.internal.ShardSet
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_shard_proto_init() }
@@ -1544,7 +1624,7 @@ func file_internal_pb_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_shard_proto_rawDesc), len(file_internal_pb_shard_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

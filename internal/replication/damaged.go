@@ -11,8 +11,8 @@ import (
 
 func (r *replica) damaged() bool { return r.want != nil && r.want.Damaged }
 
-// damageChanged has the leader learn who is damaged now.
-func (r *replica) damageChanged() {
+// tellLeader has the leader learn what the members now say of themselves in their answers.
+func (r *replica) tellLeader() {
 	if r.leadership != nil {
 		r.leadership.heartbeat = true
 	} else if r.leader != raft.None {

@@ -50,9 +50,10 @@
 // A first member may be founded before it has its data. It stores entries and votes
 // in full, but serves nothing and sends no snapshot. It may hold the only copy of
 // a write, so it can be elected; it then hands over as soon as another member has
-// its log. Group.Fill gives it its data. Until then it keeps its whole log, and the
-// owner must not split the group. No owner founds such members yet, but a Checkpointer
-// that has lost its checkpoint goes on as one: see Host.ReopenLogOnly.
+// its log. Group.Fill gives it its data. So does a snapshot, which it asks for if
+// Want.Snapshot says so or its log grows long. Neither costs it an entry or its vote.
+// Until then it keeps its whole log, and the owner must not split or merge the group.
+// A Checkpointer that has lost its checkpoint goes on as such a member: see Host.ReopenLogOnly.
 //
 // # Old disks
 //

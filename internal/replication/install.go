@@ -12,7 +12,7 @@ import (
 )
 
 func (r *replica) admitSnapshot(a *arrival) bool {
-	if r.node == nil || a.message.GetTerm() < r.term || r.goesBack(a) {
+	if r.node == nil || a.message.GetTerm() < r.term || r.goesBack(a) || a.header.Fills && !r.logOnly() {
 		return false
 	}
 	r.nodes[a.header.Envelope.From] = a.header.From
@@ -40,6 +40,7 @@ func (r *replica) offer(a *arrival) {
 		r.step(a.message)
 		r.flush()
 		r.arrived = nil
+		r.fillFrom(a)
 	}
 }
 

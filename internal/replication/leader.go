@@ -56,6 +56,8 @@ type follower struct {
 	absent bool
 	// logOnly and damaged are whether it last said that it has no data, or cannot read all of it.
 	logOnly, damaged bool
+	// wantsSnapshot is whether it has asked for one as its data, since the last one ended.
+	wantsSnapshot bool
 	// skipped is whether replication to it has stopped because its disk is full.
 	skipped bool
 	// offers is how many more snapshots it is to be offered while it is skipped.
@@ -133,6 +135,7 @@ func (r *replica) lead() {
 		if l.failedHandOver || r.nextLeader() == raft.None {
 			r.reconfigure()
 		}
+		r.sendWantedSnapshots()
 		r.handOver()
 	}
 	if !r.needsNudge() {

@@ -1,7 +1,7 @@
 package replication
 
 import (
-	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,13 +12,19 @@ import (
 // Such a replica applies changes of members, since the library will not campaign otherwise, and skips
 // commands. Its stored applied index stays at the origin, so its log stays whole.
 
-// logOnlyDelay is how many beats later than the others such a replica stands for election.
-const logOnlyDelay = 3 * campaignGap
+const (
+	// logOnlyDelay is how many beats later than the others such a replica stands for election.
+	logOnlyDelay = 3 * campaignGap
+	// It asks for a snapshot once its log passes longestWholeLog bytes, or is among the longest of a host on which
+	// all such logs together pass allWholeLogs.
+	longestWholeLog = 16 << 20
+	allWholeLogs    = 512 << 20
+)
 
 // Fill gives a replica that holds only the log its data, without blocking. It calls attach, which
-// must give the machine the data that the other founders began with, and then applies the log. It
-// does nothing if the replica has data already, as it has after a snapshot. An error breaks the replica.
-func (g *Group) Fill(attach func() error) { g.post(func() { g.replica.fill(attach) }) }
+// must give the machine the data and State that the other founders began with, and then applies the log. It
+// does nothing if the replica has data already, as it has after a snapshot. After an error it goes on without data.
+func (g *Group) Fill(attach func(state []byte) error) { g.post(func() { g.replica.fill(attach) }) }
 
 // ReopenLogOnly starts a stored replica whose Checkpointer has lost its checkpoint. It holds only the log for this
 // run, unless it is sent a snapshot. The owner should replace it once the group can spare its vote.
@@ -28,20 +34,81 @@ func (h *Host) ReopenLogOnly(group, replica uint64, m Machine) (*Group, error) {
 
 func (r *replica) logOnly() bool { return r.log.record.LogOnly }
 
-func (r *replica) fill(attach func() error) {
+func (r *replica) fill(attach func(state []byte) error) {
 	if !r.active() || !r.logOnly() {
 		return
 	}
 	r.flushAll()
 	r.log.reading.release()
-	if err := attach(); err != nil {
-		must(fmt.Errorf("attach the data: %w", err))
+	if err := attach(r.log.record.State); err != nil {
+		r.logger().Debug("cannot attach the data yet", "error", err)
+		return
 	}
+	if r.staging != nil {
+		r.staging.abandon()
+	}
+	r.replayFrom(r.log.record.Applied, r.log.record.State)
+}
+
+// replayFrom stores that the machine has the data as of a committed entry, and has it given the later ones.
+func (r *replica) replayFrom(index uint64, state []byte) {
 	r.syncData()
-	r.log.record.LogOnly, r.log.applied = false, r.log.record.Applied
+	record := r.log.record
+	r.replayEnd = r.log.applied
+	record.LogOnly, record.Applied, record.State, r.log.applied = false, index, state, index
+	r.g.noteProgress(r.log.hard.commit, index)
 	r.write(pebble.Sync, r.log.putRecord)
+	r.host.checkpoints.note(r, 0) // which cuts the log, even if nothing is left to apply
 	if r.node != nil {
 		r.startNode() // which is given the committed entries again
 		r.helloAll()
+	}
+	r.publish()
+}
+
+// replaying reports whether the replica is applying entries that it had skipped.
+func (r *replica) replaying() bool { return r.log.applied < r.replayEnd }
+
+// wantsSnapshot reports whether the replica asks its leader for a snapshot as its data.
+func (r *replica) wantsSnapshot() bool {
+	return r.logOnly() && (r.longLog || r.want != nil && r.want.Snapshot)
+}
+
+// sendWantedSnapshots answers the members that have asked. One that is not filled by that asks again.
+func (r *replica) sendWantedSnapshots() {
+	for _, s := range r.roster().Seats {
+		if f := r.leadership.of(s.Id); f.wantsSnapshot && r.live(s.Id) && !r.logOnly() {
+			r.beginSnapshot(s.Id)
+		}
+	}
+}
+
+// fillFrom takes the data of a snapshot that the Raft node has ignored, because the log reaches past it. The log
+// stays as it is, so a crash here leaves a member that holds only the log, as before.
+func (r *replica) fillFrom(a *arrival) {
+	index, staged := a.message.GetSnapshot().GetMetadata().GetIndex(), a.staged
+	r.flushAll()
+	if !a.header.Fills || !r.logOnly() || index > r.log.hard.commit {
+		return
+	}
+	r.log.reading.release()
+	if a.staged, a.failure = nil, staged.Install(index); a.failure == nil {
+		r.replayFrom(index, a.header.State)
+	}
+}
+
+// limitWholeLogs has the members that hold only the log ask for snapshots, if their logs are too long: each by itself,
+// or all together for the given bytes.
+func limitWholeLogs(groups []*Group, most int64) {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return !g.Status().LogOnly })
+	sizes, _ := logSizes(groups)
+	longest := min(longestWholeLog, fairLimit(sizes, min(most, allWholeLogs)))
+	for i, g := range groups {
+		if sizes[i] > longest {
+			g.post(func() {
+				g.replica.longLog = true
+				g.replica.tellLeader()
+			})
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -72,10 +73,10 @@ func (h *Host) limitLogs(ctx context.Context, diskSize func() int64, compact fun
 func (h *Host) trimLogs(disk int64) {
 	share := disk / diskPerKeptByte
 	h.checkpoints.share.Store(share)
-	if disk == 0 {
+	groups := h.replicas()
+	if limitWholeLogs(groups, cmp.Or(share/2, allWholeLogs)); disk == 0 {
 		return
 	}
-	groups := h.replicas()
 	sizes, _ := logSizes(groups)
 	longest := fairLimit(sizes, share)
 	for i, g := range groups {

@@ -99,6 +99,7 @@ func (r *replica) wrap(m *raftpb.Message) *wire.Envelope {
 	m.Entries = nil
 	defer func() { m.Entries = entries }()
 	e := &wire.Envelope{Raft: encode(m), Run: r.run, LogOnly: r.logOnly(), Damaged: r.damaged(), Promoted: r.seat(m.GetTo()).GetPromoted()}
+	e.WantsSnapshot = r.wantsSnapshot()
 	if kind := m.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp {
 		e.Stamp = r.host.stamps.next()
 	}
@@ -189,7 +190,11 @@ func (r *replica) admit(e *wire.Envelope, m *raftpb.Message) bool {
 		}
 		if r.leadership != nil && m.GetTerm() == r.term && r.seat(e.From) != nil {
 			f := r.leadership.of(e.From)
+			if f.wantsSnapshot && !e.LogOnly && f.cancelSnapshot != nil {
+				f.cancelSnapshot() // it has its data
+			}
 			f.run, f.commit, f.logOnly, f.damaged, f.absent = e.Run, e.Commit, e.LogOnly, e.Damaged, false
+			f.wantsSnapshot = e.WantsSnapshot
 			if m.GetType() == raftpb.MsgHeartbeatResp {
 				f.keepHeartbeatAnswer(m)
 				return false

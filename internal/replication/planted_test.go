@@ -62,7 +62,9 @@ var plantedBugs = []plantedBug{
 
 	{"a member without data sends snapshots", "log.go", " || l.record.LogOnly {", " {"},
 	{"a member without data never stands", "election.go", "case voter && r.standing == trusted:", "case voter && r.standing == trusted && !r.logOnly():"},
-	{"a filled member skips its log", "logonly.go", "= false, r.log.record.Applied", "= false, r.log.applied"},
+	{"a filled member skips its log", "logonly.go", "r.replayFrom(r.log.record.Applied,", "r.replayFrom(r.log.applied,"},
+	{"a member that a snapshot fills skips the later entries", "logonly.go", "r.replayFrom(index, a.header", "r.replayFrom(r.log.applied, a.header"},
+	{"a member without data is sent no snapshot", "logonly.go", "f.wantsSnapshot &&", "f.wantsSnapshot && false &&"},
 }
 
 func (b plantedBug) source(t *testing.T) string {

@@ -97,6 +97,9 @@ type replica struct {
 	roomTaken int64
 	// unrecorded is whether a checkpoint is on its way.
 	unrecorded bool
+	// longLog is whether it holds only the log, and that has grown too long. replayEnd is the last entry that it skipped.
+	longLog   bool
+	replayEnd uint64
 	// staging is the snapshot that is being received, if any, and arrived is that snapshot
 	// while it is offered to the Raft node.
 	staging *arrival
@@ -203,7 +206,10 @@ func (r *replica) round(work mail) {
 				continue
 			}
 			r.startProposals()
-			again = r.flush()
+			if again = r.flush(); again && r.replaying() {
+				r.g.post(func() {}) // messages are answered between the slices of a replay
+				break
+			}
 		}
 	})
 	if !r.active() {
@@ -253,9 +259,9 @@ func (r *replica) order(want *Want) {
 		if r.want == nil || want.Gen > r.want.Gen {
 			r.retrySoon()
 		}
-		wasDamaged := r.damaged()
-		if r.want = want; r.damaged() != wasDamaged {
-			r.damageChanged()
+		wasDamaged, wantedSnapshot := r.damaged(), r.wantsSnapshot()
+		if r.want = want; r.damaged() != wasDamaged || r.wantsSnapshot() != wantedSnapshot {
+			r.tellLeader()
 		}
 		r.watchPeers()
 	}

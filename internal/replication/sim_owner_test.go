@@ -150,8 +150,10 @@ func (p *simProcess) tend(m *simMachine, r *simRecord, status Status) {
 		p.adopt(empty, g)
 		return
 	}
-	if m.given != r.want || m.damaged != p.damaged {
+	snapshot := r.unfilled == m.replica && r.fillsBy() != byAttaching && w.clock >= r.fillAt
+	if m.given != r.want || m.damaged != p.damaged || m.snapshot != snapshot {
 		want := *r.want
+		m.snapshot, want.Snapshot = snapshot, snapshot
 		m.given, m.damaged, want.Damaged = r.want, p.damaged, p.damaged
 		m.handle.Want(want)
 	}
@@ -189,8 +191,8 @@ func (p *simProcess) fill(m *simMachine, r *simRecord, status Status) {
 	case !status.LogOnly:
 	case !marked:
 		m.handle.Break(errors.New("it has lost the data that it was given"))
-	case p.w.clock >= r.fillAt:
-		m.handle.Fill(func() error {
+	case p.w.clock >= r.fillAt && (r.fillsBy() == byAttaching || r.fillsBy() == byEither && p.w.chance(0.5)):
+		m.handle.Fill(func([]byte) error {
 			p.w.logf("%s fills %v", p.name, m.name)
 			p.w.counts.fills++
 			m.values = simValues{}
@@ -199,3 +201,13 @@ func (p *simProcess) fill(m *simMachine, r *simRecord, status Status) {
 		})
 	}
 }
+
+// The ways in which a member that holds only the log gets its data.
+const (
+	byAttaching = iota
+	byEither
+	_ // by a snapshot
+	fillWays
+)
+
+func (r *simRecord) fillsBy() int { return int(r.fillAt % fillWays) }

@@ -43,7 +43,7 @@ func (r *replica) beginSnapshot(to uint64) {
 		}
 		r.g.post(func() {
 			if r.leadership == l {
-				l.of(to).cancelSnapshot, l.heartbeat = nil, true
+				l.of(to).cancelSnapshot, l.of(to).wantsSnapshot, l.heartbeat = nil, false, true
 				l.of(to).skipped = l.of(to).skipped && err != nil
 				r.node.ReportSnapshot(to, outcome)
 			}
@@ -138,13 +138,14 @@ func (r *replica) capture(to uint64) (*wire.SnapshotHeader, Image, error) {
 	}
 	e := r.wrap(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(r.id), To: new(to), Term: new(r.term), Snapshot: snapshot})
 	e.Group, e.From, e.To = r.log.group, r.id, to
+	_, checkpoints := r.machine.(Checkpointer)
 	image, err := r.machine.Capture()
 	if err != nil {
 		r.logger().Warn("cannot capture a snapshot", "error", err)
 	}
 	return &wire.SnapshotHeader{
 		From: r.host.config.Name, To: r.nodes[to], Envelope: e, Roster: r.roster(), State: r.log.record.State, Offer: r.describeOffer(to),
-		Revision: r.host.basis.heard.Load(),
+		Revision: r.host.basis.heard.Load(), Fills: r.leadership.of(to).logOnly && !checkpoints,
 	}, image, err
 }
 

@@ -28,6 +28,8 @@ type Want struct {
 	Leader uint64
 	// Damaged says that some of this replica's data cannot be read. It then leads only if no sound member can.
 	Damaged bool
+	// Snapshot has a replica that holds only the log get its data from the leader, and not wait for Group.Fill.
+	Snapshot bool
 	// Borrowed says that the Want came from another member, whose replica was Running after this process started.
 	// It may be out of date, so recovery checks its members: see recovery.agreed.
 	Borrowed bool

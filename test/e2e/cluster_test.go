@@ -30,6 +30,7 @@ type (
 		Bytes      int64   `json:"bytes"`
 		BytesDone  int64   `json:"bytes_done"`
 		Seconds    float64 `json:"seconds"`
+		Late       int     `json:"late_replicas"`
 	}
 	table struct {
 		Name     string `json:"name"`

@@ -28,14 +28,14 @@ func (w *world) checkCatalog() {
 		for _, r := range s.Replicas {
 			nodes[r.Node] = true
 			replicas[r.Node]++
-			if s.State == pb.Shard_LOADING {
+			if s.Loads(r) {
 				left[s.Job] += w.view.Left(s, r)
 				if w.view.Left(s, r) > 0 {
 					queued[r.Node]++
 				}
 			}
 		}
-		if len(nodes) != catalog.Copies || s.Member(s.Leader) == nil {
+		if len(nodes) != catalog.Copies || s.Member(s.Leader) == nil || s.Member(s.Leader).Late || s.HasLate() && s.Reshaping() {
 			w.t.Fatalf("bad members: %v", s)
 		}
 	}
@@ -95,7 +95,7 @@ func (w *world) checkFinished(job *pb.JobRecord) {
 		w.t.Fatalf("job succeeded with %d tables and %d shards unpublished: %v", len(tables), len(shards), job)
 	}
 	for s := range w.catalog.ShardsFrom(nil) {
-		if balance.Owns(job, s) && len(w.running(s)) != catalog.Copies {
+		if balance.Owns(job, s) && len(w.withData(s, w.running(s))) != catalog.Copies {
 			w.t.Fatalf("job %s succeeded, but shard %d has %d live replicas", job.Id, s.Id, len(w.running(s)))
 		}
 	}

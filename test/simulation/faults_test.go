@@ -16,10 +16,17 @@ var seeds = flag.Uint64("seeds", 12, "how many seeds the fault simulation runs")
 // disks, leaders change, decisions are lost, and old commands arrive again.
 func TestFaults(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	for copies, name := range []string{"all copies", "one copy", "two copies"} {
+		t.Run(name, func(t *testing.T) { testFaults(t, uint32(copies)) })
+	}
+}
+
+func testFaults(t *testing.T, readyCopies uint32) {
 	for _, seed := range append(firstSeeds(*seeds), onceFailed...) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, 4+int(seed%7), 1+int(seed%4))
+			w.readyCopies = readyCopies
 			jobs := []*pb.JobRecord{w.submit("a", w.heavyTail(60, 60<<20)), w.submit("b", w.heavyTail(20, 8<<20))}
 			for range 3 {
 				w.damaged[w.rng.Int64N(int64(len(w.files)))] = true

@@ -37,6 +37,7 @@ type replica struct {
 	read      int64
 	state     pb.ReplicaReport_State
 	frozenGen uint64
+	logOnly   bool
 	damage    *pb.ReplicaReport // added to its reports
 }
 
@@ -52,7 +53,17 @@ func (w *world) work(n *node) *pb.Report {
 	if n.pileUp > 0 {
 		budget -= w.readBack(n)
 	}
-	for _, id := range slices.Sorted(maps.Keys(held)) {
+	pass := func(id uint64) int {
+		if member := w.catalog.Shard(id).ReplicaOn(n.record.Name, n.record.Disk); member.GetLate() {
+			return 1 - 2*int(member.Urgency)
+		}
+		return 0
+	}
+	ids := slices.Sorted(maps.Keys(held))
+	if w.readyCopies != 0 {
+		slices.SortStableFunc(ids, func(a, b uint64) int { return pass(a) - pass(b) })
+	}
+	for _, id := range ids {
 		s := w.catalog.Shard(id)
 		member := s.ReplicaOn(n.record.Name, n.record.Disk)
 		if member == nil || s.State == pb.Shard_DAMAGED {
@@ -68,7 +79,9 @@ func (w *world) work(n *node) *pb.Report {
 		if s.State == pb.Shard_LOADING {
 			said = w.load(n, s, r, &budget)
 		} else {
+			late := w.fill(n, s, member, r, &budget)
 			said = w.replicate(n, s, r, &budget)
+			proto.Merge(said, late)
 		}
 		proto.Merge(said, r.damage)
 		said.Shard, said.Replica, said.State = id, r.id, r.state
@@ -172,7 +185,8 @@ func (w *world) running(s *pb.Shard) (members []*pb.Replica) {
 
 func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.ReplicaReport {
 	running := w.running(s)
-	quorum := len(running) >= 2
+	full := w.withData(s, running)
+	quorum := len(running) >= 2 && len(full) > 0
 	if n.flaw == neverStarts && r.state != pb.ReplicaReport_RUNNING || n.flaw == neverReceives && r.state == pb.ReplicaReport_JOINING {
 		return &pb.ReplicaReport{}
 	}
@@ -194,11 +208,11 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 		}
 	}
 	said := &pb.ReplicaReport{FrozenGen: r.frozenGen}
-	leader := slices.IndexFunc(running, func(m *pb.Replica) bool { return m.Id == s.Leader })
-	if willing := func(m *pb.Replica) bool { return w.nodes[m.Node].willLead() }; leader < 0 || !willing(running[leader]) {
-		leader = slices.IndexFunc(running, willing)
+	leader := slices.IndexFunc(full, func(m *pb.Replica) bool { return m.Id == s.Leader })
+	if willing := func(m *pb.Replica) bool { return w.nodes[m.Node].willLead() }; leader < 0 || !willing(full[leader]) {
+		leader = slices.IndexFunc(full, willing)
 	}
-	if !quorum || running[max(leader, 0)].Id != r.id {
+	if !quorum || full[max(leader, 0)].Id != r.id {
 		return said
 	}
 	said.Leading, said.Term, said.End = true, 1, w.ends[s.Id]

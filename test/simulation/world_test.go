@@ -45,10 +45,11 @@ type world struct {
 	commands int
 	visited  int // shards that the leader has looked at after a change
 
-	groupSize  int   // if not zero, jobs open their tables in groups of so many
-	tinyShards bool  // jobs make a shard of every file
-	emergency  bool  // jobs may fill disks further
-	fileSize   int64 // of the backups' files
+	groupSize   int    // if not zero, jobs open their tables in groups of so many
+	readyCopies uint32 // of the jobs, or zero for all
+	tinyShards  bool   // jobs make a shard of every file
+	emergency   bool   // jobs may fill disks further
+	fileSize    int64  // of the backups' files
 	// weigh, if set, stands for a leader that measures its shard; see splits_test.go.
 	weigh      func(*pb.Shard) *pb.Sizes
 	ends       map[uint64][]byte // by shard, where it really ends, if not as the catalog says
@@ -234,7 +235,7 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 			Stored: size, Logical: 2 * size, FirstFile: t.FirstFile, Files: t.Files, Grouped: w.groupSize > 0, Group: plan.GroupName(t.Name, ":"),
 		})
 	}
-	request := &api.RestoreRequest{Id: id, Emergency: w.emergency}
+	request := &api.RestoreRequest{Id: id, Emergency: w.emergency, ReadyCopies: w.readyCopies}
 	nodes, _ := restore.Nodes(w.view, request)
 	if w.groupSize > 0 {
 		request.GroupBy = ":"

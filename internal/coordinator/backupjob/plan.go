@@ -183,7 +183,7 @@ func (p *Plan) Place(v *health.View) ([]*Held, error) {
 		leader, _ := v.Leader(s)
 		held[i] = &Held{Piece: piece, Nodes: []string{leader.Node}}
 		for _, r := range s.Members() {
-			if v.Runs(s, r) && r.Node != leader.Node {
+			if v.Runs(s, r) && !r.Late && r.Node != leader.Node {
 				held[i].Nodes = append(held[i].Nodes, r.Node)
 			}
 		}

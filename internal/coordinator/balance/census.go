@@ -89,7 +89,7 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	}
 	for s := range v.ShardsInPieces(nil, pieceShards, yield) {
 		job := v.Job(s.Job)
-		if s.Published && (job == nil || job.State != pb.JobRecord_RUNNING || catalog.Loaded(job)) {
+		if s.Published && (job == nil || job.State != pb.JobRecord_RUNNING || catalog.Loaded(job) && v.Flow(s.Job).Late == 0) {
 			c.add(s)
 		}
 	}
@@ -99,7 +99,7 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 func (c *census) add(s *pb.Shard) {
 	v := c.View
 	stored, logical := v.Sizes(s)
-	e := &entry{Shard: s, stored: stored, small: plan.Small(stored, logical), healthy: v.Healthy(s)}
+	e := &entry{Shard: s, stored: stored, small: plan.Small(stored, logical), healthy: v.Full(s)}
 	if c.settling && splitDue(v, s) && v.Serves(s) {
 		e.splitDue, c.splitsDue = true, true
 	}

@@ -221,6 +221,8 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.salvage(k.Salvage)
 	case *pb.Command_FitSurvivor:
 		return c.fitSurvivor(k.FitSurvivor)
+	case *pb.Command_UpdateLate:
+		return c.updateLate(k.UpdateLate)
 	case *pb.Command_Lead:
 		return c.lead(k.Lead)
 	case *pb.Command_Settle:

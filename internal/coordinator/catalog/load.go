@@ -42,7 +42,7 @@ func totalsOf(tables ...*pb.TableRecord) *pb.Totals {
 }
 
 // seal starts a shard's Raft group, once the present run of each replica's
-// node has reported the same content.
+// node has reported the same content, or that the replica is late.
 func (c *Catalog) seal(cmd *pb.Seal) error {
 	s, err := c.editLoading(cmd.Shard, cmd.Epoch)
 	if err != nil {
@@ -50,10 +50,11 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 	}
 	for _, r := range s.Replicas {
 		r.Incarnation = c.nodes[r.Node].Incarnation
-		reported := slices.ContainsFunc(cmd.Replicas, func(o *pb.Replica) bool { return o.Id == r.Id && o.Incarnation == r.Incarnation })
-		if !reported || c.DiskGone(r) {
+		i := slices.IndexFunc(cmd.Replicas, func(o *pb.Replica) bool { return o.Id == r.Id && o.Incarnation == r.Incarnation })
+		if i < 0 || c.DiskGone(r) || cmd.Replicas[i].Late && !r.Late {
 			return fmt.Errorf("replica %d of shard %d has not reported: %w", r.Id, s.Id, ErrStale)
 		}
+		r.Late = cmd.Replicas[i].Late
 	}
 	if cmd.ReadBack == nil || !s.Content.Piece && !cmd.ReadBack.Equal(totalsOf(c.Pending(s)...)) {
 		return fmt.Errorf("shard %d read back as %v, which is not its tables' sum", s.Id, cmd.ReadBack)
@@ -141,7 +142,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 	group := groupShards(unit)
 	for _, s := range unit {
 		s = proto.CloneOf(s)
-		s.Published, s.Content = true, &pb.Content{Epoch: s.Content.Epoch, PublishedWith: group}
+		s.Published, s.Content.PublishedWith = true, group
 		c.putShard(s)
 	}
 	if job != nil {

@@ -116,6 +116,10 @@ func (c *Catalog) newShard(job *pb.JobRecord, spec *pb.NewShard) *pb.Shard {
 	for _, node := range spec.Nodes {
 		s.Replicas = append(s.Replicas, c.newReplica(node))
 	}
+	for _, i := range spec.Late {
+		s.Replicas[i].Late = true
+	}
+	c.spreadFirstPass(s)
 	s.Leader = s.Replicas[0].Id
 	c.putShard(s)
 	return s

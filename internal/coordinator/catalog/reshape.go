@@ -17,7 +17,7 @@ import (
 
 func (c *Catalog) editResting(at *pb.ShardAt) (*pb.Shard, error) {
 	s, err := c.editAt(at)
-	if err == nil && (!s.Published || !s.Settled) {
+	if err == nil && (!s.Published || !s.Settled || s.HasLate()) {
 		return nil, fmt.Errorf("shard %d is not at rest: %w", s.Id, ErrStale)
 	}
 	return s, err

@@ -19,7 +19,7 @@ func (c *Catalog) salvage(cmd *pb.Salvage) error {
 		return err
 	}
 	survivor := s.Member(cmd.Replica)
-	if survivor == nil || !s.Published || c.DiskGone(survivor) || c.Absorbing(s) {
+	if survivor == nil || survivor.Late || !s.Published || c.DiskGone(survivor) || c.Absorbing(s) {
 		return fmt.Errorf("salvaging replica %d of shard %d: %w", cmd.Replica, s.Id, ErrStale)
 	}
 	survivor.Abandoned = false

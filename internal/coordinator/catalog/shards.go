@@ -80,6 +80,7 @@ func (c *Catalog) order(s *pb.Shard) {
 
 // putShard stores s, whose start key must not have changed.
 func (c *Catalog) putShard(s *pb.Shard) {
+	forgetContent(s)
 	old, _ := c.shards.ReplaceOrInsert(s)
 	c.shardByID[s.Id] = s
 	c.shardChanged(old, s)
@@ -141,10 +142,16 @@ func (c *Catalog) move(cmd *pb.Move) error {
 		replica.Joiner, replica.Incarnation = true, c.nodes[cmd.To].Incarnation
 		s.Leaving = append(s.Leaving, old)
 		c.order(s)
+	} else {
+		replica.Late = old.Late
+		c.spreadFirstPass(s)
 	}
 	if s.Leader == old.Id {
 		// Others may be copying from the leader, so one with a head start is preferred.
-		survivors := slices.Delete(slices.Clone(s.Replicas), i, i+1)
+		survivors := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.Replica) bool { return r == replica || r.Late })
+		if len(survivors) == 0 {
+			survivors = append(survivors, replica)
+		}
 		s.Leader = slices.MinFunc(survivors, func(a, b *pb.Replica) int {
 			return c.Holding(a.Node).Leaders - c.Holding(b.Node).Leaders
 		}).Id
@@ -174,7 +181,7 @@ func (c *Catalog) abandon(cmd *pb.Abandon) error {
 
 func (c *Catalog) lead(cmd *pb.Lead) error {
 	s := c.shardByID[cmd.Shard]
-	if !slices.ContainsFunc(s.GetReplicas(), func(r *pb.Replica) bool { return r.Id == cmd.Replica }) {
+	if !slices.ContainsFunc(s.GetReplicas(), func(r *pb.Replica) bool { return r.Id == cmd.Replica && !r.Late }) {
 		return fmt.Errorf("leader %d of shard %d: %w", cmd.Replica, cmd.Shard, ErrStale)
 	}
 	s = proto.CloneOf(s)

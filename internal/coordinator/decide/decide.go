@@ -80,6 +80,7 @@ func (d *Decider) next() (next Decision) {
 	}
 	d.moves.run(d.Clock, Tick/2, func() {
 		v.Judge()
+		v.TouchAbsent()
 		round := balance.NewRound(v)
 		round.Follow(next.Commands)
 		d.Balancer.Tick(v)

@@ -21,8 +21,10 @@ func (v *View) Unreadable(s *pb.Shard, r *pb.Replica) bool {
 	return v.Report(s, r).GetUnreadable() != ""
 }
 
-// Sound reports whether a replica runs and knows of no damage, and so can lead and fill others.
-func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool { return v.Runs(s, r) && !v.Unreadable(s, r) }
+// Sound reports whether a replica runs, has the data and knows of no damage, and so can lead and fill others.
+func (v *View) Sound(s *pb.Shard, r *pb.Replica) bool {
+	return v.Runs(s, r) && !r.Late && !v.Unreadable(s, r)
+}
 
 // MayLead reports whether a node should lead shards. One with an expired certificate or a full disk would refuse to.
 // A draining node hands its leads over at once, since its replicas may take hours to leave.
@@ -89,7 +91,7 @@ func (v *View) UnreadableWithout(s *pb.Shard, node string) bool {
 		}
 		if v.Unreadable(s, r) {
 			damaged = true
-		} else if !v.Unrecoverable(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
+		} else if v.mayHaveData(s, r) || r.Late && v.awaitsBackup(s) {
 			return false
 		}
 	}
@@ -108,7 +110,7 @@ func (v *View) LastCopy(s *pb.Shard) (last *pb.Replica) {
 	const none, inherited, unheard, own = 0, 1, 2, 3
 	rank := func(r *pb.Replica) []uint64 {
 		switch report := v.Report(s, r); {
-		case v.Unrecoverable(s, r) || r.Abandoned:
+		case v.Unrecoverable(s, r) || r.Abandoned || r.Late:
 		case report == nil:
 			return []uint64{unheard}
 		case v.covers(report) && report.State != pb.ReplicaReport_JOINING:
@@ -134,6 +136,8 @@ func (v *View) lostNote(s *pb.Shard) string {
 	switch last := v.LastCopy(s); {
 	case !s.Published:
 		return lost + ", and is loaded again from the backup"
+	case v.Reloading(s):
+		return fmt.Sprintf("%s; its last replica has the log, and job %s loads the rest from the backup; then run `longshore recover --shard %d`", lost, v.Job(s.Job).Id, s.Id)
 	case last == nil && partial != nil:
 		const maxNamed = 10
 		if len(lacked) > maxNamed {

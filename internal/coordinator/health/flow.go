@@ -10,11 +10,13 @@ import (
 
 // Flow is a job's loading, kept as running totals so that status needs no scan.
 type Flow struct {
-	Loading   int   // shards
-	Fetched   int64 // bytes, over all the replicas of those shards
-	Left      int64 // bytes that those replicas still need
-	StoreLeft int64 // those of them that will come from the store, not from peers
-	FilesLeft int64 // Left in files, of which one may count in part
+	Loading        int   // shards
+	Late           int   // replicas of sealed shards
+	Fetched        int64 // bytes, over all the replicas of the loading shards, less those that the late replicas lack
+	Left           int64 // bytes that all those replicas still need
+	SecondPassLeft int64 // those of them that no table waits for
+	StoreLeft      int64 // those of them that will come from the store, not from peers
+	FilesLeft      int64 // Left in files, of which one may count in part
 
 	Traffic *api.Traffic
 	// When a node last said that the store throttled it, or that it had to repeat a request.
@@ -63,19 +65,24 @@ func (v *View) flow(job uint64) *Flow {
 // Left returns the bytes that a loading replica still needs: at least one, until it is loaded.
 func (v *View) Left(s *pb.Shard, r *pb.Replica) int64 {
 	report := v.lastReport(s, r)
-	if report.GetState() == pb.ReplicaReport_LOADED {
+	if report.GetState() == pb.ReplicaReport_LOADED || s.State == pb.Shard_SEALED && !r.Late {
 		return 0
 	}
 	return max(1, s.StoredBytes-report.GetFetched())
 }
 
-// count adds a loading shard to the totals, or with sign -1 takes it away.
+// count adds a shard that is loading or has late replicas to the totals, or with sign -1 takes it away.
 func (v *View) count(s *pb.Shard, sign int64) {
-	if s == nil || s.State != pb.Shard_LOADING {
+	if s == nil || s.State != pb.Shard_LOADING && (s.State != pb.Shard_SEALED || !s.HasLate()) {
 		return
 	}
 	f := v.flow(s.Job)
-	f.Loading += int(sign)
+	if s.State == pb.Shard_LOADING {
+		f.Loading += int(sign)
+	} else {
+		f.Late += int(sign) * s.CountLate()
+		f.Fetched -= sign * s.StoredBytes * int64(len(s.Replicas)) // the job's record counts a sealed shard as done
+	}
 	for _, r := range s.Replicas {
 		n, left := v.nodes[r.Node], v.Left(s, r)
 		f.Left += sign * left
@@ -83,7 +90,10 @@ func (v *View) count(s *pb.Shard, sign int64) {
 		if r.Id == s.Leader && s.LoadOrder().Wanted() && left > 1 { // with one byte left, it is only being attached
 			f.first.left, f.first.heard = f.first.left+sign*left, v.Now
 		}
-		task := schedule.Task{Order: s.LoadOrder(), Size: float64(max(left, s.StoredBytes)), Left: float64(left)}
+		task := schedule.Task{Order: v.LoadOrder(s, r), Size: float64(max(left, s.StoredBytes)), Left: float64(left)}
+		if s.State == pb.Shard_SEALED || task.Order.SecondPass() {
+			f.SecondPassLeft += sign * left
+		}
 		if left > 0 && sign > 0 {
 			n.load(s.Job).queue.ReplaceOrInsert(task)
 		} else if left > 0 {

@@ -114,7 +114,7 @@ func (v *View) lackingMembers(s *pb.Shard, node string) (names []string) {
 		return names
 	}
 	holders := slices.DeleteFunc(v.Holders(s), func(r *pb.Replica) bool { return r.Node == node })
-	unsure := slices.DeleteFunc(slices.Clone(holders), func(r *pb.Replica) bool { return v.CaughtUp(s, r) && v.Dependable(r.Node) })
+	unsure := slices.DeleteFunc(slices.Clone(holders), func(r *pb.Replica) bool { return v.CaughtUp(s, r) && !r.Late && v.Dependable(r.Node) })
 	if len(holders)-len(unsure) <= catalog.Copies/2 {
 		names = append(names, node) // so that the list is not empty
 		for _, r := range unsure {

@@ -93,7 +93,8 @@ func (v *View) owedWhileLoading(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 	if left == 1 { // it is being attached and read back, which reports no progress
 		bytes = s.StoredBytes
 	}
-	return orderLoad, bytes, left > 0 && allOthers(s, r, func(o *pb.Replica) bool { return v.Left(s, o) == 0 })
+	done := func(o *pb.Replica) bool { return v.Left(s, o) == 0 || v.LoadOrder(s, o).SecondPass() }
+	return orderLoad, bytes, !done(r) && allOthers(s, r, done)
 }
 
 func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, bytes int64, owed bool) {
@@ -105,7 +106,7 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 	case v.copyWasGivenUp(s):
 		// Either end can hold a copy up. The first receiver has been blamed, so the sender answers for the second.
 		return orderCommit, s.StoredBytes * parallelOrders, r == leader && v.RepairLimit() == 0
-	case v.Unfilled(s, r) || report.GetState() == pb.ReplicaReport_JOINING || slices.Contains(leading.Lagging, r.Node):
+	case v.Unfilled(s, r) || r.Late && leading.StuckCopies[r.Node] != "" || report.GetState() == pb.ReplicaReport_JOINING || slices.Contains(leading.Lagging, r.Node):
 		if _, stuck := leading.StuckCopies[r.Node]; !stuck {
 			bytes = s.StoredBytes
 		}

@@ -89,7 +89,7 @@ func (v *View) Lost(s *pb.Shard) bool {
 			voters++
 		}
 	}
-	few := voters <= catalog.Copies/2 || v.noQuorumLeft(s)
+	few := voters <= catalog.Copies/2 || v.noQuorumLeft(s) || v.dataGone(s)
 	return s.State == pb.Shard_SEALED && few && !v.ledAlone(s)
 }
 
@@ -222,6 +222,8 @@ func (v *View) Note(s *pb.Shard) string {
 			awaited = append(awaited, report.WaitingFor...)
 		case slices.Contains(leading.GetLagging(), r.Node):
 			notes = append(notes, r.Node+" is catching up")
+		case r.Late && s.State == pb.Shard_SEALED:
+			notes = append(notes, r.Node+" has yet to load its copy")
 		}
 	}
 	notes = append(notes, v.StuckCopies(s)...)
@@ -267,7 +269,7 @@ func (v *View) Down(s *pb.Shard) bool {
 			able++
 		}
 	}
-	return s.State == pb.Shard_SEALED && !v.decides(s, able)
+	return s.State == pb.Shard_SEALED && (!v.decides(s, able) || v.LacksData(s) && !v.Serves(s))
 }
 
 // Holders returns a shard's replicas as they stand: until its replacement has

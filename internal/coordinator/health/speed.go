@@ -35,7 +35,7 @@ func (n *Status) load(job uint64) *load {
 // noteProgress counts the difference between two reports on a replica. A first report holds
 // work of unknown age, so it counts only from a node that this leader was already measuring.
 func (v *View) noteProgress(n *Status, s *pb.Shard, was, now *pb.ReplicaReport) {
-	if s.State != pb.Shard_LOADING || was.GetReplica() != now.Replica && !n.measuring {
+	if !s.Loads(s.Member(now.Replica)) || was.GetReplica() != now.Replica && !n.measuring {
 		return
 	}
 	l, gained := n.load(s.Job), now.Fetched

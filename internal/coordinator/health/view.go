@@ -46,6 +46,8 @@ type View struct {
 	owed   map[uint64][]order // by shard that is waiting for a node
 	judged time.Time          // when Judge last ran
 
+	touchedAbsent bool
+
 	inherited map[uint64]*api.Traffic // by job: what earlier leaders counted, and no node has repeated
 }
 

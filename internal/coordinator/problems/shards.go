@@ -18,13 +18,15 @@ var shardChecks = []check{{
 	kind:  "shard_last_copy",
 	title: "Shards that have lost all but one copy, and are unavailable",
 	next:  "With the node of that copy running, run `longshore recover --shard all`.",
-	find:  eachShard(func(f Facts, s *pb.Shard) bool { return f.Lost(s) && f.LastCopy(s) != nil }),
+	find:  eachShard(func(f Facts, s *pb.Shard) bool { return f.Lost(s) && (f.LastCopy(s) != nil || f.Reloading(s)) }),
 }, {
 	kind:  "shard_no_copy",
 	title: "Shards with no whole copy",
 	next: "If `longshore shards` names input/output errors, mend the disks first: copies are read again by themselves. " +
 		"If it names tables to drop, drop only those. Otherwise drop the tables that `longshore tables` shows as unavailable for this reason, and restore them from a backup.",
-	find: eachShard(func(f Facts, s *pb.Shard) bool { return f.Lost(s) && f.LastCopy(s) == nil || f.AllUnreadable(s) }),
+	find: eachShard(func(f Facts, s *pb.Shard) bool {
+		return f.Lost(s) && f.LastCopy(s) == nil && !f.Reloading(s) || f.AllUnreadable(s)
+	}),
 }, {
 	kind:  "shard_no_room",
 	title: "Shards with a replica that must move, and no disk with room for it",

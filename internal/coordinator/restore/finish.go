@@ -15,7 +15,7 @@ import (
 
 // Settling reports whether a running job has nothing left to load.
 func Settling(v *health.View, job *pb.JobRecord) bool {
-	return catalog.Loaded(job) && v.Flow(job.Number).Loading == 0
+	return catalog.Loaded(job) && v.Flow(job.Number).Loading == 0 && v.Flow(job.Number).Late == 0
 }
 
 // NeedsCensus reports whether to look over the whole cluster: always while a

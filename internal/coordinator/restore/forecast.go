@@ -23,7 +23,7 @@ type Opening struct {
 // Forecast returns when the tables of each of a job's unpublished shards are expected to open, by shard
 // id. It is nil while the job is paused or its rate is not known. It costs time in the job's shards.
 //
-// Each node works through its replicas in load order, and the job's time left is that of the mean
+// Each node works through its replicas in load order, and the time left of the first pass is that of the mean
 // node's bytes. A shard therefore ends when its node with the most bytes ahead of it gets through those,
 // and its tables open when the last shard that they are published with ends.
 func Forecast(v *health.View, job *pb.JobRecord) map[uint64]Opening {
@@ -43,7 +43,7 @@ func Forecast(v *health.View, job *pb.JobRecord) map[uint64]Opening {
 		}
 		unit := s.UnitID()
 		for _, r := range s.Replicas {
-			if left := v.Left(s, r); left > 0 {
+			if left := v.Left(s, r); left > 0 && !v.LoadOrder(s, r).SecondPass() {
 				queued[r.Node] += left
 				total += left
 				ahead[unit] = max(ahead[unit], queued[r.Node])
@@ -54,7 +54,7 @@ func Forecast(v *health.View, job *pb.JobRecord) map[uint64]Opening {
 	times := make(map[uint64]Opening, len(shards))
 	for _, s := range shards {
 		unit := s.UnitID()
-		seconds := progress.SecondsLeft * min(1, float64(ahead[unit])/mean)
+		seconds := progress.ReadySecondsLeft * min(1, float64(ahead[unit])/mean)
 		times[s.Id] = Opening{s.Span(), v.Now.Add(openDelay + time.Duration(seconds*float64(time.Second)))}
 	}
 	return times

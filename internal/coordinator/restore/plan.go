@@ -125,10 +125,12 @@ func TableBatches(job *pb.JobRecord, tables []backup.Table) iter.Seq[*pb.Command
 // ShardBatches yields the commands that write the rest of a job's shards, as placed on nodes.
 func ShardBatches(job *pb.JobRecord, rest []plan.Shard, nodes []plan.Node, placement plan.Placement) iter.Seq[*pb.Command] {
 	return func(yield func(*pb.Command) bool) {
+		late := plan.ChooseLate(rest, nodes, placement, job.ReadyCopies())
 		for i := 0; i < len(rest); {
 			add := &pb.AddShards{Job: job.Number, Position: job.ShardsWritten + int64(i)}
 			for size := 0; i < len(rest) && len(add.Shards) < batchRecords && size < batchBytes; i++ {
 				s := newShard(job, rest[i])
+				s.Late = late[i]
 				for _, node := range placement.Replicas[i] {
 					s.Nodes = append(s.Nodes, nodes[node].Name)
 				}

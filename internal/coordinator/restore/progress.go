@@ -28,13 +28,17 @@ type Notes struct {
 func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	flow := v.Flow(job.Number)
 	end := cmp.Or(job.EndedMs, v.Now.UnixMilli())
+	var loadedMs int64
+	if job.LoadedMs != 0 && flow.Late == 0 {
+		loadedMs = max(job.LoadedMs, job.FilledMs)
+	}
 	p := &api.Job{
 		Id: job.Id, Kind: "restore", State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "done",
 		Tables: job.Tables, TablesDone: job.TablesDone, TablesFailed: job.TablesFailed,
 		Bytes: job.Bytes, BytesDone: min(job.Bytes, job.BytesSealed+flow.Fetched/catalog.Copies), Files: job.Files,
 		Shards: job.Shards, ShardsDone: min(job.Shards, job.ShardsSealed),
 		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
-		Phases:    pb.Phases([]string{"plan", "split", "load", "settle"}, []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, job.LoadedMs}, end),
+		Phases:    pb.Phases([]string{"plan", "split", "load", "settle"}, []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, loadedMs}, end),
 		RateLimit: job.RateLimit, Moved: job.Moved, ExemptNodes: slices.Clone(job.ExemptNodes),
 		Traffic: job.Outcome.GetTraffic(), Balance: job.Outcome.GetBalance(), SmallShards: job.Outcome.GetSmallShards(),
 		BackupLacks: job.BackupLacks, PastBounds: job.Outcome.GetPastBounds(),
@@ -42,6 +46,10 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	}
 	p.Groups, p.GroupsDone, p.GroupsFailed = job.Groups, job.GroupsDone, job.GroupsFailed
 	omitUnreported(v, job, p)
+	p.ReadyCopies, p.LateReplicas = uint32(job.ReadyCopies()), int64(flow.Late)
+	if p.TablesDone == p.Tables && job.LoadedMs != 0 {
+		p.ReadySeconds = pb.Seconds(job.SubmittedMs, job.LoadedMs)
+	}
 	if job.State == pb.JobRecord_SUCCEEDED {
 		p.ShardsDone = job.Shards // whichever release ran it
 	}
@@ -56,6 +64,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		return p
 	}
 	p.Traffic, p.SecondsLeft = proto.CloneOf(flow.Traffic), -1
+	if p.TablesDone+p.TablesFailed < p.Tables {
+		p.ReadySecondsLeft = -1
+	}
 	switch {
 	case !catalog.Planned(job):
 		p.Phase = "split"
@@ -70,6 +81,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		rate, _ := flow.Rate(schedule.Recent)
 		p.Rate, p.SecondsLeft = rate/catalog.Copies, timeLeft(v, job)
 		p.Bottleneck, p.Yielded = bottleneck(v, job), yielded(v, job)
+		if p.SecondsLeft >= 0 {
+			p.ReadySecondsLeft = p.SecondsLeft * (1 - float64(flow.SecondPassLeft)/float64(max(flow.Left, 1)))
+		}
 	}
 	if p.Reason == "" {
 		p.Reason = lostReason(v, job)

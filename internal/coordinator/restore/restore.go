@@ -7,6 +7,7 @@
 //	orders.go     tell each node what to load, and how fast
 //	steal.go      move unfinished replicas to nodes that will finish them sooner
 //	step.go       seal each shard when it is loaded and verified; publish its tables
+//	late.go       hurry the replicas that load after the seal, and note when they have
 //	finish.go     succeed once the cluster is whole, compact and even; resume after damage
 //	timeleft.go   say when it will end
 //	bottleneck.go say what holds it up

@@ -122,6 +122,9 @@ func (s *stealing) allowed(m schedule.Move) bool {
 		return false
 	}
 	replica := replicaOf(shard, m.From.Name)
+	if shard.State == pb.Shard_SEALED && !s.mayCopy(m, shard, replica) {
+		return false
+	}
 	if !m.From.Stalled && !s.worthwhile(m, shard, replica) || !s.Fits(shard, replica, to) {
 		return false
 	}
@@ -141,6 +144,11 @@ func (s *stealing) allowed(m schedule.Move) bool {
 		s.leastHarm[replica.Id] = least
 	}
 	return harm <= least && s.Clashes(shard, replica, to.Zone) < catalog.Copies-1
+}
+
+// mayCopy reports whether a late replica of a sealed shard may move, which takes a snapshot.
+func (s *stealing) mayCopy(m schedule.Move, shard *pb.Shard, replica *pb.Replica) bool {
+	return m.From.Stalled && s.View.Healthy(shard) && !s.View.Report(shard, replica).GetWantsSnapshot() && s.targets[m.To.Name].Filling == 0
 }
 
 // worthwhile reports whether a move from a node that makes progress is worth its cost.

@@ -16,6 +16,7 @@ func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 	tried := map[uint64]bool{}   // by unit
 	counted := map[uint64]bool{} // by job
 	for _, s := range shards {
+		commands = append(commands, stepLate(v, s)...)
 		var command *pb.Command
 		switch {
 		case s.State == pb.Shard_LOADING:
@@ -34,11 +35,13 @@ func Step(v *health.View, shards []*pb.Shard) (commands []*pb.Command) {
 	return commands
 }
 
-// seal seals a shard once every replica holds the same files and one has read
+// seal seals a shard once every replica of the first pass holds the same files and one has read
 // them back. If a replica found damage, it leaves the damaged tables out instead.
 func seal(v *health.View, s *pb.Shard) *pb.Command {
 	seal := &pb.Seal{Shard: s.Id, Epoch: s.Content.Epoch}
 	var digest []byte
+	// A node that may be stopped at any moment is not counted on.
+	maintained := slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return !r.Late && v.Maintenance(r.Node) > 0 })
 	for _, r := range s.Replicas {
 		report := v.Report(s, r)
 		if report == nil || report.Epoch != s.Content.Epoch {
@@ -47,7 +50,10 @@ func seal(v *health.View, s *pb.Shard) *pb.Command {
 		if len(report.Damage) > 0 {
 			return exclude(s, report.Damage)
 		}
-		if report.State != pb.ReplicaReport_LOADED || len(seal.Replicas) > 0 && !bytes.Equal(digest, report.Digest) {
+		if report.State == pb.ReplicaReport_LOADING && v.LoadOrder(s, r).SecondPass() && !maintained {
+			seal.Replicas = append(seal.Replicas, &pb.Replica{Id: r.Id, Incarnation: v.Status(r.Node).Incarnation, Late: true})
+		}
+		if report.State != pb.ReplicaReport_LOADED || digest != nil && !bytes.Equal(digest, report.Digest) {
 			continue
 		}
 		digest = report.Digest

@@ -17,9 +17,12 @@ var policies = map[string]func(r *api.RestoreRequest, tokens uint32){
 	"default": func(*api.RestoreRequest, uint32) {},
 	// A model of the policy of TiDB's BR, on this cluster's splits and ingest.
 	"classic": func(r *api.RestoreRequest, tokens uint32) {
-		r.Source, r.Policy.FixedTokens = api.Source_SOURCE_STORE, tokens
+		r.Source, r.ReadyCopies, r.Policy.FixedTokens = api.Source_SOURCE_STORE, 3, tokens
 		r.Policy.ScatterByCount, r.Policy.StayPut, r.Policy.VerifyAtEnd, r.Policy.AttachTinyFiles = true, true, true, true
 	},
+	"one-copy":         func(r *api.RestoreRequest, _ uint32) { r.ReadyCopies = 1 },
+	"two-copies":       func(r *api.RestoreRequest, _ uint32) { r.ReadyCopies = 2 },
+	"three-copies":     func(r *api.RestoreRequest, _ uint32) { r.ReadyCopies = 3 },
 	"direct":           func(r *api.RestoreRequest, _ uint32) { r.Source = api.Source_SOURCE_STORE },
 	"shared":           func(r *api.RestoreRequest, _ uint32) { r.Source = api.Source_SOURCE_PEERS },
 	"fixed-tokens":     func(r *api.RestoreRequest, tokens uint32) { r.Policy.FixedTokens = tokens },

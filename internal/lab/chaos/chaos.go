@@ -46,6 +46,8 @@ type Options struct {
 	Trial string
 	// Large adds restores of files and shards so large that the loader treats them differently.
 	Large bool
+	// ReadyCopies is that of every restore, or zero for the cluster's default.
+	ReadyCopies uint32
 	// Commands races operators' commands against each other, instead of the usual workload and faults.
 	Commands bool
 	// Binary is the longshore program to test. The default is this executable.
@@ -95,7 +97,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	record := workload.NewRecorder()
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))
-	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Large: o.Large, Record: record}
+	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Large: o.Large, ReadyCopies: o.ReadyCopies, Record: record}
 	var paths workload.Paths
 	var r Result
 	if config.Paths = &paths; o.Cluster != "" {

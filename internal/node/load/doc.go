@@ -16,7 +16,8 @@
 // them from each other (copy.go, serve.go). If the backup has mirrors, each request goes to the
 // location that has failed its file least (location.go).
 //
-// At the seal the node takes the replica's lease ([Loader.Take]) and starts its group.
+// At the seal the node takes the replica's lease ([Loader.Take]) and starts its group. A late replica
+// joins its group first, and is taken once it has loaded (late.go).
 //
 // A load ends in one of two ways: loaded, or with damage, which blames the backup (damage.go). Anything else
 // is retried for ever, and shown as the job's trouble while it lasts. Files that keep failing are

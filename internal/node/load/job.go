@@ -27,10 +27,16 @@ type job struct {
 	// queue has the replicas with work left. Unless unsorted, it is in loading order.
 	queue    []*replica
 	unsorted bool
+	onePass  bool        // late replicas of loading shards keep their shards' places
 	lists    pace.Lists  // of the replicas that wait for their file entries
 	fetching []*download // in the order of queue
 
 	precedence precedence
+	// moved is when reviewLate last saw the job get on, and how many bytes it had received by then.
+	moved struct {
+		at    time.Time
+		bytes int64
+	}
 
 	// served grows with each request. The job that has had least goes next.
 	served   int64
@@ -118,7 +124,7 @@ func (l *Loader) job(id uint64) *job {
 
 // reconcileJob acts on a change of j's order, or on its end.
 func (l *Loader) reconcileJob(j *job) {
-	j.failures = storeFailures{}
+	j.failures, j.moved.at = storeFailures{}, time.Now()
 	for _, r := range l.replicas {
 		if r.job == nil || r.job.id != j.id {
 			continue
@@ -133,8 +139,10 @@ func (l *Loader) reconcileJob(j *job) {
 
 func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
 
-// ending reports whether the job is down to its last shards.
-func (j *job) ending() bool { return len(j.queue) <= lastShards }
+// ending reports whether the job, or its first pass, is down to its last shards.
+func (j *job) ending() bool {
+	return len(j.queue) <= lastShards || j.queue[lastShards].order().SecondPass()
+}
 
 // sort puts the job's work in loading order, which is the same on every node.
 func (j *job) sort() {

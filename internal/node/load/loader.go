@@ -68,6 +68,7 @@ type Loader struct {
 	mu       sync.Mutex
 	replicas map[uint64]*replica // by shard; dropped ones are gone from here at once
 	jobs     map[uint64]*job
+	late     map[uint64][]*replica // by job: those of sealed shards, in loading order
 	requests map[*request]struct{}
 	// behind counts the downloads that are complete and wait for the disk or the CPU, and those of them
 	// that are in a long read-back.
@@ -99,6 +100,7 @@ func New(config Config) (*Loader, error) {
 		replicas: map[uint64]*replica{},
 		jobs:     map[uint64]*job{},
 		requests: map[*request]struct{}{},
+		late:     map[uint64][]*replica{},
 
 		maxConnections: max(limits.Descriptors()/descriptorShare, 1),
 		longReadBack:   longReadBack * int64(runtime.GOMAXPROCS(0)),
@@ -135,6 +137,10 @@ func (l *Loader) Close() {
 func (l *Loader) Want(shard *pb.Shard, id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.want(shard, id)
+}
+
+func (l *Loader) want(shard *pb.Shard, id uint64) {
 	r := l.replicas[shard.Id]
 	if r != nil && (r.id != id || shard.State == pb.Shard_DAMAGED) {
 		l.drop(r)
@@ -156,8 +162,10 @@ func (l *Loader) Want(shard *pb.Shard, id uint64) {
 		r.interrupt()
 	}
 	r.job = l.job(shard.Job)
-	r.job.unsorted = r.job.unsorted || r.shard != nil && r.order() != shard.LoadOrder()
+	r.job.unsorted = r.job.unsorted || r.shard != nil && r.order() != shard.LoadOrderOf(shard.Member(id), r.job.onePass)
+	l.unlistLate(r)
 	r.shard = shard
+	l.listLate(r)
 	l.reconcile(r)
 	l.report(r)
 }
@@ -174,6 +182,7 @@ func (l *Loader) Drop(shard uint64) {
 
 func (l *Loader) drop(r *replica) {
 	delete(l.replicas, r.shardID)
+	l.unlistLate(r)
 	r.dropped = true
 	r.interrupt()
 	l.reconcile(r)

@@ -28,6 +28,8 @@ type replica struct {
 	// needed says that a peer which cannot read the store wants the files of this loaded replica. After a
 	// restart they are only in the engine, so they are downloaded once more for that peer.
 	needed bool
+	// givenUp says that the backup has not supplied this late replica.
+	givenUp bool
 
 	// What exists. The worker changes these with the Loader locked, and reads them without.
 	download *download
@@ -46,9 +48,11 @@ type replica struct {
 	reported int64              // the bytes fetched, as last reported
 }
 
-func (r *replica) epoch() uint64       { return r.shard.GetContent().GetEpoch() }
-func (r *replica) order() pb.LoadOrder { return r.shard.LoadOrder() }
-func (r *replica) leads() bool         { return r.shard.Leader == r.id }
+func (r *replica) epoch() uint64 { return r.shard.GetContent().GetEpoch() }
+func (r *replica) order() pb.LoadOrder {
+	return r.shard.LoadOrderOf(r.shard.Member(r.id), r.job != nil && r.job.onePass)
+}
+func (r *replica) leads() bool { return r.shard.Leader == r.id }
 
 // position returns the replica's position among its shard's, counted from the planned leader's.
 func (r *replica) position() int {
@@ -64,7 +68,9 @@ func (r *replica) loaded() bool {
 }
 
 // active reports whether the replica may be worked on.
-func (r *replica) active() bool { return !r.dropped && !r.taken && r.job != nil && r.job.runs() }
+func (r *replica) active() bool {
+	return !r.dropped && !r.taken && r.job != nil && r.job.runs() && !r.awaitsSnapshot()
+}
 
 // readsBack reports whether an active replica should read its content back.
 func (r *replica) readsBack() bool {
@@ -146,6 +152,7 @@ func (l *Loader) report(r *replica) {
 		return
 	}
 	report := &pb.ReplicaReport{Shard: r.shardID, Replica: r.id, Epoch: r.epoch(), Damage: r.damage}
+	report.OnePass = r.job.onePass && r.shard.Member(r.id).GetLate()
 	switch {
 	case r.loaded():
 		report.State, report.Fetched, report.Digest = pb.ReplicaReport_LOADED, r.record.Stored, r.record.Digest

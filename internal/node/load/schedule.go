@@ -7,6 +7,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 const (
@@ -66,7 +67,9 @@ func (l *Loader) run() {
 		l.mu.Lock()
 		now := time.Now()
 		l.alarmAt = time.Time{} // whatever still waits sets it again below
+		l.reviewLate(now)
 		for _, j := range l.jobs {
+			l.choosePasses(j)
 			j.sort()
 			l.admit(j)
 		}
@@ -204,7 +207,7 @@ func (l *Loader) nextInOrder(j *job, now time.Time) *download {
 			continue
 		}
 		switch {
-		case second != nil && !d.replica.shard.MayPass(second.replica.shard):
+		case second != nil && (!d.replica.shard.MayPass(second.replica.shard) || d.replica.order().CompareUrgency(second.replica.order()) != 0):
 			return second
 		case (!ownFirst || d.started || d.replica.leads()) && !l.crowded(d):
 			return d
@@ -223,7 +226,7 @@ func (l *Loader) nextShared(j *job, now time.Time) (other *download) {
 		if !inReach || !d.wants() || !l.mayStart(d) || l.awaitsPeers(d, now) {
 			continue
 		}
-		if d.replica.leads() || d.resumes() {
+		if d.replica.leads() || d.resumes() || d.replica.urgency() == pb.Urgency_URGENCY_NOW {
 			return d
 		}
 		if other == nil && l.mayReadForOthers(d, now) && d.joinReading() {

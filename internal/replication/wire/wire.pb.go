@@ -342,6 +342,8 @@ type Envelope struct {
 	LogOnly bool `protobuf:"varint,34,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	// Some of the sender's data cannot be read, so a sound member should lead.
 	Damaged bool `protobuf:"varint,35,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The sender holds only the log, and asks for a snapshot as its data.
+	WantsSnapshot bool `protobuf:"varint,36,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
 	// With CONFIRM: an answer that is `unchecked` is to be followed by one that is not.
 	WantsFirm bool `protobuf:"varint,40,opt,name=wants_firm,json=wantsFirm,proto3" json:"wants_firm,omitempty"`
 	// With CONFIRMED: the sender has witnesses, and has not asked them whether its run is the latest.
@@ -509,6 +511,13 @@ func (x *Envelope) GetLogOnly() bool {
 func (x *Envelope) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *Envelope) GetWantsSnapshot() bool {
+	if x != nil {
+		return x.WantsSnapshot
 	}
 	return false
 }
@@ -914,6 +923,8 @@ type SnapshotHeader struct {
 	Roster   *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	State    []byte                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Offer    *Offer                 `protobuf:"bytes,6,opt,name=offer,proto3" json:"offer,omitempty"`
+	// It is only for a member that holds only the log.
+	Fills bool `protobuf:"varint,7,opt,name=fills,proto3" json:"fills,omitempty"`
 	// As in Frame.
 	Revision      uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -990,6 +1001,13 @@ func (x *SnapshotHeader) GetOffer() *Offer {
 		return x.Offer
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetFills() bool {
+	if x != nil {
+		return x.Fills
+	}
+	return false
 }
 
 func (x *SnapshotHeader) GetRevision() uint64 {
@@ -1817,7 +1835,7 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1a\n" +
 	"\bstopping\x18\x1e \x01(\bR\bstopping\x12\x1a\n" +
-	"\brevision\x18\f \x01(\x04R\brevision\"\x86\x06\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"\xad\x06\n" +
 	"\bEnvelope\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.longshore.internal.raft.Envelope.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
@@ -1840,7 +1858,8 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"\x05stamp\x18  \x01(\v2\x1e.longshore.internal.raft.StampR\x05stamp\x12\x1c\n" +
 	"\tcandidate\x18! \x01(\x06R\tcandidate\x12\x19\n" +
 	"\blog_only\x18\" \x01(\bR\alogOnly\x12\x18\n" +
-	"\adamaged\x18# \x01(\bR\adamaged\x12\x1d\n" +
+	"\adamaged\x18# \x01(\bR\adamaged\x12%\n" +
+	"\x0ewants_snapshot\x18$ \x01(\bR\rwantsSnapshot\x12\x1d\n" +
 	"\n" +
 	"wants_firm\x18( \x01(\bR\twantsFirm\x12\x1c\n" +
 	"\tunchecked\x18) \x01(\bR\tunchecked\"\x80\x01\n" +
@@ -1896,14 +1915,15 @@ const file_internal_replication_wire_wire_proto_rawDesc = "" +
 	"floor_term\x18\n" +
 	" \x01(\x04R\tfloorTerm\x12\x19\n" +
 	"\blog_only\x18\v \x01(\bR\alogOnlyB\r\n" +
-	"\v_installing\"\x94\x02\n" +
+	"\v_installing\"\xaa\x02\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12=\n" +
 	"\benvelope\x18\x03 \x01(\v2!.longshore.internal.raft.EnvelopeR\benvelope\x127\n" +
 	"\x06roster\x18\x04 \x01(\v2\x1f.longshore.internal.raft.RosterR\x06roster\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x124\n" +
-	"\x05offer\x18\x06 \x01(\v2\x1e.longshore.internal.raft.OfferR\x05offer\x12\x1a\n" +
+	"\x05offer\x18\x06 \x01(\v2\x1e.longshore.internal.raft.OfferR\x05offer\x12\x14\n" +
+	"\x05fills\x18\a \x01(\bR\x05fills\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x04R\brevision\"#\n" +
 	"\x05Basis\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"O\n" +

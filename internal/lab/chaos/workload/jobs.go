@@ -102,7 +102,7 @@ func (w *Workload) newJob(ctx context.Context, name string, config gen.Config, l
 	}
 	j := &job{submitted: make(chan struct{}), request: &api.RestoreRequest{
 		Url: w.under(w.config.Store, name), Id: w.prefix + name, Prefix: w.prefix + name + "/",
-		ShardSize: shardSize, Source: w.plan.Source, Token: rand.Uint64(),
+		ShardSize: shardSize, Source: w.plan.Source, ReadyCopies: w.config.ReadyCopies, Token: rand.Uint64(),
 	}}
 	if config.TenantTables > 0 {
 		j.request.GroupBy = gen.TenantSeparator

@@ -49,6 +49,8 @@ type Config struct {
 	First bool
 	// Grouped has the main and the cancelled restore open their tables in groups of four.
 	Grouped bool
+	// ReadyCopies is that of every restore.
+	ReadyCopies uint32
 	// Unlimited leaves the main restore without a rate limit. The caller paces it, with StoreRate.
 	Unlimited bool
 	Record    *Recorder

@@ -1,0 +1,54 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A late replica counts as a voter, and never as a copy of the data.
+
+// LoadOrder returns a replica's place in its node's queue.
+func (v *View) LoadOrder(s *pb.Shard, r *pb.Replica) pb.LoadOrder {
+	return s.LoadOrderOf(r, r.Late && v.lastReport(s, r).GetOnePass())
+}
+
+// Full reports whether a shard is Healthy, and all its members have the data.
+func (v *View) Full(s *pb.Shard) bool { return v.Healthy(s) && !s.HasLate() }
+
+// LacksData reports whether a sealed shard cannot serve until a late replica has loaded, or a node returns.
+func (v *View) LacksData(s *pb.Shard) bool {
+	return s.HasLate() && !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool {
+		return v.mayHaveData(s, r) && v.Away(r.Node) <= 0 && !v.Unreadable(s, r)
+	})
+}
+
+func (v *View) mayHaveData(s *pb.Shard, r *pb.Replica) bool {
+	report := v.Report(s, r)
+	return (!r.Late || report.GetFilled()) && !v.Unrecoverable(s, r) && report.GetState() != pb.ReplicaReport_JOINING
+}
+
+// awaitsBackup reports whether a shard has a late replica that its restore will yet load.
+func (v *View) awaitsBackup(s *pb.Shard) bool {
+	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Late && !v.Unrecoverable(s, r) }) &&
+		v.Job(s.Job) != nil && v.Job(s.Job).State == pb.JobRecord_RUNNING
+}
+
+// dataGone reports whether only late replicas are left of a shard, and no restore will load them.
+func (v *View) dataGone(s *pb.Shard) bool {
+	unheard := func(r *pb.Replica) bool { return v.Report(s, r) == nil && !v.Unrecoverable(s, r) }
+	return s.HasLate() && !v.awaitsBackup(s) && !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return v.mayHaveData(s, r) || unheard(r) })
+}
+
+// Reloading reports whether a lost shard has no last copy yet, and will have one once a late replica has loaded.
+func (v *View) Reloading(s *pb.Shard) bool { return v.awaitsBackup(s) && v.LastCopy(s) == nil }
+
+// TouchAbsent marks the shards of the nodes that have not found this leader, once they have had time to. Nothing else would.
+func (v *View) TouchAbsent() {
+	if !v.touchedAbsent && v.Informed() {
+		v.touchedAbsent = true
+		for _, node := range v.Absent() {
+			v.touchAll(node)
+		}
+	}
+}

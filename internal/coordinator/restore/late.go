@@ -1,0 +1,62 @@
+package restore
+
+import (
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// stepLate returns the commands that bring the records of a sealed shard's late replicas up to date.
+func stepLate(v *health.View, s *pb.Shard) (commands []*pb.Command) {
+	if s.State != pb.Shard_SEALED || !s.HasLate() {
+		return nil
+	}
+	usual, rescuer := urgency(v, s), rescuerOf(v, s)
+	for _, r := range s.Members() {
+		update := &pb.UpdateLate{Shard: s.Id, Replica: r.Id, Urgency: usual}
+		if v.Report(s, r).GetFilled() {
+			update.Filled, update.Urgency = true, pb.Urgency_URGENCY_LATER
+		} else if r == rescuer {
+			update.Urgency = pb.Urgency_URGENCY_NOW
+		}
+		// A new leader has yet to hear what made a replica urgent.
+		if r.Late && (update.Filled || update.Urgency > r.Urgency || update.Urgency < r.Urgency && v.Informed() && v.Heard(s)) {
+			commands = append(commands, &pb.Command{Kind: &pb.Command_UpdateLate{UpdateLate: update}})
+		}
+	}
+	return commands
+}
+
+// urgency returns how soon a shard needs its late replicas: soon if it must split, or cannot count on one of its copies.
+func urgency(v *health.View, s *pb.Shard) pb.Urgency {
+	atRisk := func(r *pb.Replica) bool {
+		return v.Maintenance(r.Node) > 0 || !r.Late && (v.Away(r.Node) > 0 || v.Unrecoverable(s, r) || v.Unreadable(s, r) || !v.MayLead(r.Node))
+	}
+	if stored, _ := v.Sizes(s); s.WantsSplit(stored) || slices.ContainsFunc(s.Members(), atRisk) || len(s.Leaving) > 0 && v.DoubledUp(s) {
+		return pb.Urgency_URGENCY_SOON
+	}
+	return pb.Urgency_URGENCY_LATER
+}
+
+// rescuerOf returns the late replica that is to load at once because its shard has no data to serve, or nil.
+// Shards choose differently, so that after the loss of a zone each of the others loads half.
+func rescuerOf(v *health.View, s *pb.Shard) *pb.Replica {
+	if !v.LacksData(s) {
+		return nil
+	}
+	var able, untroubled []*pb.Replica
+	for _, r := range s.Members() {
+		if r.Late && v.Away(r.Node) <= 0 && !v.Unrecoverable(s, r) && v.Report(s, r).GetState() != pb.ReplicaReport_JOINING {
+			if able = append(able, r); v.Status(r.Node).Jobs[s.Job].GetTrouble() == "" {
+				untroubled = append(untroubled, r)
+			}
+		}
+	}
+	if len(untroubled) > 0 {
+		able = untroubled
+	} else if len(able) == 0 {
+		return nil
+	}
+	return able[s.Id%uint64(len(able))]
+}

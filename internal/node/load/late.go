@@ -1,0 +1,115 @@
+package load
+
+import (
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A late replica is one that its shard's seal does not wait for. It is loaded like any other, but after them, and
+// usually while its group runs. The Loader gives it up, and the group sends it a snapshot instead, if the backup cannot
+// supply it or the store is the limit. One whose group has no data to send is never given up.
+
+const (
+	// snapshotsAhead is how many of a job's late replicas may wait for snapshots at once. The store may have recovered
+	// by the time that the others are due.
+	snapshotsAhead = 16
+	// giveUpAfter is how long a late replica waits while its job stands still on this node, or for a file that the store has failed.
+	giveUpAfter = 5 * time.Second
+)
+
+// Late is how a late replica of a sealed shard stands.
+type Late struct {
+	Fetched int64
+	// Loaded says that Take would succeed, and GivenUp that the replica needs a snapshot.
+	Loaded, GivenUp bool
+}
+
+// WantLate is Want for a late replica of a sealed shard. Repeating it causes no report.
+func (l *Loader) WantLate(shard *pb.Shard, id uint64) Late {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r := l.replicas[shard.Id]; r == nil || r.shard != shard || r.id != id {
+		l.want(shard, id)
+	}
+	r := l.replicas[shard.Id]
+	return Late{Fetched: r.reported, Loaded: r.loaded(), GivenUp: r.awaitsSnapshot() && !r.loaded()}
+}
+
+func (r *replica) sealed() bool        { return r.shard.GetState() == pb.Shard_SEALED }
+func (r *replica) urgency() pb.Urgency { return r.shard.Member(r.id).GetUrgency() }
+
+func (r *replica) awaitsSnapshot() bool { return r.givenUp && r.urgency() != pb.Urgency_URGENCY_NOW }
+
+// listLate adds a replica to the late ones, if it is one.
+func (l *Loader) listLate(r *replica) {
+	if r.sealed() {
+		l.late[r.shard.Job] = insert(l.late[r.shard.Job], r, compareReplicas)
+	}
+}
+
+// unlistLate undoes listLate. It must come before any change to the replica's order.
+func (l *Loader) unlistLate(r *replica) {
+	if !r.sealed() {
+		return
+	}
+	job := r.shard.Job
+	if i, found := slices.BinarySearchFunc(l.late[job], r, compareReplicas); found {
+		if l.late[job] = slices.Delete(l.late[job], i, i+1); len(l.late[job]) == 0 {
+			delete(l.late, job)
+		}
+	}
+}
+
+// reviewLate gives up those of each job's next late replicas that the backup does not supply.
+func (l *Loader) reviewLate(now time.Time) {
+	for _, late := range l.late {
+		j := late[0].job
+		if bytes := j.storeBytes.Load() + j.peerBytes.Load(); bytes != j.moved.bytes || l.behind.shards > 0 {
+			j.moved.at, j.moved.bytes = now, bytes
+		}
+		for _, r := range late[:min(len(late), snapshotsAhead)] {
+			if r.loaded() || r.awaitsSnapshot() || r.givenUp && r.damage == nil || !r.unsupplied(now) {
+				continue
+			}
+			if r.givenUp, r.damage = true, nil; r.awaitsSnapshot() {
+				l.Log.Debug("a late replica will get its data from a peer", "shard", r.shardID)
+				r.interrupt()
+			}
+			l.reconcile(r)
+			l.report(r)
+		}
+		l.pokeAt(now, now.Add(troubleAfter/2))
+	}
+}
+
+// unsupplied reports whether a late replica should not wait for the backup.
+func (r *replica) unsupplied(now time.Time) bool {
+	j := r.job
+	if !j.runs() {
+		return j.order == nil || r.urgency() != pb.Urgency_URGENCY_LATER
+	}
+	if r.download != nil {
+		for _, stuck := range r.download.stuck {
+			if now.Sub(stuck.since) > giveUpAfter {
+				return true
+			}
+		}
+	}
+	return j.shares() || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
+}
+
+// choosePasses has a job that shares downloads load its late replicas together with their shards' others. The store is
+// the limit then, and copies from peers take nothing from it, so a second pass would only end later.
+func (l *Loader) choosePasses(j *job) {
+	if !j.runs() || j.onePass == j.shares() {
+		return
+	}
+	j.onePass, j.unsorted = !j.onePass, true
+	for _, r := range j.queue {
+		if !r.sealed() && r.shard.Member(r.id).GetLate() {
+			l.report(r)
+		}
+	}
+}

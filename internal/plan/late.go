@@ -1,0 +1,46 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// lateTries bounds the work of evening out the first pass. The more shards there are, the fewer tries each needs.
+const lateTries = 2_000_000
+
+// ChooseLate returns for each shard the positions, among its replicas, of those that its tables do not wait for.
+// The leader is never one. Of two that are waited for, the second is in another zone if it can be, and evens
+// out the bytes that nodes load in the first pass. The caller must not change the result.
+func ChooseLate(shards []Shard, nodes []Node, placement Placement, readyCopies int) [][]uint32 {
+	followers := []uint32{1, 2}
+	late := slices.Repeat([][]uint32{followers[readyCopies-1:]}, len(shards))
+	if readyCopies != 2 {
+		return late
+	}
+	bytes := make([]int64, len(nodes))
+	var free []int // the shards that have a choice
+	for i, s := range shards {
+		team := placement.Replicas[i]
+		apart := func(position int) bool { return nodes[team[position]].Zone != nodes[team[0]].Zone }
+		if apart(1) == apart(2) {
+			free = append(free, i)
+		} else if apart(2) {
+			late[i] = followers[:1]
+		}
+		bytes[team[0]] += s.Stored
+		bytes[team[Copies-late[i][0]]] += s.Stored
+	}
+	// Simulated annealing: at first a swap may make things a little worse, which gets past shards that are large for their nodes.
+	rounds, random := min(200, 4+lateTries/(len(free)+1)), rand.New(rand.NewPCG(1, 1))
+	for round := range rounds {
+		heat := max(0, 0.45-0.5*float64(round+1)/float64(rounds))
+		for _, i := range free {
+			team, size, waiting := placement.Replicas[i], shards[i].Stored, late[i][0]
+			from, to := team[Copies-waiting], team[waiting]
+			if bytes[to]+size < bytes[from]+int64(float64(size)*heat*random.ExpFloat64()) {
+				bytes[from], bytes[to], late[i] = bytes[from]-size, bytes[to]+size, followers[2-waiting:Copies-waiting]
+			}
+		}
+	}
+	return late
+}

@@ -1,0 +1,182 @@
+package e2e
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+)
+
+// early is a paused restore, some of whose tables are open while their shards have late replicas.
+type early struct {
+	*operator
+	sample
+	open contents // the open tables, with what has been written to them
+}
+
+// betweenPasses opens some tables with so many copies, and then writes to every shard of them.
+func betweenPasses(o *operator, nodes int, copies string) early {
+	o.Helper()
+	e := early{operator: o, sample: o.generate("b", medium)}
+	o.up(nodes, "--zones", "3")
+	o.run("restore", e.url, "--id", "j", "--detach", "--ready-copies", copies, "--first", e.largest(), "--source", "store", "--rate-limit", "6MB/s")
+	o.run("table", "wait", e.largest())
+	o.run("job", "pause", "j")
+	o.run("job", "limit", "j", "0")
+	if j := o.job("j"); j.Late == 0 {
+		o.Fatalf("no replica is late: %+v", j)
+	}
+	e.open = e.only(o.tablesIn("ready")...)
+	e.write("before")
+	return e
+}
+
+// write overwrites some keys and deletes others, all over the open tables.
+func (e early) write(value string) {
+	e.Helper()
+	c := e.client()
+	for name, pairs := range e.open {
+		for some := range slices.Chunk(slices.Sorted(maps.Keys(pairs)), max(200, len(pairs)/20)) {
+			first, last := some[0], some[len(some)-1]
+			e.eventually(func() error {
+				return errors.Join(c.Put(e.ctx, name, []byte(first), []byte(value)), c.Delete(e.ctx, name, []byte(last)))
+			})
+			pairs[first] = value
+			delete(pairs, last)
+		}
+	}
+}
+
+func (e early) checkOpen() {
+	e.Helper()
+	var flags []string
+	for name := range e.open {
+		flags = append(flags, "--tables", name)
+	}
+	e.checkExport(e.open, flags...)
+}
+
+// finish lets the job end, and checks every replica of every table.
+func (e early) finish() {
+	e.Helper()
+	e.run("job", "resume", "j")
+	if j := e.wait("j"); j.Late != 0 {
+		e.Fatalf("the job has succeeded with late replicas: %+v", j)
+	}
+	e.checkData(e.contents)
+}
+
+// awaitFilled waits until the open tables have three copies, and compares those.
+func (e early) awaitFilled() {
+	e.Helper()
+	e.awaitJob("j", func(j job) bool { return j.Late == 0 })
+	e.checkOpen()
+	e.run("verify").says("on every replica;")
+}
+
+func withEachSetting(t *testing.T, nodes int, test func(e early, copies string)) {
+	t.Parallel()
+	for _, copies := range []string{"1", "2"} {
+		t.Run(copies, func(t *testing.T) { test(betweenPasses(newOperator(t), nodes, copies), copies) })
+	}
+}
+
+func TestOpenTablesOutliveANodeAndItsDisk(t *testing.T) {
+	withEachSetting(t, 6, func(e early, copies string) {
+		e.run("verify").says("fewer than three")
+		shards := e.shards()
+		e.loseDisks(shards[slices.IndexFunc(shards, func(s shard) bool { return strings.Contains(s.Note, "yet to load") })].Leader)
+		if copies == "1" {
+			e.run("job", "resume", "j")
+		}
+		e.write("after")
+		e.checkOpen()
+		e.finish()
+	})
+}
+
+func TestOpenTablesOutliveAZone(t *testing.T) {
+	e := betweenPasses(newOperator(t), 6, "2")
+	e.store.SetFaults(emulator.Faults{Down: true})
+	for _, m := range e.members() {
+		if m.Zone == "zone-1" {
+			e.kill(m.Name)
+		}
+	}
+	e.write("after")
+	e.checkOpen()
+	e.store.SetFaults(emulator.Faults{})
+	e.up(6)
+	e.finish()
+}
+
+func TestOpenTablesGetTheirCopiesWithoutTheBackup(t *testing.T) {
+	withEachSetting(t, 3, func(e early, copies string) {
+		if copies == "1" {
+			e.must(os.RemoveAll(e.sample.dir))
+			e.kill(e.leadingCoordinator()) // the next has no manifest either
+		} else {
+			e.store.SetFaults(emulator.Faults{Down: true})
+		}
+		e.run("job", "resume", "j")
+		e.awaitFilled()
+	})
+}
+
+func TestOpenTablesGetTheirCopiesAfterACancel(t *testing.T) {
+	withEachSetting(t, 3, func(e early, _ string) {
+		e.run("job", "cancel", "j")
+		e.write("after")
+		e.awaitFilled()
+	})
+}
+
+func TestOpenTablesOutliveACrashOfEverything(t *testing.T) {
+	withEachSetting(t, 3, func(e early, _ string) {
+		e.kill(slices.Concat(allCoordinators, nodeNames(3))...)
+		e.up(3)
+		e.write("after")
+		e.checkOpen()
+		e.finish()
+	})
+}
+
+func TestALateReplicaAndTheBackupOutliveTwoDisks(t *testing.T) {
+	e := betweenPasses(newOperator(t), 3, "2")
+	shards := e.shards()
+	late, _, _ := strings.Cut(shards[slices.IndexFunc(shards, func(s shard) bool { return strings.Contains(s.Note, "yet to load") })].Note, " ")
+	others := slices.DeleteFunc(nodeNames(3), func(name string) bool { return name == late })
+	e.run("verify") // by now every member has the writes
+	e.loseDisks(others...)
+	e.launch(others...)
+	e.run("job", "resume", "j")
+	e.eventually(func() error {
+		return unless(e.start("recover", "--shard", "all", "--yes").status() == 0 && len(e.tablesIn("unavailable")) == 0, "some shards are still lost")
+	})
+	e.checkOpen()
+	e.finish()
+}
+
+func TestALongLogFillsItsLateReplica(t *testing.T) {
+	e := betweenPasses(newOperator(t), 3, "2")
+	var before []shard
+	e.eventually(func() error { // for seals that were under way at the pause
+		now := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
+		defer func() { before = now }()
+		return unless(before != nil && len(now) == len(before), "shards are still changing")
+	})
+	c, value := e.client(), noise(1, 256<<10)
+	for range 70 {
+		e.must(c.Put(e.ctx, e.largest(), []byte("hot"), []byte(value)))
+	}
+	e.open[e.largest()]["hot"] = value
+	e.eventually(func() error {
+		full := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
+		return unless(len(full) > len(before), "no further shard has three copies")
+	})
+	e.finish()
+}

@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// fill models a late replica of a sealed shard. It loads from the backup while its job runs, and otherwise from its leader.
+func (w *world) fill(n *node, s *pb.Shard, member *pb.Replica, r *replica, budget *int64) *pb.ReplicaReport {
+	if !member.Late {
+		if r.logOnly {
+			w.t.Fatalf("the catalog takes %s to have the data of shard %d", n.record.Name, s.Id)
+		}
+		return nil
+	}
+	if r.state == pb.ReplicaReport_LOADING {
+		r.state, r.logOnly = pb.ReplicaReport_RUNNING, true
+	}
+	running := w.running(s)
+	fromBackup := w.ordered(s.Job) && n.trouble == ""
+	mayWait := w.catalog.Job(s.Job).GetHeld() && member.Urgency == pb.Urgency_URGENCY_LATER
+	if r.logOnly && s.Loads(member) && (fromBackup || !mayWait && len(running) >= 2 && len(w.withData(s, running)) > 0) {
+		take := max(0, min(*budget, s.StoredBytes-r.fetched, w.roomOn(n, s)))
+		r.fetched, *budget, n.received = r.fetched+take, *budget-take, n.received+take
+		r.logOnly = r.fetched < s.StoredBytes
+	}
+	return &pb.ReplicaReport{Fetched: r.fetched, Filled: !r.logOnly && r.state == pb.ReplicaReport_RUNNING, WantsSnapshot: r.logOnly && !fromBackup}
+}
+
+// withData returns those of a shard's running members that hold more than the log.
+func (w *world) withData(s *pb.Shard, running []*pb.Replica) []*pb.Replica {
+	return slices.DeleteFunc(slices.Clone(running), func(m *pb.Replica) bool { return w.nodes[m.Node].replicas[s.Id].logOnly })
+}
+
+// betweenPasses returns a world in which a job has just opened its last table, and the steps that this took.
+func betweenPasses(t *testing.T, nodes int, readyCopies uint32) (w *world, job *pb.JobRecord, steps int) {
+	w = newWorld(t, 1, nodes, 3)
+	w.readyCopies = readyCopies
+	job = w.submit("a", slices.Repeat([]int64{50 << 20}, 4*nodes))
+	return w, job, w.open(job)
+}
+
+func (w *world) open(job *pb.JobRecord) (steps int) {
+	return w.until("every table open", func() bool { return catalog.Loaded(job) && !w.catalog.Reporting(job) })
+}
+
+func (w *world) every(test func(*pb.Shard) bool) bool {
+	return !slices.ContainsFunc(slices.Collect(w.catalog.ShardsFrom(nil)), func(s *pb.Shard) bool { return !test(s) })
+}
+
+func TestTablesOpenAfterTheirShareOfTheCopies(t *testing.T) {
+	_, _, whole := betweenPasses(t, 9, 3)
+	for copies, most := range map[uint32]float64{1: 0.40, 2: 0.72} {
+		w, job, steps := betweenPasses(t, 9, copies)
+		for s := range w.catalog.ShardsFrom(nil) {
+			zones := map[string]bool{}
+			for _, r := range w.withData(s, w.running(s)) {
+				zones[w.nodes[r.Node].record.Zone] = true
+			}
+			if len(zones) < int(copies) || len(w.running(s)) < catalog.Copies {
+				t.Errorf("a table opened with data in %d zones: %v", len(zones), s)
+			}
+		}
+		if end := steps + w.finish(job); float64(steps) > most*float64(whole) || float64(end) > 1.03*float64(whole) {
+			t.Errorf("with %d copies, tables opened after %d steps and the job ended after %d; three copies take %d", copies, steps, end, whole)
+		}
+		if !w.every(func(s *pb.Shard) bool { return s.Content.ReadBack == nil }) {
+			t.Error("a shard has kept the description of its content")
+		}
+	}
+}
+
+func TestShardsWithoutDataAreLoadedFirst(t *testing.T) {
+	w, job, pass := betweenPasses(t, 9, 1)
+	w.wipe(w.nodes["node-1"])
+	w.elect() // which never hears from that node
+	if steps := w.until("every shard serve", func() bool { return w.every(w.view.Serves) }); steps > pass/2 {
+		t.Errorf("that took %d steps, and a whole pass %d", steps, pass)
+	}
+	if w.finish(job); job.State != pb.JobRecord_SUCCEEDED {
+		t.Fatal(job.State)
+	}
+}
+
+func TestMaintenanceWaitsForLateReplicas(t *testing.T) {
+	w, _, pass := betweenPasses(t, 9, 2)
+	atRisk := func() bool { shards, _ := w.view.AtRiskWithout("node-1", nil); return shards > 0 }
+	w.must(&pb.Command{Kind: &pb.Command_Maintain{Maintain: &pb.Maintain{Name: "node-1", UntilMs: w.now.Add(time.Hour).UnixMilli()}}})
+	if !atRisk() {
+		t.Fatal("a node that holds one of two copies is called safe to stop")
+	}
+	if steps := w.until("the node become safe to stop", func() bool { return !atRisk() }); steps > pass/3 {
+		t.Errorf("that took %d steps, and the first pass %d", steps, pass)
+	}
+}
+
+func TestALateReplicaIsNoLastCopyUntilItHasLoaded(t *testing.T) {
+	w, _, _ := betweenPasses(t, 3, 2)
+	w.wipe(w.nodes["node-1"])
+	w.wipe(w.nodes["node-2"])
+	w.start(w.nodes["node-1"])
+	w.start(w.nodes["node-2"])
+	if w.every(func(s *pb.Shard) bool { return !w.view.Reloading(s) }) || !w.every(func(s *pb.Shard) bool { return !w.view.LastCopy(s).GetLate() }) {
+		t.Fatal("no shard waits for the backup, or one offers a late replica as its last copy")
+	}
+	w.until("the survivors load", func() bool { return w.every(func(s *pb.Shard) bool { return !w.view.Reloading(s) }) })
+}
