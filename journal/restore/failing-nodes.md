@@ -8,7 +8,7 @@ verdicts that looked for a cause: away, frozen, read-only, full, stalled. Times 
 | One node | Third release | With the rule |
 |---|---|---|
 | Takes 1 s for each sync | Still merging after 150 s, and ten reads waited over 2 s | A tiny restore ends in 24 s |
-| Crashes as soon as it has joined | 19 of 20 tables after 150 s and 129 crashes | Ends after 4 crashes |
+| Crashes as soon as it has joined | 19 of 20 tables after 150 s and 129 crashes | Ends after 4 and 12 crashes, in two runs |
 | Has a disk that is 96% full | Still evening out leaders after 150 s | Ends. Such a node is no longer asked to lead |
 
 ## The rule
