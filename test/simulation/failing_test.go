@@ -136,9 +136,9 @@ func TestASharedCauseThatHasEndedHidesNoFailingNode(t *testing.T) {
 		}
 		w.step()
 	}
-	w.nodes["node-2"].disk.syncDelay = time.Second
+	w.nodes["node-2"].flaw = crashLoops
 	for range 12 * time.Second / stepTime {
-		w.step()
+		w.stepWithFlaws()
 	}
 	if !slices.Equal(w.failing(), []string{"node-2"}) {
 		t.Errorf("%v are failing", w.failing())
