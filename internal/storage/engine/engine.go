@@ -54,6 +54,7 @@ type Engine struct {
 	*Disk
 	onDamage      func(keys.Span, error)
 	data          *pebble.DB
+	tables        tableListing
 	cacheSize     int64
 	flushes       atomic.Int64 // that have ended
 	written       writtenKeys

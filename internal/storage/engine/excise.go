@@ -30,6 +30,7 @@ func (e *Engine) ingestOver(span keys.Span, local []string, external []pebble.Ex
 		return err
 	}
 	defer e.janitor.dataRemoved()
+	defer e.tables.outdate() // Pebble has no event for an excise alone
 	_, err := e.data.IngestAndExcise(context.Background(), local, nil, external, keyRange(span))
 	return err
 }

@@ -83,11 +83,13 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options.Levels[1].Compression = func() *sstable.CompressionProfile { return asBackup.Compression }
 	options.EventListener.DataCorruption = e.dataDamaged
 	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
-		if info.Err == nil {
+		if e.tables.outdate(); info.Err == nil {
 			e.flushes.Add(1)
 		}
 	}
 	options.EventListener.TableDeleted = e.janitor.tableDeleted
+	options.EventListener.TableIngested = func(pebble.TableIngestInfo) { e.tables.outdate() }
+	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.tables.outdate() }
 
 	experimental := &options.Experimental
 	experimental.RemoteStorage = remoteStorage(packs)

@@ -151,13 +151,7 @@ func (l *Lease) reclaim(d *deleted, policy wastePolicy) error {
 }
 
 // storedIn returns the bytes of tables in span, dead or alive.
-func (e *Engine) storedIn(span keys.Span) (stored int64, _ error) {
-	levels, err := e.sizesByLevel(e.ctx, span)
-	for _, level := range levels {
-		stored += level.Stored
-	}
-	return stored, err
-}
+func (e *Engine) storedIn(span keys.Span) (int64, error) { return e.storedBeside(backing{}, span) }
 
 // flushAndMeasure moves all writes into tables, and returns the bytes that the live pairs in span would take in new ones.
 func (l *Lease) flushAndMeasure(span keys.Span) (int64, error) {
@@ -182,12 +176,12 @@ func (l *Lease) flushAndMeasure(span keys.Span) (int64, error) {
 
 // filesUnder returns the size of the files that hold span, and the most of them that a rewrite has begun and not finished at once.
 func (e *Engine) filesUnder(span keys.Span) (total, atOnce int64, _ error) {
-	levels, err := e.data.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End))
-	backings, sizes := e.backings(), map[backing]int64{}
+	levels, err := e.tables.in(e.data, span)
+	sizes := map[backing]int64{}
 	for _, tables := range levels {
 		var largest int64
 		for _, table := range tables {
-			b, _ := backings.of(table)
+			b, _ := e.backingOf(table)
 			if _, seen := sizes[b]; !seen {
 				sizes[b] = e.sizeOf(b)
 				total += sizes[b]

@@ -111,6 +111,7 @@ func (j *janitor) awaitsReplaced() bool {
 func (l *Lease) rewrite(span keys.Span) error {
 	e := l.engine
 	began := e.wastePolicy()
+	var length int64 // of the last step's pairs
 	step := func() error {
 		if span = span.Intersect(l.Span()); isEmpty(span) {
 			return nil
@@ -121,7 +122,8 @@ func (l *Lease) rewrite(span keys.Span) error {
 		staging := &staging{engine: e}
 		defer staging.discard()
 		tables := tableCutter{options: e.rewriteOptions(span), create: staging.create}
-		part, length := span, int64(0)
+		part := span
+		length = 0
 		err := e.read(span, func(key, value []byte) error {
 			if policy.full && !began.full {
 				return fmt.Errorf("%w: a rewrite has been put off", ErrDiskFull)
@@ -144,6 +146,9 @@ func (l *Lease) rewrite(span keys.Span) error {
 	for !isEmpty(span) {
 		if err := l.shared(step); err != nil {
 			return err
+		}
+		if e.budget.Wait(e.ctx, length) != nil { // between steps, where no writer waits for it
+			return ErrClosed
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -37,7 +38,7 @@ func (l *Lease) Size(ctx context.Context) (Size, error) {
 	defer view.Close()
 	e := l.engine
 	unflushed, writes := l.recent.get(e.flushes.Load())
-	levels, err := e.sizesByLevel(ctx, view.Span())
+	levels, err := e.sizesByLevel(ctx, view.Span(), backing{})
 	if err != nil {
 		return Size{}, err
 	}
@@ -73,43 +74,47 @@ type tableSize struct {
 	records int64
 }
 
-func (e *Engine) sizesByLevel(ctx context.Context, span keys.Span) ([]tableSize, error) {
+// sizesByLevel measures what lies in span. It leaves out the parts of one file, unless except is zero.
+func (e *Engine) sizesByLevel(ctx context.Context, span keys.Span, except backing) ([]tableSize, error) {
 	if err := e.enter(); err != nil {
 		return nil, err
 	}
 	defer e.leave()
-	levels, err := e.data.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End))
-	if err != nil {
-		return nil, err
-	}
-	files := e.backingsOf(levels...)
-	sizes := make([]tableSize, len(levels))
-	for i, tables := range levels {
-		for _, table := range tables {
-			file, ok := files[uint64(table.BackingSSTNum)]
-			if !ok {
-				return nil, errors.New("a compaction replaced a table while it was being measured")
+	measure := func() ([]tableSize, error) {
+		levels, err := e.tables.in(e.data, span)
+		sizes := make([]tableSize, len(levels))
+		for i, tables := range levels {
+			for _, table := range tables {
+				file, err := e.fileOf(table)
+				if err != nil {
+					return nil, err
+				}
+				if b, _ := e.backingOf(table); b == except {
+					continue
+				}
+				part, err := e.sizeIn(ctx, span, table, file)
+				if err != nil {
+					return nil, err
+				}
+				sizes[i].Stored += part.Stored
+				sizes[i].Logical += part.Logical
+				sizes[i].records += part.records
 			}
-			part, err := e.sizeIn(ctx, span, table, file)
-			if err != nil {
-				return nil, err
-			}
-			sizes[i].Stored += part.Stored
-			sizes[i].Logical += part.Logical
-			sizes[i].records += part.records
 		}
+		return sizes, err
 	}
-	return sizes, nil
+	if sizes, err := measure(); !errors.Is(err, fs.ErrNotExist) {
+		return sizes, err
+	}
+	e.tables.outdate() // a compaction has replaced one of them
+	return measure()
 }
 
 // backingsOf returns the files of some tables, by number. A compaction may just have replaced some.
-func (e *Engine) backingsOf(levels ...[]pebble.SSTableInfo) map[uint64]objstorage.ObjectMetadata {
-	wanted, files := map[uint64]bool{}, map[uint64]objstorage.ObjectMetadata{}
-	for _, table := range slices.Concat(levels...) {
-		wanted[uint64(table.BackingSSTNum)] = true
-	}
-	for _, file := range e.data.ObjProvider().List() {
-		if wanted[uint64(file.DiskFileNum)] {
+func (e *Engine) backingsOf(tables []pebble.SSTableInfo) map[uint64]objstorage.ObjectMetadata {
+	files := map[uint64]objstorage.ObjectMetadata{}
+	for _, table := range tables {
+		if file, err := e.fileOf(table); err == nil {
 			files[uint64(file.DiskFileNum)] = file
 		}
 	}
@@ -225,9 +230,9 @@ func (w *recentWrites) moveTo(other *recentWrites, flushes int64, share float64)
 // rewriteOptions returns how to write span's pairs so that they keep about their size. Data that
 // came with snappy stays so, since otherwise a shard's size would depend on which replica leads.
 func (e *Engine) rewriteOptions(span keys.Span) sstable.WriterOptions {
-	tables, _ := e.tablesIn(span) // without them, the smaller format is the safe one
+	levels, _ := e.tables.in(e.data, span) // without them, the smaller format is the safe one
 	var snappy, other uint64
-	for _, table := range tables {
+	for _, table := range slices.Concat(levels...) {
 		if table.TableStats.CompressionType == sstable.SnappyCompression {
 			snappy += table.Size
 		} else {

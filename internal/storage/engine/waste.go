@@ -19,22 +19,10 @@ type backing struct {
 	local uint64
 }
 
-// backings holds the extent of each attached file, by its number.
-type backings map[uint64]extent
-
-func (e *Engine) backings() backings {
-	extents := backings{}
-	for _, object := range e.data.ObjProvider().List() {
-		if object.IsExternal() {
-			extents[uint64(object.DiskFileNum)] = parseExtent(object.Remote.CustomObjectName)
-		}
-	}
-	return extents
-}
-
-// of returns a table's backing and, if that is a pack, its file's extent there.
-func (extents backings) of(table pebble.SSTableInfo) (backing, extent) {
-	if attached := extents[uint64(table.BackingSSTNum)]; attached.pack != 0 {
+// backingOf returns a table's backing and, if that is a pack, its file's extent there.
+func (e *Engine) backingOf(table pebble.SSTableInfo) (backing, extent) {
+	if file, err := e.fileOf(table); err == nil && file.IsExternal() {
+		attached := parseExtent(file.Remote.CustomObjectName)
 		return backing{pack: attached.pack}, attached
 	}
 	return backing{local: uint64(table.BackingSSTNum)}, extent{}
@@ -43,7 +31,8 @@ func (extents backings) of(table pebble.SSTableInfo) (backing, extent) {
 // A wastefulFile is dead enough for the wastePolicy. The data in spans keeps it on disk.
 type wastefulFile struct {
 	spans []keys.Span
-	live  int64
+	// live is what a rewrite copies: all that lies in spans, in this file and in those above and below it.
+	live int64
 }
 
 // rewriteWasteful frees the wasteful files, a few at a time and those with the least to copy first.
@@ -66,13 +55,12 @@ func (e *Engine) rewriteWasteful() error {
 	return failures
 }
 
-func (e *Engine) wastefulFiles() (files []wastefulFile, _ error) {
+func (e *Engine) wastefulFiles() (files []wastefulFile, failures error) {
 	quietBefore := e.packs.quietFiles()
 	levels, err := e.data.SSTables()
 	if err != nil {
 		return nil, err
 	}
-	extents := e.backings()
 	live := make(map[backing]int64)
 	// Pebble gives a part of a file that lacks its size properties a size near 2^63. Only a rewrite ends that.
 	missized := make(map[backing]bool)
@@ -80,7 +68,7 @@ func (e *Engine) wastefulFiles() (files []wastefulFile, _ error) {
 	for _, tables := range levels {
 		var previous backing
 		for _, table := range tables {
-			b, attached := extents.of(table)
+			b, attached := e.backingOf(table)
 			if table.Virtual {
 				span := keys.Span{Start: table.Smallest.UserKey, End: successor(table.Largest.UserKey)}
 				if b == previous {
@@ -102,21 +90,41 @@ func (e *Engine) wastefulFiles() (files []wastefulFile, _ error) {
 		case !missized[b] && !policy.worth(size-live[b], size):
 		case b.pack != 0 && (!ok || quiet[b.pack] != opened):
 			e.janitor.lookAgain() // what seems dead may be about to be attached
-		case missized[b]:
-			files = append(files, wastefulFile{spans, size})
 		default:
-			files = append(files, wastefulFile{spans, live[b]})
+			// A small table of scattered writes lies over gigabytes of other files. It is left to Pebble's compactions.
+			switch others, err := e.storedBeside(b, spans...); {
+			case err != nil:
+				failures = errors.Join(failures, err)
+			case missized[b]:
+				files = append(files, wastefulFile{spans, size + others})
+			case policy.worth(size-live[b], size+others):
+				files = append(files, wastefulFile{spans, live[b] + others})
+			}
 		}
 	}
-	return files, nil
+	return files, failures
+}
+
+// storedBeside returns the bytes that files other than b hold in spans, dead or alive.
+func (e *Engine) storedBeside(b backing, spans ...keys.Span) (stored int64, _ error) {
+	for _, span := range spans {
+		levels, err := e.sizesByLevel(e.ctx, span, b)
+		if err != nil {
+			return 0, err
+		}
+		for _, level := range levels {
+			stored += level.Stored
+		}
+	}
+	return stored, nil
 }
 
 // usedBackings returns the files that the current tables are parts of.
 func (e *Engine) usedBackings() (map[backing]bool, error) {
 	levels, err := e.data.SSTables()
-	backings, used := e.backings(), map[backing]bool{}
+	used := map[backing]bool{}
 	for _, table := range slices.Concat(levels...) {
-		b, _ := backings.of(table)
+		b, _ := e.backingOf(table)
 		used[b] = true
 	}
 	return used, err
