@@ -36,9 +36,7 @@ func (l *Lease) Attach(pack *Pack, files []File) error {
 		if err := pack.sync(); err != nil {
 			return err
 		}
-		for _, part := range pack.parts {
-			e.packs.markAttached(part.file)
-		}
+		e.packs.markAttached(pack, external)
 		return l.replace(external, func(untouched bool) error {
 			if untouched {
 				return e.externalIngests.do(external...)

@@ -67,6 +67,8 @@ type Engine struct {
 	janitor       *janitor
 	examined      examinations
 
+	removing sync.Mutex // held by Lease.remove, after the lease's lock and before the lease map's
+
 	promising sync.Mutex   // held to check for room and add to promised
 	promised  atomic.Int64 // bytes of open packs that are yet to be written
 
@@ -78,7 +80,7 @@ type Engine struct {
 	cancel context.CancelFunc
 	gate   sync.RWMutex   // orders enter against Close
 	busy   sync.WaitGroup // operations in progress
-	views  sync.Map       // the set of open *View
+	views  sync.Map       // the set of *View that are open or being walked
 }
 
 // Open opens the engine in cfg.Dir, creating it if need be. If either database is corrupt or has
@@ -130,6 +132,9 @@ func (e *Engine) openData(fresh bool) error {
 		return errors.Join(err, data.Close(), packs.Close())
 	}
 	e.data, e.packs = data, packs
+	if err := e.coverEarlierPacks(); err != nil {
+		return errors.Join(err, data.Close(), packs.Close())
+	}
 	e.measureData = func() int64 {
 		stored := data.Metrics().Total().TablesSize
 		if usage, err := e.Usage(); err == nil && (stored < 0 || stored > usage.Total) {

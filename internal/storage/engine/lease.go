@@ -27,6 +27,8 @@ type Lease struct {
 	span atomic.Pointer[keys.Span]
 	// untouched means that the span holds nothing, not even after a power loss.
 	untouched atomic.Bool
+	// toRemove is the span of a call of remove that is yet to be done.
+	toRemove atomic.Pointer[keys.Span]
 	// changes counts the operations that may have changed the span or replaced its contents.
 	changes   atomic.Int64
 	recent    recentWrites
@@ -80,7 +82,7 @@ func (l *Lease) clear() error {
 	if l.untouched.Load() {
 		return nil
 	}
-	err := l.engine.excise(l.Span())
+	err := l.remove(l.Span())
 	l.untouched.Store(err == nil)
 	return err
 }
@@ -95,7 +97,7 @@ func (l *Lease) Drop(span keys.Span) error {
 		if isEmpty(part) {
 			return nil
 		}
-		return l.engine.excise(part)
+		return l.remove(part)
 	})
 }
 
@@ -110,6 +112,7 @@ func (l *Lease) Release() error {
 		defer e.leases.mu.Unlock()
 		l.released = true
 		e.leases.remove(l)
+		e.janitor.wake() // for deleteUnreachable
 		if err != nil && (!e.leases.swept || e.clearGap(l.Span()) != nil) {
 			e.log.Warn("released data stays until it can be removed", "span", fmt.Sprintf("%x", l.Span()), "error", err.Error())
 			e.leases.litter = append(e.leases.litter, l.Span())

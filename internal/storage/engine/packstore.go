@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
@@ -53,6 +54,7 @@ type packFile struct {
 	open     int         // packs that are open
 	opened   int         // packs that have ever been
 	attached bool        // Pebble may know of it
+	span     keys.Span   // holds all of its keys that Pebble may have shown in this run
 
 	reader  vfs.File
 	readers int
@@ -123,12 +125,6 @@ func (s *packStore) openForWriting(path string) (vfs.File, error) {
 	return s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
-func (s *packStore) markAttached(file *packFile) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	file.attached = true
-}
-
 // release undoes allocate, and deletes a file that is then surely unused.
 func (s *packStore) release(file *packFile) error {
 	s.mu.Lock()
@@ -179,7 +175,11 @@ func (s *packStore) deleteUnused(db *pebble.DB) error {
 			delete(candidates, parseExtent(object.Remote.CustomObjectName).pack)
 		}
 	}
-	var failures error
+	return s.deleteQuiet(candidates)
+}
+
+// deleteQuiet deletes some files from quietFiles, unless they have had another pack since.
+func (s *packStore) deleteQuiet(candidates map[uint64]int) (failures error) {
 	for id, opened := range candidates {
 		s.mu.Lock()
 		file := s.files[id]

@@ -129,9 +129,7 @@ func (s *stagedFiles) finish(e *Engine, span keys.Span) (err error) {
 // attach returns the files for Pebble to ingest, and keeps their pack for as long as Pebble uses it.
 func (s *stagedFiles) attach(e *Engine) []pebble.ExternalFile {
 	if s.pack != nil {
-		for _, part := range s.pack.parts {
-			e.packs.markAttached(part.file)
-		}
+		e.packs.markAttached(s.pack, s.external)
 	}
 	return s.external
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,9 +22,12 @@ type View struct {
 	// lease, which may be nil, is where the view came from, and changes its count of them at the time.
 	lease   *Lease
 	changes int64
+	// keepsPacks is set if packs would have been deleted but for this view.
+	keepsPacks atomic.Bool
 
 	mu     sync.Mutex
 	origin *pebble.Iterator // only ever cloned; nil once closed
+	walks  int              // clones that are open
 }
 
 // View captures the lease's contents. It reads nothing, so it is cheap.
@@ -59,8 +63,26 @@ func (v *View) Close() {
 	if v.origin != nil {
 		_ = v.origin.Close() // it never read, so it has no error to give
 		v.origin = nil
-		v.engine.views.Delete(v)
+		v.forgetIfUnused()
 	}
+}
+
+// forgetIfUnused lets the view's packs go once it is closed and no walk is left. It needs mu.
+func (v *View) forgetIfUnused() {
+	if v.origin == nil && v.walks == 0 {
+		v.engine.views.Delete(v)
+		if v.keepsPacks.Load() {
+			v.engine.janitor.wake()
+		}
+	}
+}
+
+// endWalk undoes iterator.
+func (v *View) endWalk() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.walks--
+	v.forgetIfUnused()
 }
 
 // Each calls visit, in key order, for the pairs that lie in both span and the view, and stops at
@@ -78,6 +100,7 @@ func (v *View) Each(ctx context.Context, span keys.Span, visit func(key, value [
 	if err != nil {
 		return err
 	}
+	defer v.endWalk()
 	if err := e.interrupted(ctx); err != nil {
 		return errors.Join(err, iter.Close())
 	}
@@ -103,11 +126,16 @@ func (e *Engine) interrupted(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// iterator begins a walk, which the caller ends with endWalk.
 func (v *View) iterator(span keys.Span) (*pebble.Iterator, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.origin == nil {
 		return nil, ErrClosed
 	}
-	return v.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}})
+	iter, err := v.origin.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}})
+	if err == nil {
+		v.walks++
+	}
+	return iter, err
 }
