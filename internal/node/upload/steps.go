@@ -15,7 +15,8 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// longestHold bounds a write's wait, whatever becomes of the coordinator.
+// longestHold bounds a write's wait, whatever becomes of the coordinator. A mark need only be proposed
+// within it: a write that comes later follows the mark in the log, however long that takes to commit.
 const longestHold = 750 * time.Millisecond
 
 // A led is a shard that this node is to mark.
@@ -24,6 +25,7 @@ type led struct {
 	shard   uint64
 	span    keys.Span
 	changes uint64 // at the hold
+	release func() // ends the hold
 }
 
 // steps is the state of one Cut call.
@@ -110,9 +112,6 @@ func (t *steps) take(ctx context.Context, step pb.CutRequest_Step) error {
 			return nil
 		})
 	}
-	if step == pb.CutRequest_MARK {
-		defer t.release()
-	}
 	return group.Wait()
 }
 
@@ -121,9 +120,11 @@ func (l *led) take(ctx context.Context, step pb.CutRequest_Step, mark uint64) (e
 	case pb.CutRequest_ARM:
 		return l.Confirm(ctx)
 	case pb.CutRequest_HOLD:
+		ctx, l.release = context.WithCancel(ctx)
 		l.changes, err = l.Hold(ctx, l.span)
 		return err
 	}
+	defer l.release() // its writes need not wait for the marks of a thousand other shards
 	changes, err := l.Mark(ctx, mark)
 	if err == nil && changes != l.changes {
 		return errors.New("it changed before every shard was held")

@@ -2,10 +2,12 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -85,6 +87,36 @@ func TestTheLogAndNotTheClockDecidesACut(t *testing.T) {
 			t.Errorf("with a write before the mark (%v), the cut gave %v", written, err)
 		}
 	}
+}
+
+// slowMarker's mark takes until commit returns.
+type slowMarker struct {
+	*fakeReplica
+	commit func()
+}
+
+func (r slowMarker) Mark(ctx context.Context, mark uint64) (uint64, error) {
+	r.commit()
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.fakeReplica.Mark(ctx, mark)
+}
+
+func TestASlowMarkHoldsNoOtherShardAndOutlastsItsHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quick := &fakeReplica{}
+		slow := slowMarker{&fakeReplica{}, func() {
+			if time.Sleep(longestHold / 2); quick.held.Err() == nil {
+				t.Error("a shard is still held after its mark")
+			}
+			time.Sleep(10 * longestHold)
+		}}
+		cut := &steps{next: hold, leads: []*led{{Replica: quick}, {Replica: slow}}}
+		if err := errors.Join(cut.take(t.Context(), hold), cut.take(t.Context(), mark)); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAMarkIsNeverEarlyOrRepeated(t *testing.T) {
