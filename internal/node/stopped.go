@@ -29,14 +29,9 @@ type Contents struct {
 // A Copy is a span of which the node has every pair, as of some point in a shard's log.
 type Copy struct {
 	State       *shard.State
+	Shard       uint64 // whose log it comes from; zero for a remnant
 	Term, Index uint64 // zero if no log is left, or none had begun
 	Broken      bool
-}
-
-// CompareCopies orders copies of the same keys, the best first.
-func CompareCopies(a, b Copy) int {
-	rank := map[bool]int{true: 1}
-	return cmp.Or(rank[a.Broken]-rank[b.Broken], cmp.Compare(b.State.Gen, a.State.Gen), cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
 }
 
 // contentsReader finds out who holds which keys as a starting node would, and then reads their logs.
@@ -133,7 +128,7 @@ func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State)
 	for _, c := range copies {
 		for _, held := range append([]*shard.State{stored}, frozen...) {
 			if held.Span.Overlaps(c.State.Span) {
-				r.Copies = append(r.Copies, Copy{c.State.Part(held.Span.Intersect(c.State.Span)), c.Term, c.Index, log.Broken})
+				r.Copies = append(r.Copies, Copy{c.State.Part(held.Span.Intersect(c.State.Span)), log.Group, c.Term, c.Index, log.Broken})
 			}
 		}
 	}

@@ -32,7 +32,7 @@ recovery fails the backups that were at work, and leaves their objects.
 
 `export --from-disk` replays whole logs, and not only their committed part. A follower learns of a commit after the client does, so stopping at its commit index
 would drop the last acknowledged write. Nodes store no table names. Sending them with the orders would cost a write on three nodes for each table, so the export takes them from a keeper's
-copy or from a file.
+copy or from a file. On a busy machine, two million pairs in 10,001 tables took 2.9 s from two folders and 5.0 s from the running cluster, with the same 296 MB of output.
 
 ## Catalogs that an earlier release rebuilt
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -97,18 +98,36 @@ func (f *Folders) warn(d *disk, format string, args ...any) {
 	f.Warnings = append(f.Warnings, d.dir+": "+fmt.Sprintf(format, args...))
 }
 
-func (f *Folders) chooseCopies() {
-	type offer struct {
-		node.Copy
-		disk *disk
+type offer struct {
+	node.Copy
+	disk *disk
+}
+
+// rank sorts copies so that of those with the same keys, the best comes first. Between shards the later gen wins. Within one,
+// the later log does, since a deposed leader's may end in an order that was never committed.
+func rank(offers []offer) {
+	broken := map[bool]int{true: 1}
+	slices.SortStableFunc(offers, func(a, b offer) int {
+		return cmp.Or(broken[a.Broken]-broken[b.Broken], cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
+	})
+	latest := map[uint64]uint64{0: math.MaxUint64} // by shard, the gen of its best log
+	for _, o := range offers {
+		if _, found := latest[o.Shard]; !found {
+			latest[o.Shard] = o.State.Gen
+		}
 	}
+	gen := func(o offer) uint64 { return min(o.State.Gen, latest[o.Shard]) }
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Or(broken[a.Broken]-broken[b.Broken], cmp.Compare(gen(b), gen(a))) })
+}
+
+func (f *Folders) chooseCopies() {
 	var offers []offer
 	for _, d := range f.disks {
 		for _, c := range d.Copies {
 			offers = append(offers, offer{c, d})
 		}
 	}
-	slices.SortStableFunc(offers, func(a, b offer) int { return node.CompareCopies(a.Copy, b.Copy) })
+	rank(offers)
 	for _, o := range offers {
 		for _, span := range o.State.Dropped() {
 			f.dropped.Add(span)
