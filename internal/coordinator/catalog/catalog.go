@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/google/btree"
 
@@ -71,6 +72,8 @@ type Catalog struct {
 	backups    map[uint64]*pb.JobRecord // those with work left
 
 	unreportedSums map[uint64]UnreportedSum // by job
+
+	shardReads atomic.Int64
 
 	unconfirmed int // shards
 

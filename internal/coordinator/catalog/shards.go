@@ -13,7 +13,13 @@ import (
 )
 
 // Shard returns a shard's record, or nil.
-func (c *Catalog) Shard(id uint64) *pb.Shard { return c.shardByID[id] }
+func (c *Catalog) Shard(id uint64) *pb.Shard {
+	c.shardReads.Add(1)
+	return c.shardByID[id]
+}
+
+// ShardReads counts the shard records that have been looked up or yielded. It measures a leader's work in steps.
+func (c *Catalog) ShardReads() int64 { return c.shardReads.Load() }
 
 // ShardCount returns the number of shards.
 func (c *Catalog) ShardCount() int { return len(c.shardByID) }
@@ -28,7 +34,10 @@ func (c *Catalog) ShardsFrom(key []byte) iter.Seq[*pb.Shard] {
 			}
 			return false
 		})
-		c.shards.AscendGreaterOrEqual(from, yield)
+		c.shards.AscendGreaterOrEqual(from, func(s *pb.Shard) bool {
+			c.shardReads.Add(1)
+			return yield(s)
+		})
 	}
 }
 
