@@ -152,6 +152,20 @@ func (l *leader) yield() {
 	l.lock()
 }
 
+// refresh lets a reader see changes that the loop has yet to get to. The caller does not hold the lock.
+func (l *leader) refresh() {
+	defer l.lock()()
+	if l.ctx.Err() == nil {
+		l.view.Refresh()
+	}
+}
+
+// ryield is yield for a caller that holds the lock for reading.
+func (l *leader) ryield() {
+	l.mu.RUnlock()
+	l.rlock()
+}
+
 // rlock takes the lock for reading, and returns the function that releases it.
 func (l *leader) rlock() (unlock func()) {
 	l.mu.RLock()

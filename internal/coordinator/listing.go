@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/directory"
@@ -34,7 +35,7 @@ type lister struct {
 	changed map[string]struct{}
 
 	outages map[uint64]outage // by shard, as the last snapshot shows them
-	// Finding outages takes a look at every unhealthy shard, so it is given at most a tenth of the time.
+	// Finding outages takes a look at each of them, so it is given at most a tenth of the time.
 	outagesAfter  time.Time
 	openingsAfter time.Time // when the copies are next sent the tables' expected times
 }
@@ -50,11 +51,16 @@ func (o outage) equal(other outage) bool {
 }
 
 func (l *leader) findOutages() map[uint64]outage {
+	l.refresh()
 	defer l.rlock()()
 	v, outages := l.view, map[uint64]outage{}
-	for _, s := range v.Unhealthy() {
-		if s.Published && (v.Unavailable(s) || v.AllUnreadable(s)) {
-			outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
+	for s := range v.In(health.IsUnreadable) {
+		if l.ctx.Err() != nil {
+			break
+		}
+		outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
+		if len(outages)%listChunk == 0 {
+			l.ryield()
 		}
 	}
 	return outages

@@ -86,8 +86,11 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 // missed the splits between them. They can only be recovered together.
 func sharingCopies(v *health.View, ids []uint64) (more []uint64) {
 	holders := map[uint64]uint64{} // by lost shard: the shard whose replica has its keys
-	for _, s := range v.Unhealthy() {
-		if last := v.LastCopy(s); last != nil && v.Lost(s) {
+	for s := range v.ShardsFrom(nil) {
+		if !v.Lost(s) {
+			continue
+		}
+		if last := v.LastCopy(s); last != nil {
 			holders[s.Id] = cmp.Or(v.Report(s, last).GetParent(), s.Id)
 		}
 	}

@@ -34,6 +34,7 @@ func (l *leader) status(ctx context.Context) (*api.StatusResponse, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.refresh()
 	defer l.rlock()()
 	if l.ctx.Err() != nil {
 		return nil, errDeposed

@@ -19,6 +19,7 @@ func TestAShardThatWaitsForWitnessesIsNotListedAsServing(t *testing.T) {
 	expect := func(when string, want ...string) {
 		t.Helper()
 		var kinds []string
+		l.view.Refresh()
 		for _, p := range problems.List(problems.Facts{View: l.view}) {
 			if p.Count > 0 && strings.HasPrefix(p.Kind, "shard_") {
 				kinds = append(kinds, p.Kind)

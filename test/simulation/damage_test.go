@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
@@ -99,7 +100,8 @@ func TestReplicasThatShareDamageAreAllReplaced(t *testing.T) {
 				}
 			}
 		}
-		return len(w.view.Unhealthy()) == 0
+		w.view.Refresh()
+		return w.view.Count(health.IsUnhealthy) == 0
 	})
 }
 

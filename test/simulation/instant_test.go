@@ -170,6 +170,7 @@ func (c *instantCluster) step() {
 		}
 	}
 	c.hold("status", func() {
+		c.view.Refresh()
 		problems.List(problems.Facts{View: c.view})
 		restore.Progress(c.view, c.Job(1), restore.Notes{})
 	})

@@ -102,9 +102,9 @@ func leaderStory(c *instantCluster) (stages []stage) {
 		c.t.Fatalf("%d replicas were not replaced", left)
 	}
 	run("a quiet minute in unequal zones", constant, minute)
-	run("a zone leaves", paced, func() { c.stop(zone("zone-1")); c.rest() })
+	run("a zone leaves", linear, func() { c.stop(zone("zone-1")); c.rest() })
 	run("a minute without it", constant, minute)
-	run("it returns", paced, func() { c.start(zone("zone-1")); c.rest() })
+	run("it returns", linear, func() { c.start(zone("zone-1")); c.rest() })
 	run(startStage, linear, c.elect)
 	run("it hears from every node", linear, func() { c.connect(c.Nodes()); c.rest() })
 	run("a last quiet minute", constant, minute)
@@ -118,7 +118,7 @@ const startStage = "a new leader starts"
 func TestTheLeadersWorkFollowsWhatChanged(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const nodes, few, many = 30, 10_000, 40_000
+	const nodes, few, many = 30, 8_000, 32_000
 	small, large := leaderStory(newInstantCluster(t, nodes, few)), leaderStory(newInstantCluster(t, nodes, many))
 	for i, s := range large {
 		t.Logf("%s: %d reads with %d shards; %d with %d, and up to %d in one hold", s.name, small[i].reads, few, s.reads, many, s.mostReads)

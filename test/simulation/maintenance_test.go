@@ -94,7 +94,8 @@ func TestAMemberThatLagsIsNotCountedOn(t *testing.T) {
 	if limit := v.RepairLimitFor(behind); limit != 1000 {
 		t.Errorf("while the shard can commit, the limit is %d", limit)
 	}
-	if v.Disconnect(other); v.RepairLimitFor(behind) != 0 {
+	v.Disconnect(other)
+	if v.Refresh(); v.RepairLimitFor(behind) != 0 {
 		t.Error("the limit holds up a shard that cannot commit")
 	}
 }

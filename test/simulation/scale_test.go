@@ -79,13 +79,15 @@ func TestWorkDoesNotGrowWithShards(t *testing.T) {
 	}
 }
 
-// TestCensusYields checks that a pass over every shard lets others in, and still counts each once.
+// TestCensusYields checks that a new leader's pass over every shard lets others in, and still counts each once.
 func TestCensusYields(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const shards = 4500
 	w := newWorld(t, 13, 12, 3)
 	w.tinyShards = true
 	w.finish(w.submit("a", slices.Repeat([]int64{1 << 10}, shards)))
+	w.elect()
+	w.hear()
 	yields := 0
 	w.balancer.Yield = func() { yields++ }
 	if verdict := w.balancer.Even(balance.NewRound(w.view), nil); verdict.Small != shards || yields < 2 {

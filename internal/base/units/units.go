@@ -61,10 +61,13 @@ func Rate[N int | int64 | float64](bytesPerSecond N) string {
 func Count[N int | int32 | int64 | uint32 | uint64](n N) string { return humanize.Comma(int64(n)) }
 
 // Some lists the first few names, and counts the rest.
-func Some(names []string) string {
+func Some(names []string) string { return SomeOf(names, len(names)) }
+
+// SomeOf is Some for the start of a list of count names.
+func SomeOf(names []string, count int) string {
 	const few = 5
-	if len(names) > few {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+	if names = names[:min(few, len(names))]; count > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), count-len(names))
 	}
 	return cmp.Or(strings.Join(names, ", "), "none")
 }

@@ -30,10 +30,11 @@ const (
 
 // Balancer remembers the little that the view does not.
 type Balancer struct {
-	// Yield is called between the pieces of a pass over every shard. The view may change during
+	// Yield is called between the pieces of a long task. The view may change during
 	// the call: the catalog checks each command when it is applied, as it must anyway.
 	Yield func()
 
+	sweep       sweep
 	needsRepair map[uint64]struct{}  // shards with a ruined or unreadable replica
 	noRoom      map[uint64]time.Time // since when a joiner's node has had no room for it, by replica
 	frozen      map[uint64]time.Time // since when, by shard
@@ -43,6 +44,7 @@ type Balancer struct {
 	shortSince   map[string]time.Time // by node: since when it has had less room than it was given
 	awaitedZones map[string]time.Time // until when a zone's absent nodes keep their replicas
 	nextZonePass time.Time            // when spreadZonesWhileLoading next looks
+	zonePassFrom uint64               // and at which shard it goes on
 
 	cutWanted time.Time           // since when a backup has waited for its cut, or zero
 	postponed map[uint64]struct{} // shards whose splits wait for that

@@ -8,6 +8,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -20,7 +21,7 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 	absent, barred, expired := c.absentHolders(), c.barredByMaintenance(), c.expired()
 	// Elections, restarts and the space of replicas that have left all take a moment.
 	recent := func(job *pb.JobRecord) bool { return v.Now.Sub(time.UnixMilli(job.LoadedMs)) < reclaimTime }
-	needsRepair := slices.IndexFunc(c.entries, func(e *entry) bool { return !e.healthy })
+	needsRepair := first(c.in(health.IsUnhealthy))
 	switch {
 	case len(c.Commands) > 0 || c.moving || c.repairing || slices.ContainsFunc(settling, recent):
 		verdict.Pending = "making the cluster compact and even: " + breach
@@ -32,16 +33,16 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 			"(run `longshore cert issue` again, and restart the node)", Stuck, breach, units.Some(expired))
 	case len(v.Unplaced) == 0 && len(v.FailingNotes()) > 0:
 		verdict.Pending = Stuck + breach + ", and no other node can take the place of a failing one; repair that, or add a node"
-	case len(v.Unplaced) == 0 && needsRepair < 0 && len(c.draining) > 0: // its next copies are about to be ordered, or it waits for absent nodes
+	case len(v.Unplaced) == 0 && needsRepair == nil && len(c.draining) > 0: // its next copies are about to be ordered, or it waits for absent nodes
 		verdict.Pending = "waiting for a drain: " + breach
-	case len(v.Unplaced) > 0 || needsRepair < 0:
+	case len(v.Unplaced) > 0 || needsRepair == nil:
 		verdict.Pending = Stuck + breach + ", and other disks lack room; free space or add nodes, or repeat the restore with --emergency to accept that"
 		verdict.NoRoom = breach
 	case len(absent) > 0:
 		verdict.Pending = fmt.Sprintf("%s%s, and shards with a replica on %s cannot move; the job goes on when absent nodes return or their replicas are replaced "+
 			"(for one that will not return, run `longshore node remove NAME`)", Stuck, breach, units.Some(absent))
 	default:
-		s := c.entries[needsRepair].Shard
+		s := needsRepair.Shard
 		verdict.Pending = strings.TrimSuffix(fmt.Sprintf("%s%s, and shard %d cannot move: %s", Stuck, breach, s.Id, v.Note(s)), ": ")
 	}
 }
@@ -51,17 +52,22 @@ func (c *census) holdToBounds(verdict *Verdict, breach string, settling []*pb.Jo
 // A failing node loses only the replicas that are in the way of a merge.
 func (b *Balancer) replaceAbsent(c *census) {
 	v, patience := c.View, c.newPatience().least
-	for i, e := range c.entries {
-		for _, r := range e.Replicas {
-			away := v.Away(r.Node)
-			if v.Failing(r.Node) && c.byName[r.Node] == nil && c.awaitsMerge(i) {
-				away = max(away, v.FailingFor(r.Node))
+	for _, n := range v.Nodes() {
+		failing := v.Failing(n.Name) && c.byName[n.Name] == nil
+		if v.Away(n.Name) <= 0 && !failing || b.awaited(v, n) || len(c.Targets) < catalog.Copies {
+			continue
+		}
+		absent := &member{Target: &Target{Name: n.Name}}
+		for e := range c.on(absent) {
+			away := v.Away(n.Name)
+			if failing && c.awaitsMerge(e) {
+				away = max(away, v.FailingFor(n.Name))
 			}
-			if away <= 0 || b.awaited(v, v.Node(r.Node)) || !v.Serves(e.Shard) || len(c.Targets) < catalog.Copies {
+			if away <= 0 || !v.Serves(e.Shard) {
 				continue
 			}
 			if away > patience && !c.Full() && !c.Busy(e.Shard) && !e.Reshaping() {
-				c.replace(e.Shard, r)
+				c.replace(e.Shard, replicaOn(e, absent))
 			}
 			_, unplaced := v.Unplaced[e.Id]
 			c.repairing = c.repairing || !unplaced
@@ -95,13 +101,7 @@ func (c *census) breach(small int64) string {
 
 // smallHaveNeighbours reports whether some small shard could ever be merged before another job ends.
 func (c *census) smallHaveNeighbours() bool {
-	for i := 1; i < len(c.entries); i++ {
-		left, right := c.entries[i-1], c.entries[i]
-		if (left.small || right.small) && !left.KeepSmall && !right.KeepSmall && c.View.Adjacent(left.Shard, right.Shard) {
-			return true
-		}
-	}
-	return false
+	return find(c.in(health.IsMergeDue), func(e *entry) bool { return c.neighbour(e, -1) != nil || c.neighbour(e, 1) != nil }) != nil
 }
 
 // absentHolders returns the nodes that are away and have replicas.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
-	"github.com/longshore-db/longshore/internal/plan"
 )
 
 const (
@@ -16,8 +16,6 @@ const (
 	evenSkew = 1.02
 	// evenFilling takes the place of maxFilling for those moves, which leaves the rest to repair and to clients.
 	evenFilling = 2
-	// pieceShards is how many shards a census counts before it yields.
-	pieceShards = 2048
 
 	movingZonesApart = "moving replicas into different zones"
 )
@@ -25,36 +23,37 @@ const (
 // member is one usable node's share of the shards in a census.
 type member struct {
 	*Target
-	shards  []*entry
 	exempt  bool
-	count   int // replicas
-	holding int // replicas that it has now, with those whose successors are still being filled
-	leads   int // shards that it should lead
-	leading int // shards that it does lead
+	movable bool // some of its shards are healthy
+	refused int  // see tryToGive
+	count   int  // replicas
+	holding int  // replicas that it has now, with those whose successors are still being filled
+	leads   int  // shards that it should lead
+	leading int  // shards that it does lead
 	bytes   int64
 
-	entering map[string][]*entry // by zone: see mayEnter
-	handoffs []*handoff          // set while leaders are spread
-}
+	ids     []uint64 // see idsOn
+	doubled []*entry // see doubledOn
 
-// entry is one shard in a census.
-type entry struct {
-	*pb.Shard
-	stored   int64
-	small    bool
-	surplus  bool // it is to be merged though it is not small; see resize
-	healthy  bool
-	splitDue bool
-	merging  bool    // it is small, and is to follow a neighbour onto that one's nodes
-	lead     *member // the planned leader if it runs and may lead, or else the real one; may be nil
+	// While leaders are spread: the leads that it can pass on, from the first offered of its ids.
+	handoffs []*handoff
+	offered  int
 }
 
 // census is the published shards that no loading job owns, which are the ones
 // that P4 and P5 are about.
 type census struct {
 	*Round
-	yield   func()
-	entries []*entry // in key order
+	yield         func()
+	steps, sorted int // work since it began, and ids sorted since the last yield
+
+	loading       []uint64 // the jobs whose shards are left out
+	tally         *health.Tally
+	entries       map[uint64]*entry // those that have been looked at
+	surplus       *entry            // see resize
+	zones         int               // of the members; see countZones
+	listedDoubled bool              // see doubledOn
+
 	members []*member
 	leaders []*member // the members that may lead
 	byName  map[string]*member
@@ -70,73 +69,43 @@ type census struct {
 	// repairing means that absent nodes' replicas are being replaced for a job, or soon will be. That changes the mean.
 	repairing bool
 	// unheard is a shard that this leader has yet to hear of, or nil.
-	unheard *pb.Shard
-	// splitsDue means that some entry has splitDue set.
-	splitsDue bool
+	unheard *entry
 	// mostFilling is how many copies to one node may be under way for another to be ordered.
 	mostFilling int
 }
 
 func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 	v := r.View
-	c := &census{Round: r, yield: yield, byName: map[string]*member{}, draining: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
+	v.ClassifyAll(yield)
+	c := &census{Round: r, yield: yield, entries: map[uint64]*entry{}, byName: map[string]*member{}, settling: len(settling) > 0, mostFilling: maxFilling}
+	for _, job := range v.Running() {
+		if !catalog.Loaded(job) || v.Flow(job.Number).Late > 0 {
+			c.loading = append(c.loading, job.Number)
+		}
+	}
+	c.tally, c.zones = v.Tally(c.loading), countZones(r.Targets)
 	for _, t := range r.Targets {
-		c.byName[t.Name] = &member{Target: t, entering: map[string][]*entry{}, exempt: c.settling && exempt(settling, t.Name)}
-		c.members = append(c.members, c.byName[t.Name])
+		share := c.tally.Share(t.Name)
+		m := &member{
+			Target: t, exempt: c.settling && exempt(settling, t.Name),
+			count: share.Replicas, movable: share.Healthy > 0, holding: share.Holding, leads: share.Leads, leading: share.Leading, bytes: share.Bytes,
+		}
+		c.byName[t.Name], c.members = m, append(c.members, m)
 		if v.MayLead(t.Name) {
-			c.leaders = append(c.leaders, c.byName[t.Name])
+			c.leaders = append(c.leaders, m)
 		}
 	}
-	for s := range v.ShardsInPieces(nil, pieceShards, yield) {
-		job := v.Job(s.Job)
-		if s.Published && (job == nil || job.State != pb.JobRecord_RUNNING || catalog.Loaded(job) && v.Flow(s.Job).Late == 0) {
-			c.add(s)
-		}
-	}
+	c.draining = c.drainingHolders()
+	c.unheard = first(c.in(health.IsUnheard))
+	c.moving = first(c.in(health.IsHandingOver)) != nil || find(c.in(health.IsUnsettled), c.progresses) != nil
 	return c
 }
 
-func (c *census) add(s *pb.Shard) {
+// progresses reports whether a shard's order can be waited for. A copy to a node that is away, or has no room, may not end for minutes.
+func (c *census) progresses(e *entry) bool {
 	v := c.View
-	stored, logical := v.Sizes(s)
-	e := &entry{Shard: s, stored: stored, small: plan.Small(stored, logical), healthy: v.Full(s)}
-	if c.settling && splitDue(v, s) && v.Serves(s) {
-		e.splitDue, c.splitsDue = true, true
-	}
-	c.entries = append(c.entries, e)
-	if c.unheard == nil && !e.healthy && !v.Heard(s) {
-		c.unheard = s
-	}
-	leader, _ := v.Leader(s)
-	e.lead = c.byName[leader.GetNode()]
-	if m := c.holder(leader.GetNode()); m != nil {
-		m.leading++
-	}
-	for _, r := range s.Replicas {
-		m := c.byName[r.Node]
-		if m == nil {
-			continue
-		}
-		m.shards = append(m.shards, e)
-		m.count++
-		m.bytes += stored
-		if r.Id == s.Leader && leader != nil && v.Runs(s, r) && v.MayLead(r.Node) {
-			e.lead = m
-			c.moving = c.moving || leader != r
-		}
-	}
-	for _, r := range v.Holders(s) {
-		if m := c.holder(r.Node); m != nil {
-			m.holding++
-		}
-	}
-	if e.lead != nil {
-		e.lead.leads++
-	}
-	// A copy to a node that is away, or has no room, may not end for minutes, so nothing waits for it.
-	_, unplaced := v.Unplaced[s.Id]
-	stuck := unplaced || slices.ContainsFunc(s.Replicas, func(r *pb.Replica) bool { return v.Away(r.Node) > 0 && v.Unfilled(s, r) && len(s.Leaving) > 0 })
-	c.moving = c.moving || !s.Settled && v.Serves(s) && !stuck
+	_, unplaced := v.Unplaced[e.Id]
+	return !unplaced && !slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool { return v.Away(r.Node) > 0 && v.Unfilled(e.Shard, r) && len(e.Leaving) > 0 })
 }
 
 // bounds is a range of counts.
@@ -245,14 +214,7 @@ func (b *Balancer) Even(r *Round, settling []*pb.JobRecord) Verdict {
 		ReplicaSkew: c.skew(holding), LeaderSkew: c.skew(leading),
 		ByteSkew: c.skew(storedBytes),
 	}}
-	for _, e := range c.entries {
-		if e.small {
-			verdict.Small++
-		}
-		if r.View.DoubledUp(e.Shard) {
-			verdict.DoubledUp++
-		}
-	}
+	verdict.Small, verdict.DoubledUp = int64(c.tally.Small), int64(c.tally.DoubledUp)
 	var breach string
 	if c.settling && c.unheard == nil {
 		breach = c.breach(verdict.Small)

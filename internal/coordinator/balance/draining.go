@@ -8,15 +8,15 @@ import (
 
 // A draining node takes no replicas, so it is no member of a census. But it serves what it still has, so P5's maximum holds for it too.
 
-// holder returns the counts of a node that has a replica now: a member's, or a live draining node's. It returns nil for any other.
-func (c *census) holder(node string) *member {
-	if m := c.byName[node]; m != nil || c.View.Node(node).GetState() != pb.NodeRecord_DRAINING || c.View.Away(node) > 0 {
-		return m
+// drainingHolders returns, by name, the counts of the live draining nodes that still have replicas.
+func (c *census) drainingHolders() map[string]*member {
+	holders := map[string]*member{}
+	for _, n := range c.View.Nodes() {
+		if share := c.tally.Share(n.Name); n.State == pb.NodeRecord_DRAINING && c.View.Away(n.Name) <= 0 && share.Holding+share.Leading > 0 {
+			holders[n.Name] = &member{Target: &Target{Name: n.Name}, holding: share.Holding, leading: share.Leading}
+		}
 	}
-	if c.draining[node] == nil {
-		c.draining[node] = &member{Target: &Target{Name: node}}
-	}
-	return c.draining[node]
+	return holders
 }
 
 // busiestDraining returns the draining node with the highest count, or nil, and the mean over those nodes and the members.

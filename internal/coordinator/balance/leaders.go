@@ -1,6 +1,8 @@
 package balance
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
@@ -13,18 +15,7 @@ import (
 // of shards that ends at one. When no such chain is left, no assignment is more even.
 func (c *census) spreadLeaders() {
 	b := c.wanted(leads)
-	outside := func(m *member) bool { return m.leads > b.most || b.under(m, m.leads) }
-	if !slices.ContainsFunc(c.leaders, outside) {
-		return
-	}
-	for i, e := range c.entries {
-		if e.lead != nil && e.Settled && !c.Busy(e.Shard) {
-			c.offer(e)
-		}
-		if i%pieceShards == pieceShards-1 {
-			c.yield()
-		}
-	}
+	outside := func(m *member) bool { return m.leads > b.most || b.under(m, m.leads) && m.leads < m.count }
 	changed := map[*entry]bool{}
 	order := slices.Clone(c.leaders)
 	for again := true; again && len(changed) < 2048; {
@@ -33,19 +24,21 @@ func (c *census) spreadLeaders() {
 		if !slices.ContainsFunc(order, outside) {
 			break
 		}
-		fewest := order[len(order)-1].leads
 		dead := map[*member]bool{} // reach no node that could take a leader
 		for _, from := range order {
-			if from.leads-fewest >= 2 && !dead[from] && c.passLead(from, b, dead, changed) {
-				again = true
-				c.yield()
+			if !slices.ContainsFunc(order, func(to *member) bool { return b.wantsLead(from, to) }) {
+				break // nor for those that lead fewer
+			}
+			for !dead[from] {
+				if c.passLead(from, b, dead, changed) {
+					again = true
+					break
+				}
 			}
 		}
 	}
-	for _, e := range c.entries {
-		if changed[e] {
-			c.Add(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: e.Id, Replica: replicaOn(e, e.lead).Id}}}, e.Shard)
-		}
+	for _, e := range slices.SortedFunc(maps.Keys(changed), func(a, b *entry) int { return cmp.Compare(a.Id, b.Id) }) {
+		c.Add(&pb.Command{Kind: &pb.Command_Lead{Lead: &pb.Lead{Shard: e.Id, Replica: replicaOn(e, e.lead).Id}}}, e.Shard)
 	}
 }
 
@@ -73,6 +66,25 @@ type handoff struct {
 	shards []*entry
 }
 
+// wantsLead reports whether one member should lead a shard fewer, and another one more.
+func (b bounds) wantsLead(from, to *member) bool {
+	return from.leads-to.leads >= 2 && to.leads < min(b.most, to.count) && (from.leads > b.most || b.under(to, to.leads))
+}
+
+// offerMore adds to a member's handoffs from its next few shards, and reports whether any are left after those.
+func (c *census) offerMore(m *member) (more bool) {
+	const few = 128
+	rest := c.idsOn(m)[m.offered:]
+	next := rest[:min(few, len(rest))]
+	m.offered += len(next)
+	for e := range c.withIDs(next) {
+		if e.lead == m && e.Settled && !c.Busy(e.Shard) {
+			c.offer(e)
+		}
+	}
+	return len(rest) > few
+}
+
 // offer adds e to its leader's handoffs.
 func (c *census) offer(e *entry) {
 	from := e.lead
@@ -90,11 +102,15 @@ func (c *census) offer(e *entry) {
 }
 
 // passLead searches breadth first for a node that should take one leader from
-// `from`, and shifts leadership along the way to it.
+// `from`, and shifts leadership along the way to it. If it finds none, either it marks the nodes that it reached as dead,
+// or the next search will have more of their shards to go by.
 func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed map[*entry]bool) bool {
 	via := map[*member]*entry{from: nil}
 	queue := []*member{from}
+	more := false
 	for i := 0; i < len(queue); i++ {
+		c.step()
+		more = c.offerMore(queue[i]) || more
 		for _, h := range queue[i].handoffs {
 			to := h.to
 			if _, seen := via[to]; seen || dead[to] {
@@ -108,7 +124,7 @@ func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed
 			}
 			via[to] = h.shards[0]
 			queue = append(queue, to)
-			if from.leads-to.leads < 2 || to.leads >= b.most || from.leads <= b.most && !b.under(to, to.leads) {
+			if !b.wantsLead(from, to) {
 				continue
 			}
 			from.leads--
@@ -123,7 +139,7 @@ func (c *census) passLead(from *member, b bounds, dead map[*member]bool, changed
 		}
 	}
 	for _, m := range queue {
-		dead[m] = true
+		dead[m] = !more
 	}
 	return false
 }
@@ -153,7 +169,7 @@ func (c *census) openLeads() {
 // chooseLed returns a shard that leader leads, and the member whose replica of it can go to `to` with the least harm to zones.
 func (c *census) chooseLed(leader, to *member, counts bounds) (best *entry, from *member) {
 	var bestHarm int
-	for _, e := range leader.shards {
+	for e := range c.on(leader) {
 		if e.lead != leader || !e.healthy || c.Busy(e.Shard) {
 			continue
 		}

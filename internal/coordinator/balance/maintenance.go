@@ -29,7 +29,7 @@ func (c *census) barredByMaintenance() (names []string) {
 			holds := slices.ContainsFunc(e.Replicas, func(r *pb.Replica) bool { return r.Node == m.Name })
 			return e.healthy && !holds && c.hasRoom(e.Shard, m.Target) && !c.canSpare(e.Shard, nil, m.Target)
 		}
-		if c.View.Maintenance(m.Name) > 0 && slices.ContainsFunc(c.entries, barred) {
+		if c.View.Maintenance(m.Name) > 0 && find(c.from(nil), barred) != nil {
 			names = append(names, m.Name)
 		}
 	}

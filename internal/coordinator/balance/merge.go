@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -16,7 +17,13 @@ type pair struct{ small, partner *entry }
 // pairSmall finds a partner for each small shard, and reports whether any merge is under way or still to come.
 func (c *census) pairSmall() (pairs []pair, pending bool) {
 	paired := map[*entry]bool{}
-	for i, e := range c.entries {
+	due := slices.AppendSeq(slices.Collect(c.in(health.IsMergeDue)), c.in(health.HasOtherEnd))
+	if c.surplus != nil {
+		due = append(due, c.surplus)
+	}
+	slices.SortFunc(due, func(a, b *entry) int { return bytes.Compare(a.Start, b.Start) })
+	for _, e := range slices.Compact(due) {
+		c.step()
 		if end := c.View.OtherEnd(e.Shard); end != nil && e.healthy && c.View.MayEndAt(e.Shard, end) {
 			c.Add(&pb.Command{Kind: &pb.Command_SetEnd{SetEnd: &pb.SetEnd{At: catalog.At(e.Shard), End: end}}}, e.Shard)
 			pending = true
@@ -25,12 +32,9 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 			continue
 		}
 		var partner *entry
-		for _, j := range []int{i - 1, i + 1} {
-			if j < 0 || j == len(c.entries) {
-				continue
-			}
-			o := c.entries[j]
-			if o.KeepSmall || !c.viable(o) || !c.View.Adjacent(c.entries[min(i, j)].Shard, c.entries[max(i, j)].Shard) || !c.canMeet(e, o) {
+		for _, side := range []int{-1, 1} {
+			o := c.neighbour(e, side)
+			if o == nil || !c.viable(o) || !c.canMeet(e, o) {
 				continue
 			}
 			pending = true
@@ -46,22 +50,15 @@ func (c *census) pairSmall() (pairs []pair, pending bool) {
 	return pairs, pending
 }
 
-// awaitsMerge reports whether entry i is small, or lies beside a small shard that has no viable neighbour.
-func (c *census) awaitsMerge(i int) bool {
-	// neighbour returns the entry at j if it could merge with the one beside it at k.
-	neighbour := func(j, k int) *entry {
-		if j < 0 || j >= len(c.entries) || c.entries[j].KeepSmall || !c.View.Adjacent(c.entries[min(j, k)].Shard, c.entries[max(j, k)].Shard) {
-			return nil
-		}
-		return c.entries[j]
-	}
-	return !c.entries[i].KeepSmall && slices.ContainsFunc([]int{-1, 1}, func(side int) bool {
-		next := neighbour(i+side, i)
+// awaitsMerge reports whether e is small, or lies beside a small shard that has no viable neighbour.
+func (c *census) awaitsMerge(e *entry) bool {
+	return slices.ContainsFunc([]int{-1, 1}, func(side int) bool {
+		next := c.neighbour(e, side)
 		if next == nil {
 			return false
 		}
-		beyond := neighbour(i+2*side, i+side)
-		return c.entries[i].small || next.small && (beyond == nil || !c.viable(beyond))
+		beyond := c.neighbour(next, side)
+		return e.small || next.small && (beyond == nil || !c.viable(beyond))
 	})
 }
 

@@ -13,44 +13,81 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
+// One pass of repair weighs at most maxWeighings targets for replicas. A look at a shard counts as weighingsPerShard.
+const (
+	maxWeighings      = 1 << 18
+	weighingsPerShard = 64
+)
+
+// A sweep goes through the shards that may need repair. It takes one pass, unless those are thousands.
+type sweep struct {
+	shards []uint64 // the next ones, by id
+	nodes  []string // those whose shards come after that
+	// unplaced holds what View.Unplaced had from before the sweep, and has not been looked at since.
+	unplaced map[uint64]string
+}
+
 // Repair replaces replicas that are ruined, or whose nodes are draining, stay away or have no room for them.
 func (b *Balancer) Repair(r *Round) {
-	clear(r.View.Unplaced)
 	b.awaitZones(r.View)
-	if len(r.Targets) >= catalog.Copies {
-		b.replaceUnfit(r)
-		b.relieve(r)
-		b.spreadZonesWhileLoading(r)
+	if len(r.Targets) < catalog.Copies {
+		clear(r.View.Unplaced)
+		return
+	}
+	b.replaceUnfit(r)
+	b.relieve(r)
+	b.spreadZonesWhileLoading(r)
+}
+
+// addSuspects adds the shards whose replicas on a node may have to be replaced.
+func (b *Balancer) addSuspects(v *health.View, suspects map[uint64]struct{}, n *pb.NodeRecord) {
+	away := max(v.Away(n.Name), v.FailingFor(n.Name))
+	if n.State == pb.NodeRecord_DRAINING {
+		maps.Copy(suspects, v.Holding(n.Name).Shards)
+	} else if away > AbsenceTimeout && !b.awaited(v, n) || away > JobAbsenceTimeout && v.Waiting() {
+		v.AddHeldUp(suspects, n.Name)
 	}
 }
 
-func (b *Balancer) replaceUnfit(r *Round) {
-	v := r.View
-	suspects := maps.Clone(b.needsRepair)
-	for _, n := range v.Nodes() {
-		away := max(v.Away(n.Name), v.FailingFor(n.Name))
-		if n.State == pb.NodeRecord_DRAINING {
-			maps.Copy(suspects, v.Holding(n.Name).Shards)
-		} else if away > AbsenceTimeout && !b.awaited(v, n) || away > JobAbsenceTimeout && v.Waiting() {
-			v.AddHeldUp(suspects, n.Name)
+// refillSweep finds the next shards of the sweep if it has none, and begins a new sweep if the last has ended.
+func (b *Balancer) refillSweep(v *health.View, noRoom map[uint64]uint64) {
+	s := &b.sweep
+	if len(s.shards) > 0 {
+		return
+	}
+	suspects := map[uint64]struct{}{}
+	if len(s.nodes) == 0 {
+		s.unplaced = maps.Clone(v.Unplaced)
+		maps.Copy(suspects, b.needsRepair)
+		for id := range noRoom {
+			suspects[id] = struct{}{}
+		}
+		for _, n := range v.Nodes() {
+			s.nodes = append(s.nodes, n.Name)
 		}
 	}
-	noRoom := b.joinersWithoutRoom(r)
-	for id := range noRoom {
-		suspects[id] = struct{}{}
+	for ; len(s.nodes) > 0 && len(suspects) < 8*health.PieceShards; s.nodes = s.nodes[1:] {
+		b.addSuspects(v, suspects, v.Node(s.nodes[0]))
 	}
-	if len(suspects) > 0 {
+	s.shards = slices.Sorted(maps.Keys(suspects))
+}
+
+func (b *Balancer) replaceUnfit(r *Round) {
+	v, sweep := r.View, &b.sweep
+	noRoom := b.joinersWithoutRoom(r)
+	if b.refillSweep(v, noRoom); len(sweep.shards) > 0 {
 		r.speeds = loadSpeeds(v)
 	}
 	patience, exempted := r.newPatience(), map[string]bool{}
-	for _, id := range slices.Sorted(maps.Keys(suspects)) {
+	for ; len(sweep.shards) > 0 && r.weighings < maxWeighings && !r.Full(); sweep.shards = sweep.shards[1:] {
+		id := sweep.shards[0]
+		r.weighings += weighingsPerShard
+		delete(sweep.unplaced, id)
+		delete(v.Unplaced, id)
 		s := v.Shard(id)
 		if s == nil {
 			delete(b.needsRepair, id)
 			continue
-		}
-		if r.Full() {
-			return
 		}
 		i := slices.IndexFunc(s.Replicas, func(replica *pb.Replica) bool {
 			return !s.Reshaping() && (noRoom[id] == replica.Id || b.unfit(v, s, replica, patience)) && r.replace(s, replica)
@@ -62,6 +99,11 @@ func (b *Balancer) replaceUnfit(r *Round) {
 		if node := s.Replicas[i].Node; !exempted[node] {
 			exempted[node] = true
 			r.Exempt(node)
+		}
+	}
+	if len(sweep.shards)+len(sweep.nodes) == 0 {
+		for id := range sweep.unplaced {
+			delete(v.Unplaced, id)
 		}
 	}
 }

@@ -14,9 +14,16 @@ import (
 // It splits the largest shards or, if too few can be split, marks the smallest for a merge.
 // It reports whether a split or merge is under way.
 func (c *census) resize() bool {
+	toAdd := func(divisible int) int {
+		more, _ := plan.ShardsToAdd(c.capacities(), replicas.sum(c.members), c.tally.Shards, divisible)
+		return more
+	}
+	if toAdd(c.tally.Shards) == 0 {
+		return false
+	}
 	var fit, divisible []*entry
 	var underWay bool
-	for _, e := range c.entries {
+	for e := range c.from(nil) {
 		if e.KeepSmall || !c.View.Serves(e.Shard) || c.View.Lags(e.Shard) {
 			continue
 		}
@@ -28,13 +35,14 @@ func (c *census) resize() bool {
 			fit = append(fit, e)
 		}
 	}
-	more, _ := plan.ShardsToAdd(c.capacities(), replicas.sum(c.members), len(c.entries), len(divisible))
+	more := toAdd(len(divisible))
 	if more == 0 || underWay {
 		return more != 0
 	}
 	bySize := func(a, b *entry) int { return cmp.Compare(a.stored, b.stored) }
 	if more < 0 && len(fit) > 0 {
-		slices.MinFunc(fit, bySize).surplus = true
+		c.surplus = slices.MinFunc(fit, bySize)
+		c.surplus.surplus = true
 	}
 	slices.SortStableFunc(divisible, bySize)
 	before := len(c.Commands)

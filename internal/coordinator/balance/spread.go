@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
-	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 )
 
 // spreadReplicas moves replicas from full nodes to empty ones. It doubles shards up in a zone only to
@@ -37,25 +37,34 @@ const (
 func (c *census) shift(b bounds, allowed resort) (moved bool) {
 	order := slices.Clone(c.members)
 	tries := 4 * len(order) // a stuck cluster must not cost nodes squared
+	for _, m := range order {
+		m.refused = 0
+	}
 	for again := true; again && !c.Full(); {
 		again = false
 		slices.SortStableFunc(order, func(a, b *member) int { return b.count - a.count })
+		under := slices.DeleteFunc(slices.Clone(order), func(m *member) bool { return !b.under(m, m.count) })
 		for _, from := range order {
-			for _, to := range slices.Backward(order) {
+			takers := order
+			if c.step(); from.count <= b.most {
+				takers = under
+			}
+			for _, to := range slices.Backward(takers) {
 				if from.count-to.count < 2 || tries < 0 || to.Room <= 0 {
 					continue
 				}
 				if from.count <= b.most && !b.under(to, to.count) || to.exempt && allowed < toExempt {
 					continue
 				}
+				c.step()
 				if !c.mayCopyTo(to.Target, c.mostFilling) {
 					c.moving = c.moving || c.View.Overdue(to.Name) // so that no worse move is made instead
 					continue
 				}
-				if allowed < doublingUp && len(c.mayEnter(from, to.Zone)) == 0 {
+				if c.onlyDoubled(from, to, allowed) && len(c.doubledOn(from)) == 0 {
 					continue
 				}
-				if e := c.choose(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed); e != nil {
+				if e := c.tryToGive(from, to, (from.bytes-to.bytes)/int64(from.count-to.count), allowed); e != nil {
 					c.transfer(e, from, to)
 					moved, again = true, true
 					break
@@ -67,18 +76,34 @@ func (c *census) shift(b bounds, allowed resort) (moved bool) {
 	return moved
 }
 
+// tryToGive is choose, but gives up on a node that has been offered thousands of shards in vain, as when
+// its disk has less room than any needs. A stuck cluster must not cost a look at every shard.
+func (c *census) tryToGive(from, to *member, size int64, allowed resort) *entry {
+	if to.refused > 2*health.PieceShards {
+		return nil
+	}
+	before := c.steps
+	e := c.choose(from, to, size, allowed)
+	if e == nil {
+		to.refused += c.steps - before
+	}
+	return e
+}
+
 // choose returns the shard to move between two nodes: the one that does most
 // for zones, then one that need not change its leader, then the one nearest to
 // size. It returns nil if none can go.
 func (c *census) choose(from, to *member, size int64, allowed resort, except ...*entry) (best *entry) {
 	const enough = 128
-	var bestHarm, seen int
-	candidates := from.shards
-	if allowed < doublingUp {
-		candidates = c.mayEnter(from, to.Zone)
+	if !from.movable {
+		return nil
 	}
-	defer c.yield()
-	for _, e := range candidates {
+	var bestHarm, seen int
+	candidates := c.on(from)
+	if c.onlyDoubled(from, to, allowed) {
+		candidates = slices.Values(c.doubledOn(from))
+	}
+	for e := range candidates {
 		if !e.healthy || c.Busy(e.Shard) || c.pinned(e, from) || slices.Contains(except, e) {
 			continue
 		}
@@ -101,18 +126,25 @@ func (c *census) choose(from, to *member, size int64, allowed resort, except ...
 	return best
 }
 
-// mayEnter returns the shards of m whose replica there can go to a zone without doubling them up.
-func (c *census) mayEnter(m *member, zone string) []*entry {
-	if zone == m.Zone {
-		return m.shards
+// onlyDoubled reports whether only a shard that is doubled up may move between two members. With as many zones as
+// replicas, any other has a replica in each zone, unless one is on a node that is no member and is being replaced.
+func (c *census) onlyDoubled(from, to *member, allowed resort) bool {
+	return allowed < doublingUp && c.zones == catalog.Copies && from.Zone != to.Zone
+}
+
+// doubledOn returns the entries that are doubled up and have a replica on a member.
+func (c *census) doubledOn(m *member) []*entry {
+	if !c.listedDoubled {
+		c.listedDoubled = true
+		for e := range c.in(health.IsDoubledUp) {
+			for _, r := range e.Replicas {
+				if holder := c.byName[r.Node]; holder != nil {
+					holder.doubled = append(holder.doubled, e)
+				}
+			}
+		}
 	}
-	shards, known := m.entering[zone]
-	if !known {
-		shards = slices.DeleteFunc(slices.Clone(m.shards), func(e *entry) bool { return c.Harm(e.Shard, replicaOn(e, m), &Target{Zone: zone}) > 0 })
-		m.entering[zone] = shards
-		c.yield()
-	}
-	return shards
+	return m.doubled
 }
 
 // pinned reports whether m's replica of e must stay for now because it leads.
@@ -122,7 +154,7 @@ func (c *census) pinned(e *entry, m *member) bool { return c.quiet && e.lead == 
 func (c *census) exemptFull() {
 	least := c.required(replicas).least
 	for _, m := range c.members {
-		if min(m.count, m.holding) < least && !slices.ContainsFunc(c.entries, func(e *entry) bool { return c.Fits(e.Shard, nil, m.Target) }) {
+		if !m.exempt && min(m.count, m.holding) < least && find(c.from(nil), func(e *entry) bool { return c.Fits(e.Shard, nil, m.Target) }) == nil {
 			c.Exempt(m.Name)
 		}
 	}
@@ -134,10 +166,6 @@ func (c *census) transfer(e *entry, from, to *member) {
 	to.count++
 	from.bytes -= e.stored
 	to.bytes += e.stored
-}
-
-func replicaOn(e *entry, m *member) *pb.Replica {
-	return e.Replicas[slices.IndexFunc(e.Replicas, func(r *pb.Replica) bool { return r.Node == m.Name })]
 }
 
 func abs(n int64) int64 { return max(n, -n) }
@@ -171,12 +199,13 @@ func (c *census) spreadBytes() {
 
 // swap narrows the gap between two nodes by at least gain on each side, if it can.
 func (c *census) swap(heavy, light *member, gain int64) bool {
+	c.step()
 	gap := heavy.bytes - light.bytes
-	small := c.choose(light, heavy, 0, freely)
+	small := c.tryToGive(light, heavy, 0, freely)
 	if small == nil {
 		return false
 	}
-	large := c.choose(heavy, light, small.stored+gap/2, freely)
+	large := c.tryToGive(heavy, light, small.stored+gap/2, freely)
 	if large == nil {
 		return false
 	}

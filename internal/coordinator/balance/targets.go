@@ -37,11 +37,12 @@ type Round struct {
 	Targets  []*Target
 	Commands []*pb.Command
 
-	mean   float64 // replicas of a node
-	most   int     // replicas that MaxSkew allows one node
-	busy   map[uint64]bool
-	putOff map[string]int     // by zone: absent replicas whose best target was busy
-	speeds map[string]float64 // how fast nodes load; Repair sets it while a job runs
+	mean      float64 // replicas of a node
+	most      int     // replicas that MaxSkew allows one node
+	weighings int     // of targets, so far
+	busy      map[uint64]bool
+	putOff    map[string]int     // by zone: absent replicas whose best target was busy
+	speeds    map[string]float64 // how fast nodes load; Repair sets it while a job runs
 }
 
 // NewRound starts a pass over the cluster as v has it.
@@ -198,19 +199,30 @@ func (r *Round) Best(s *pb.Shard, from *pb.Replica, cost func(*Target) float64) 
 func (r *Round) BestOf(targets []*Target, s *pb.Shard, from *pb.Replica, cost func(*Target) float64) (best *Target) {
 	var bestRank int
 	var bestCost float64
-	for _, t := range targets {
-		c := cost(t)
-		if math.IsInf(c, 1) || !r.Fits(s, from, t) {
-			continue
+	r.weighings += len(targets)
+	zones := make([]string, 0, catalog.Copies) // of the other replicas
+	for _, o := range s.Replicas {
+		if zone := r.View.Node(o.Node).Zone; o != from && zone != "" {
+			zones = append(zones, zone)
 		}
-		rank := r.Clashes(s, from, t.Zone)
+	}
+	for _, t := range targets {
+		rank := 0
+		for _, zone := range zones {
+			if zone == t.Zone {
+				rank++
+			}
+		}
 		if rank == catalog.Copies-1 {
 			rank = 10 // one zone for all is worse than a crowded node
 		}
 		if r.Crowded(t) && t.Name != from.Node {
 			rank += 5
 		}
-		if best == nil || rank < bestRank || rank == bestRank && c < bestCost {
+		if best != nil && rank > bestRank {
+			continue
+		}
+		if c := cost(t); !math.IsInf(c, 1) && (best == nil || rank < bestRank || c < bestCost) && r.Fits(s, from, t) {
 			best, bestRank, bestCost = t, rank, c
 		}
 	}

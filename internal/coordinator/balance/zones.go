@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -25,19 +26,20 @@ func (c *census) spreadZones() (pending bool) {
 	})
 	order = slices.DeleteFunc(order, func(m *member) bool { return c.View.Failing(m.Name) })
 	search := roomSearch{census: c, order: order, most: c.required(replicas).most, failures: 256 + 4*len(order)}
-	for _, e := range c.entries {
-		pending = pending || c.movingApart(e)
+	pending = find(c.in(health.IsUnsettled), c.movingApart) != nil
+	for e := range c.in(improvable(c.zones)) {
 		from, r := c.doubled(e)
 		if from == nil || c.Full() {
 			continue
 		}
-		var first []*hop
+		var hops []*hop
 		for _, to := range order {
+			c.step()
 			if c.Harm(e.Shard, r, to.Target) < 0 && c.Fits(e.Shard, r, to.Target) {
-				first = append(first, &hop{shard: e, from: from, to: to})
+				hops = append(hops, &hop{shard: e, from: from, to: to})
 			}
 		}
-		chain := search.find(first, from)
+		chain := search.find(hops, from)
 		pending = pending || chain != nil
 		if !slices.ContainsFunc(chain, func(h *hop) bool { return !c.mayCopyTo(h.to.Target, maxFilling) }) {
 			for _, h := range chain {
@@ -46,6 +48,26 @@ func (c *census) spreadZones() (pending bool) {
 		}
 	}
 	return pending
+}
+
+// countZones returns the number of the targets' zones, or the largest int if one has none, as any number of replicas may be on such nodes.
+func countZones(targets []*Target) int {
+	zones := map[string]bool{}
+	for _, t := range targets {
+		zones[t.Zone] = true
+	}
+	if zones[""] {
+		return math.MaxInt
+	}
+	return len(zones)
+}
+
+// improvable returns the condition of the shards that could be spread better over so many zones.
+func improvable(zones int) health.Condition {
+	if zones < catalog.Copies {
+		return health.IsInOneZone
+	}
+	return health.IsDoubledUp
 }
 
 // movingApart reports whether e is doubled up only until copies end that a job can wait for.
@@ -148,8 +170,13 @@ func (b *Balancer) spreadZonesWhileLoading(r *Round) {
 	if len(open) == 0 {
 		return
 	}
-	for _, id := range v.DoubledUpShards() {
-		s := v.Shard(id)
+	start, budget := b.zonePassFrom, maxWeighings
+	b.zonePassFrom = 0
+	for s := range v.InFrom(improvable(countZones(r.Targets)), start) {
+		if budget -= 2 * (len(open) + weighingsPerShard); budget < 0 {
+			b.zonePassFrom = s.Id
+			return
+		}
 		for _, from := range s.Replicas {
 			if r.Full() || r.Busy(s) || !s.Published || !v.Healthy(s) || r.Clashes(s, from, v.Node(from.Node).Zone) == 0 {
 				continue

@@ -70,6 +70,25 @@ func (c *Catalog) ShardsIn(span keys.Span) iter.Seq[*pb.Shard] {
 	}
 }
 
+// ShardBefore returns the last shard that starts before s, or nil.
+func (c *Catalog) ShardBefore(s *pb.Shard) (before *pb.Shard) {
+	c.shards.DescendLessOrEqual(s, func(o *pb.Shard) bool {
+		if !bytes.Equal(o.Start, s.Start) {
+			before = o
+		}
+		return before == nil
+	})
+	return before
+}
+
+// ShardAfter returns the first shard that ends after s, or nil.
+func (c *Catalog) ShardAfter(s *pb.Shard) *pb.Shard {
+	for after := range c.ShardsFrom(s.End) {
+		return after
+	}
+	return nil
+}
+
 // At returns the reference to s that commands carry.
 func At(s *pb.Shard) *pb.ShardAt { return &pb.ShardAt{Shard: s.Id, Gen: s.Gen} }
 

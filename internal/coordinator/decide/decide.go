@@ -22,7 +22,7 @@ const (
 	// censusDelay is how long a job that only waits to finish gives way to other work.
 	censusDelay = 500 * time.Millisecond
 	// StepShards bounds the shards looked at in one call, during which the coordinator holds its lock.
-	StepShards = 2048
+	StepShards = health.PieceShards
 )
 
 // Decider holds what one leader remembers between decisions.

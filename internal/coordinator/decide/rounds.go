@@ -96,8 +96,5 @@ func soundDisks(v *health.View, s *pb.Shard) (count int) {
 
 // aboutToAbsorb reports whether the shard after s is being frozen for s to absorb.
 func aboutToAbsorb(v *health.View, s *pb.Shard) bool {
-	for right := range v.ShardsFrom(s.End) {
-		return right.Freeze.GetLeft() == s.Id
-	}
-	return false
+	return v.ShardAfter(s).GetFreeze().GetLeft() == s.Id
 }

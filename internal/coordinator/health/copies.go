@@ -48,8 +48,14 @@ func (v *View) RepairLimitFor(node string) int64 {
 	if v.RepairLimit() == 0 {
 		return 0
 	}
-	for id := range v.Holding(node).Shards {
-		if _, unhealthy := v.unserved[id]; unhealthy && v.awaitsCatchUp(v.Shard(id)) {
+	// It goes through the shorter of two lists.
+	held := v.Holding(node).Shards
+	ids := maps.Keys(held)
+	if count := v.Count(AwaitsCatchUp); count < len(held) {
+		ids = slices.Values(v.index.next(AwaitsCatchUp, 0, count))
+	}
+	for id := range ids {
+		if _, holds := held[id]; holds && v.index.shards[id].Has(AwaitsCatchUp) {
 			return 0
 		}
 	}
@@ -166,44 +172,6 @@ func (v *View) partialCopy(s *pb.Shard) (best *pb.Replica, lacked []string) {
 		}
 	}
 	return best, lacked
-}
-
-// noteService keeps the set of unhealthy shards, and since when each has not served. It is called
-// for each shard that has changed.
-func (v *View) noteService(s *pb.Shard) {
-	switch {
-	case s.State != pb.Shard_SEALED || v.whole(s):
-		delete(v.unserved, s.Id)
-	case v.Serves(s):
-		v.unserved[s.Id] = time.Time{}
-	case v.unserved[s.Id].IsZero():
-		v.unserved[s.Id] = v.Now
-	}
-	if delete(v.lost, s.Id); s.State == pb.Shard_SEALED && v.Lost(s) {
-		v.lost[s.Id] = struct{}{}
-	}
-}
-
-// Unhealthy returns, by id, the sealed shards that are not Healthy or have a member that lags. Its cost follows their number.
-func (v *View) Unhealthy() (shards []*pb.Shard) {
-	ids := slices.AppendSeq(slices.Collect(maps.Keys(v.unserved)), maps.Keys(v.dirty))
-	slices.Sort(ids)
-	for _, id := range slices.Compact(ids) {
-		if s := v.Shard(id); s.GetState() == pb.Shard_SEALED && !v.whole(s) {
-			shards = append(shards, s)
-		}
-	}
-	return shards
-}
-
-// LostShards returns, by id, the shards that are Lost and that Touched has returned since.
-func (v *View) LostShards() (shards []*pb.Shard) {
-	for _, id := range slices.Sorted(maps.Keys(v.lost)) {
-		if s := v.Shard(id); v.Lost(s) {
-			shards = append(shards, s)
-		}
-	}
-	return shards
 }
 
 // Unavailable reports whether a sealed shard cannot be read: it is Down, or has been without a

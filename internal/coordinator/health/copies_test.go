@@ -21,7 +21,7 @@ func TestAShardThatStaysWithoutALeaderIsUnavailable(t *testing.T) {
 		v.nodes[name].reports[s.Id] = &pb.ReplicaReport{Replica: r.Id, State: pb.ReplicaReport_RUNNING}
 		s.Replicas = append(s.Replicas, r)
 	}
-	v.noteService(s)
+	v.noteService(s, v.Serves(s))
 	if v.Unavailable(s) {
 		t.Error("an election that has just begun counts as an outage")
 	}
@@ -52,7 +52,7 @@ func TestAShardIsAvailableWhileTheOneThatAbsorbedItServes(t *testing.T) {
 	}
 	leader := v.nodes["a"].reports[left.Id]
 	leader.Leading = true
-	v.noteService(right)
+	v.noteService(right, v.Serves(right))
 	v.Now = v.Now.Add(2 * electionTime)
 	if !v.Unavailable(right) {
 		t.Error("a frozen shard with no leader counts as available")

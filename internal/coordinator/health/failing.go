@@ -99,7 +99,8 @@ type account struct {
 	failingSince time.Time     // zero unless it is failing
 	probation    time.Duration // of its last verdict; zero once that is forgiven
 	excluded     bool          // it is failing, and enough other nodes can take replicas
-	mayLead      bool          // as of the last Judge
+
+	mayLead, failing bool // as of the last Judge
 }
 
 func (a *account) charge(cost time.Duration, symptom string) {
@@ -173,6 +174,7 @@ func (v *View) Judge() {
 	elapsed := v.Now.Sub(v.judged)
 	step := min(elapsed, maxJudgeStep)
 	v.judged = v.Now
+	v.review()
 	var present []*Status
 	for _, record := range v.Nodes() {
 		if n := v.nodes[record.Name]; n.present() {
@@ -282,8 +284,8 @@ func (v *View) giveVerdicts(mostAreSound bool) {
 	for _, record := range v.Nodes() {
 		a := &v.nodes[record.Name].account
 		a.excluded = v.Failing(record.Name) && takers >= catalog.Copies
-		if mayLead := v.MayLead(record.Name); mayLead != a.mayLead {
-			a.mayLead = mayLead
+		if mayLead, failing := v.MayLead(record.Name), v.Failing(record.Name); mayLead != a.mayLead || failing != a.failing {
+			a.mayLead, a.failing = mayLead, failing
 			v.touchAll(record.Name)
 		}
 	}

@@ -76,7 +76,11 @@ func (v *View) Voters(s *pb.Shard, without string) (count int) {
 
 // stranded reports whether a replica waits for a split that its parent has lost the means to pass on, or has skipped.
 func (v *View) stranded(s *pb.Shard, r *pb.Replica) bool {
-	parent := v.Shard(v.Report(s, r).GetParent())
+	id := v.Report(s, r).GetParent()
+	if id == 0 {
+		return false
+	}
+	parent := v.Shard(id)
 	return parent != nil && bytes.Compare(parent.Start, s.Start) < 0 && (parent.Survivor != nil || v.Lost(parent))
 }
 

@@ -29,17 +29,16 @@ type View struct {
 	*catalog.Catalog
 	Now time.Time
 	// Unplaced holds the shards with a replica that must move and that no disk has room for, each
-	// with that replica's node. Package balance fills it afresh in every round of repair.
+	// with that replica's node. Package balance renews it in every sweep of repair.
 	Unplaced map[uint64]string
 
 	grace  time.Time // until when nodes may still be finding this leader
 	nodes  map[string]*Status
 	zoning zoning
 	jobs   map[uint64]*Flow
-	dirty  map[uint64]struct{} // shards to look at again
+	index  index
 
 	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
-	lost     map[uint64]struct{}
 
 	touchedUnits map[uint64]struct{} // by first table: see Reportable
 
@@ -68,6 +67,7 @@ type Status struct {
 	// Jobs holds the node's latest report on each job.
 	Jobs map[uint64]*pb.JobReport
 
+	zone    string                       // as zoning has it
 	since   time.Time                    // when Live last changed
 	reports map[uint64]*pb.ReplicaReport // nil until it first connects
 
@@ -93,9 +93,9 @@ type Status struct {
 func New(c *catalog.Catalog, now time.Time) *View {
 	v := &View{
 		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
-		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, dirty: map[uint64]struct{}{},
+		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, index: newIndex(c.ShardCount()),
 		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{}, owed: map[uint64][]order{}, judged: now,
-		lost: map[uint64]struct{}{}, touchedUnits: map[uint64]struct{}{},
+		touchedUnits: map[uint64]struct{}{},
 	}
 	for u := range c.Unreported() {
 		v.touchedUnits[u.FirstTable] = struct{}{}
@@ -104,8 +104,9 @@ func New(c *catalog.Catalog, now time.Time) *View {
 		v.inheritTraffic(job)
 	}
 	for _, n := range c.Nodes() {
-		v.NodeChanged(n.Name)
+		v.addNode(n.Name)
 	}
+	v.zoning = zoning{several: v.severalZones(), sharing: map[uint64]struct{}{}}
 	for s := range c.ShardsFrom(nil) {
 		v.ShardChanged(nil, s)
 	}
@@ -131,20 +132,29 @@ func (v *View) ShardChanged(before, after *pb.Shard) {
 	}
 	v.indexZones(before, after)
 	v.retrackOrders(before.GetId())
+	if after != nil && v.index.shards[after.Id] == nil {
+		v.index.shards[after.Id] = &tracked{}
+	}
 	if after != nil {
 		v.Touch(after.Id)
 	} else {
 		delete(v.unserved, before.Id)
-		delete(v.lost, before.Id)
+		v.index.delete(before.Id)
 		v.touchUnits(before)
+	}
+}
+
+func (v *View) addNode(node string) {
+	v.nodes[node] = &Status{
+		since: v.Now.Add(reconnect), Left: map[uint64]int64{}, loads: map[uint64]*load{}, partners: map[string]int{},
+		zone: v.Node(node).Zone, account: account{mayLead: true, waiting: map[uint64]struct{}{}},
 	}
 }
 
 // NodeChanged implements catalog.Watcher.
 func (v *View) NodeChanged(node string) {
 	if v.nodes[node] == nil {
-		v.nodes[node] = &Status{since: v.Now.Add(reconnect), Left: map[uint64]int64{}, loads: map[uint64]*load{}, partners: map[string]int{}}
-		v.nodes[node].account = account{mayLead: true, waiting: map[uint64]struct{}{}}
+		v.addNode(node)
 	}
 	if n := v.Node(node); n.Incarnation != v.nodes[node].Incarnation || n.State == pb.NodeRecord_GONE {
 		v.Disconnect(node)
@@ -163,7 +173,7 @@ func (v *View) Connect(node string) {
 		n.since = v.Now
 	}
 	for shard := range n.reports {
-		v.setReport(n, shard, nil)
+		v.setReport(n, v.Shard(shard), nil)
 	}
 	n.reports = map[uint64]*pb.ReplicaReport{}
 	if incarnation := v.Node(node).Incarnation; n.Incarnation != incarnation {
@@ -172,6 +182,7 @@ func (v *View) Connect(node string) {
 	}
 	n.Live = true
 	n.connected, n.reported, n.measuring = v.Now, v.Now, false
+	v.touchAll(node)
 }
 
 // Disconnect notes that a node's session has ended. Its reports stop counting.
@@ -187,11 +198,10 @@ func (v *View) Disconnect(node string) {
 func (v *View) Take(node string, report *pb.Report) {
 	n := v.nodes[node]
 	for _, r := range report.Replicas {
-		if m := v.Shard(r.Shard).Member(r.Replica); m.GetNode() == node {
-			v.noteProgress(n, v.Shard(r.Shard), n.reports[r.Shard], r)
-			v.setReport(n, r.Shard, r)
+		if s := v.Shard(r.Shard); s.Member(r.Replica).GetNode() == node {
+			v.noteProgress(n, s, n.reports[r.Shard], r)
+			v.setReport(n, s, r)
 			v.retrackOrders(r.Shard)
-			v.touchUnits(v.Shard(r.Shard))
 			v.Touch(r.Shard)
 		}
 	}
@@ -207,38 +217,10 @@ func (v *View) Take(node string, report *pb.Report) {
 	v.takeJobs(n, report.Jobs)
 }
 
-func (v *View) setReport(n *Status, shard uint64, r *pb.ReplicaReport) {
-	s := v.Shard(shard)
+func (v *View) setReport(n *Status, s *pb.Shard, r *pb.ReplicaReport) {
 	v.count(s, -1)
-	n.reports[shard] = r
+	n.reports[s.GetId()] = r
 	v.count(s, 1)
-}
-
-// Touch marks a shard to be looked at again.
-func (v *View) Touch(shard uint64) { v.dirty[shard] = struct{}{} }
-
-func (v *View) touchAll(node string) {
-	for shard := range v.Holding(node).Shards {
-		v.Touch(shard)
-	}
-}
-
-// Touched removes and returns up to limit of the marked shards, and whether more remain.
-func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
-	for id := range v.dirty {
-		if len(shards) == limit {
-			return shards, true
-		}
-		delete(v.dirty, id)
-		if s := v.Shard(id); s != nil {
-			v.noteService(s)
-			v.touchUnits(s)
-			v.trackOrders(id)
-			shards = append(shards, s)
-		}
-	}
-	v.dirty = map[uint64]struct{}{} // a map that was once large stays slow to range over
-	return shards, false
 }
 
 // Away returns how long a node has been out of touch, or its disk frozen or read-only; zero or less if it is not, or may not be.

@@ -24,21 +24,32 @@ func (v *View) indexZones(before, after *pb.Shard) {
 	}
 }
 
-// reindexZones follows a change of a node's record, which may have moved it to another zone.
-func (v *View) reindexZones(node string) {
+func (v *View) severalZones() bool {
 	nodes := v.Nodes()
 	first := slices.IndexFunc(nodes, func(n *pb.NodeRecord) bool { return n.State != pb.NodeRecord_GONE })
-	several := slices.ContainsFunc(nodes, func(n *pb.NodeRecord) bool { return n.State != pb.NodeRecord_GONE && n.Zone != nodes[first].Zone })
-	if several != v.zoning.several {
+	return slices.ContainsFunc(nodes, func(n *pb.NodeRecord) bool { return n.State != pb.NodeRecord_GONE && n.Zone != nodes[first].Zone })
+}
+
+// reindexZones follows a change of a node's record, which may have moved it to another zone.
+func (v *View) reindexZones(node string) {
+	n := v.nodes[node]
+	moved := n.zone != v.Node(node).Zone
+	n.zone = v.Node(node).Zone
+	if several := v.severalZones(); several != v.zoning.several {
 		v.zoning = zoning{several: several, sharing: map[uint64]struct{}{}}
 		for s := range v.ShardsFrom(nil) {
 			v.indexZones(nil, s)
+			v.Touch(s.Id)
 		}
-		return
+	} else if moved {
+		for id := range v.Holding(node).Shards {
+			v.indexZones(v.Shard(id), v.Shard(id))
+		}
 	}
-	for id := range v.Holding(node).Shards {
-		v.indexZones(v.Shard(id), v.Shard(id))
-	}
+}
+
+func (v *View) inOneZone(replicas []*pb.Replica) bool {
+	return !slices.ContainsFunc(replicas, func(r *pb.Replica) bool { return v.Node(r.Node).Zone != v.Node(replicas[0].Node).Zone })
 }
 
 // shareZone reports whether two of the replicas are in one zone. Nodes with no zone fail apart from all others.

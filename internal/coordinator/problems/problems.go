@@ -11,7 +11,6 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
-	"github.com/longshore-db/longshore/internal/pb"
 )
 
 // maxSubjects bounds the names in one problem.
@@ -34,8 +33,6 @@ type Facts struct {
 	CoordinatorWitnesses map[string]health.Reliance
 	// Unwitnessed names the processes that can have no witnesses, in a cluster that is large enough for them.
 	Unwitnessed []string
-
-	unhealthy []*pb.Shard
 }
 
 // A subject is something that has a problem, such as a node.
@@ -53,13 +50,14 @@ type check struct {
 	automatic bool
 	// lacksRoom says that more disk space would end the problem.
 	lacksRoom bool
-	find      func(Facts) []subject
+	// A check has one of these. count is for subjects that may be too many to list, and gives the first maxSubjects.
+	find  func(Facts) []subject
+	count func(Facts) (int, []subject)
 }
 
 // List returns one entry for every kind of problem, with a count of zero if nothing has it.
 // Those that need an operator come first.
 func List(f Facts) []*api.Problem {
-	f.unhealthy = f.Unhealthy()
 	var urgent, automatic []*api.Problem
 	for _, c := range slices.Concat(keeperChecks, nodeChecks, networkChecks, shardChecks, waitingChecks, jobChecks) {
 		if problem := c.run(f); c.automatic {
@@ -72,8 +70,15 @@ func List(f Facts) []*api.Problem {
 }
 
 func (c check) run(f Facts) *api.Problem {
-	subjects := c.find(f)
-	problem := &api.Problem{Kind: c.kind, Count: int64(len(subjects)), NextStep: c.next, NeedsOperator: !c.automatic}
+	var count int
+	var subjects []subject
+	if c.count != nil {
+		count, subjects = c.count(f)
+	} else {
+		subjects = c.find(f)
+		count = len(subjects)
+	}
+	problem := &api.Problem{Kind: c.kind, Count: int64(count), NextStep: c.next, NeedsOperator: !c.automatic}
 	described := make([]string, len(subjects))
 	for i, s := range subjects[:min(len(subjects), maxSubjects)] {
 		problem.Subjects = append(problem.Subjects, s.name)
@@ -81,7 +86,7 @@ func (c check) run(f Facts) *api.Problem {
 			described[i] += " (" + s.detail + ")"
 		}
 	}
-	problem.Summary = c.title + ": " + units.Some(described)
+	problem.Summary = c.title + ": " + units.SomeOf(described, count)
 	if c.lacksRoom && len(subjects) > 0 {
 		if held := f.SpaceHeldByBackups(); held != "" {
 			problem.NextStep += " Note that " + held + "."

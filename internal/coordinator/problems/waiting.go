@@ -3,10 +3,10 @@ package problems
 import (
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -15,14 +15,12 @@ var waitingChecks = []check{{
 	kind:  "shard_waiting",
 	title: "Shards that wait for an absent node, because a restarted node cannot prove that its disk is not old",
 	next:  "Bring back the absent node. If it will never return, run `longshore recover --gone NAME`, which may lose writes that only it holds.",
-	find: func(f Facts) (subjects []subject) {
-		for _, s := range f.unhealthy {
-			if detail := f.waits(s); detail != "" && s.Published && f.Down(s) {
-				subjects = append(subjects, subject{strconv.FormatUint(s.Id, 10), detail})
-			}
+	count: shardsIn(health.AwaitsAbsentNode, func(f Facts, s *pb.Shard) string {
+		if waiter, absent := f.AwaitedAbsentNode(s); waiter != "" {
+			return waiter + " waits for " + absent
 		}
-		return subjects
-	},
+		return ""
+	}),
 }, {
 	kind:  "witnesses_away",
 	title: "Processes whose disks have too few witnesses, so that their shards or the catalog serve only with every member present",
@@ -68,16 +66,4 @@ func (f Facts) zoneOf(process string) string {
 		}
 	}
 	return f.Node(process).GetZone()
-}
-
-// waits says which of a shard's replicas waits for which absent node, or returns "".
-func (f Facts) waits(s *pb.Shard) string {
-	for _, r := range s.Members() {
-		for _, node := range f.Report(s, r).GetWaitingFor() {
-			if f.Node(node) != nil && f.Away(node) > 0 {
-				return r.Node + " waits for " + node
-			}
-		}
-	}
-	return ""
 }

@@ -37,6 +37,7 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 	settling := slices.DeleteFunc(v.Running(), func(job *pb.JobRecord) bool { return !Settling(v, job) })
 	r := balance.NewRound(v)
 	verdict := b.Even(r, settling)
+	v.ClassifyAll(b.Yield)
 	waits := map[uint64]string{}
 	for _, job := range settling {
 		var command *pb.Command
@@ -62,9 +63,11 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 	}
 	var pastBounds string
 	if job.TablesFailed == 0 {
-		for s := range v.ShardsFrom(catalog.JobSpan(job).Start) {
-			if _, leading := v.Leader(s); balance.Owns(job, s) && (!v.Healthy(s) || leading.GetUnpublished()) {
-				return nil, fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
+		for _, condition := range []health.Condition{health.IsUnhealthy, health.IsUnannounced} {
+			for s := range v.In(condition) {
+				if balance.Owns(job, s) {
+					return nil, fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
+				}
 			}
 		}
 		if job.Request.GetEmergency() {

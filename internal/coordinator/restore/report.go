@@ -22,9 +22,9 @@ func lostReason(v *health.View, job *pb.JobRecord) string {
 	if !v.Reporting(job) {
 		return ""
 	}
-	for _, s := range v.LostShards() {
+	for s := range v.In(health.IsLost) {
 		for u := range v.UnreportedIn(s.Span()) {
-			if u.Job == job.Number && v.HoldsPart(s, u) {
+			if u.Job == job.Number && v.HoldsPart(s, u) && v.Lost(s) {
 				return fmt.Sprintf("some tables cannot open, and can be dropped only after `longshore job cancel %s`: shard %d %s", job.Id, s.Id, v.Note(s))
 			}
 		}

@@ -1,0 +1,332 @@
+package health
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// This file keeps how each shard stands, so that the leader's work follows what has changed and not what exists.
+//
+// Whatever changes a shard's record, its reports or one of its nodes calls Touch, which only queues it. Classify then
+// works out its Standing, and updates the set for each Condition and the Share of each node. Readers use those sets and
+// sums. They lag by the queue, so a decision that must be exact calls ClassifyAll first.
+//
+// A shard that does not serve also depends on time, and on other shards, tables and nodes. review queues those again.
+
+const (
+	// PieceShards is how many shards a long task looks at before it lets others have the leader's lock.
+	PieceShards = 2048
+	// reviewShards is how many of the shards that do not serve are looked at again in each tick.
+	reviewShards = 256
+)
+
+// Standing is a shard as it was when last classified. Its sizes and leaders are set only if it is published.
+type Standing struct {
+	*pb.Shard
+	Stored int64
+	// Leader is the replica that leads, or nil. Lead is the one that soon will: the planned one if that can take over, or else Leader.
+	Leader, Lead *pb.Replica
+
+	holders    []*pb.Replica
+	conditions conditions
+}
+
+// Has reports whether the shard is in a condition.
+func (st Standing) Has(c Condition) bool { return st.conditions.has(c) }
+
+// Share is a node's part of some published shards.
+type Share struct {
+	Replicas int
+	Healthy  int // those of them whose shards are
+	Holding  int // replicas that it has now, with those whose successors are still being filled
+	Leads    int // shards whose Lead it has
+	Leading  int // shards whose Leader it has
+	Bytes    int64
+}
+
+func (s *Share) add(other Share, sign int) {
+	s.Replicas += sign * other.Replicas
+	s.Healthy += sign * other.Healthy
+	s.Holding += sign * other.Holding
+	s.Leads += sign * other.Leads
+	s.Leading += sign * other.Leading
+	s.Bytes += int64(sign) * other.Bytes
+}
+
+// Tally sums up some published shards.
+type Tally struct {
+	Shards, Small, DoubledUp int
+
+	shares map[string]*Share // by node
+}
+
+func newTally() *Tally { return &Tally{shares: map[string]*Share{}} }
+
+// Share returns a node's part of the shards.
+func (t *Tally) Share(node string) *Share {
+	share := t.shares[node]
+	if share == nil {
+		share = &Share{}
+		t.shares[node] = share
+	}
+	return share
+}
+
+// addShard adds a shard, or with sign -1 takes it away.
+func (t *Tally) addShard(st Standing, sign int) {
+	t.Shards += sign
+	if st.Has(IsSmall) {
+		t.Small += sign
+	}
+	if st.Has(IsDoubledUp) {
+		t.DoubledUp += sign
+	}
+	one := func(holds bool) int {
+		if holds {
+			return 1
+		}
+		return 0
+	}
+	for i, r := range st.Members() {
+		stays := one(i < len(st.Replicas))
+		t.Share(r.Node).add(Share{
+			Replicas: stays, Healthy: stays * one(!st.Has(IsUnhealthy)), Bytes: int64(stays) * st.Stored, Holding: one(slices.Contains(st.holders, r)),
+			Leads: one(r == st.Lead), Leading: one(r == st.Leader),
+		}, sign)
+	}
+}
+
+func (t *Tally) add(other *Tally, sign int) {
+	t.Shards += sign * other.Shards
+	t.Small += sign * other.Small
+	t.DoubledUp += sign * other.DoubledUp
+	for node, share := range other.shares {
+		t.Share(node).add(*share, sign)
+	}
+}
+
+// tracked is one shard in an index.
+type tracked struct {
+	Standing
+	unclassified, touched bool // it is in the queue of that name
+}
+
+// index holds the standings of all shards.
+type index struct {
+	shards       map[uint64]*tracked
+	unclassified []uint64 // for Classify, oldest first
+	touched      []uint64 // for Touched, oldest first
+
+	in    [conditionCount]*btree.BTreeG[uint64]
+	total *Tally
+	byJob map[uint64]*Tally
+
+	elections []election // by deadline
+	reviewed  uint64     // the shard at which review goes on
+}
+
+// An election is the time that a shard without a leader has until it counts as unavailable.
+type election struct {
+	shard    uint64
+	deadline time.Time
+}
+
+func newIndex(shards int) index {
+	x := index{shards: make(map[uint64]*tracked, shards), total: newTally(), byJob: map[uint64]*Tally{}}
+	for c := range x.in {
+		x.in[c] = btree.NewOrderedG[uint64](64)
+	}
+	return x
+}
+
+// put replaces a shard's standing. The zero Standing is that of a shard that is new or deleted.
+func (x *index) put(id uint64, t *tracked, now Standing) {
+	was := t.Standing
+	t.Standing = now
+	for c := range conditionCount {
+		if now.Has(c) && !was.Has(c) {
+			x.in[c].ReplaceOrInsert(id)
+		} else if was.Has(c) && !now.Has(c) {
+			x.in[c].Delete(id)
+		}
+	}
+	x.tally(now, 1)
+	x.tally(was, -1)
+}
+
+func (x *index) tally(st Standing, sign int) {
+	if !st.GetPublished() {
+		return
+	}
+	job := x.byJob[st.Job]
+	if job == nil {
+		job = newTally()
+		x.byJob[st.Job] = job
+	}
+	x.total.addShard(st, sign)
+	if job.addShard(st, sign); job.Shards == 0 {
+		delete(x.byJob, st.Job)
+	}
+}
+
+func (x *index) delete(id uint64) {
+	if t := x.shards[id]; t != nil {
+		x.put(id, t, Standing{})
+		delete(x.shards, id)
+	}
+}
+
+func (x *index) queue(id uint64, t *tracked) {
+	if t != nil && !t.unclassified {
+		t.unclassified, x.unclassified = true, append(x.unclassified, id)
+	}
+}
+
+// pop removes and returns up to limit ids from the start of a queue.
+func pop(queue *[]uint64, limit int) []uint64 {
+	ids := (*queue)[:min(limit, len(*queue))]
+	if *queue = (*queue)[len(ids):]; len(*queue) == 0 {
+		*queue = nil // which frees a long one
+	}
+	return ids
+}
+
+// Touch marks a shard to be classified, and to be returned by Touched.
+func (v *View) Touch(shard uint64) {
+	x := &v.index
+	t := x.shards[shard]
+	if x.queue(shard, t); t != nil && !t.touched {
+		t.touched, x.touched = true, append(x.touched, shard)
+	}
+}
+
+func (v *View) touchAll(node string) {
+	for shard := range v.Holding(node).Shards {
+		v.Touch(shard)
+	}
+}
+
+// Touched removes and returns up to limit of the marked shards, and whether more remain. It classifies as many.
+func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
+	x := &v.index
+	more = v.Classify(limit)
+	for _, id := range pop(&x.touched, limit) {
+		if t := x.shards[id]; t != nil && t.touched {
+			t.touched = false
+			v.trackOrders(id)
+			shards = append(shards, v.Shard(id))
+		}
+	}
+	return shards, more || len(x.touched) > 0
+}
+
+// Classify brings up to limit standings up to date, and reports whether more remain.
+func (v *View) Classify(limit int) (more bool) {
+	x := &v.index
+	for _, id := range pop(&x.unclassified, limit) {
+		if t := x.shards[id]; t != nil {
+			t.unclassified = false
+			x.put(id, t, v.classify(v.Shard(id)))
+			v.touchUnits(t.Shard)
+		}
+	}
+	return len(x.unclassified) > 0
+}
+
+// ClassifyAll brings every standing up to date. It calls yield between pieces, and the view may change during that call.
+func (v *View) ClassifyAll(yield func()) {
+	for v.Classify(PieceShards) {
+		yield()
+	}
+}
+
+// Refresh does one piece of the work that keeps standings up to date, for a reader that cannot wait for
+// the leader's next turn. That is all of it, unless thousands of shards have just changed.
+func (v *View) Refresh() {
+	v.review()
+	v.Classify(PieceShards)
+}
+
+// review queues the shards whose time for an election is up, and a few more of those that do not serve, in turn.
+func (v *View) review() {
+	x := &v.index
+	for ; len(x.elections) > 0 && v.Now.After(x.elections[0].deadline); x.elections = x.elections[1:] {
+		if id := x.elections[0].shard; !v.unserved[id].IsZero() {
+			x.queue(id, x.shards[id])
+		}
+	}
+	if len(x.elections) == 0 {
+		x.elections = nil
+	}
+	ids := x.next(IsNotServing, x.reviewed, reviewShards)
+	for _, id := range ids {
+		x.queue(id, x.shards[id])
+	}
+	if x.reviewed = 0; len(ids) == reviewShards {
+		x.reviewed = ids[len(ids)-1] + 1
+	}
+}
+
+// noteService keeps since when a sealed shard has not served.
+func (v *View) noteService(s *pb.Shard, serves bool) {
+	if serves {
+		delete(v.unserved, s.Id)
+	} else if v.unserved[s.Id].IsZero() {
+		v.unserved[s.Id] = v.Now
+		v.index.elections = append(v.index.elections, election{s.Id, v.Now.Add(electionTime)})
+	}
+}
+
+// next returns up to limit of the ids in a condition, from the given one on.
+func (x *index) next(c Condition, from uint64, limit int) (ids []uint64) {
+	x.in[c].AscendGreaterOrEqual(from, func(id uint64) bool {
+		ids = append(ids, id)
+		return len(ids) < limit
+	})
+	return ids
+}
+
+// Count returns the number of shards in a condition.
+func (v *View) Count(c Condition) int { return v.index.in[c].Len() }
+
+// In yields the present records of the shards in a condition, by id. The view may change between two of them.
+func (v *View) In(c Condition) iter.Seq[*pb.Shard] { return v.InFrom(c, 0) }
+
+// InFrom is In from the given id on.
+func (v *View) InFrom(c Condition, from uint64) iter.Seq[*pb.Shard] {
+	const batch = 64
+	return func(yield func(*pb.Shard) bool) {
+		for ids := v.index.next(c, from, batch); len(ids) > 0; ids = v.index.next(c, ids[len(ids)-1]+1, batch) {
+			for _, id := range ids {
+				if s := v.Shard(id); s != nil && !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Standing returns how a shard stood when it was last classified. Its Shard is nil if it never was, or s is nil.
+func (v *View) Standing(s *pb.Shard) Standing {
+	if t := v.index.shards[s.GetId()]; t != nil {
+		return t.Standing
+	}
+	return Standing{}
+}
+
+// Tally sums up the published shards, without those of some jobs. It costs time in nodes.
+func (v *View) Tally(without []uint64) *Tally {
+	t := newTally()
+	t.add(v.index.total, 1)
+	for _, job := range without {
+		if part := v.index.byJob[job]; part != nil {
+			t.add(part, -1)
+		}
+	}
+	return t
+}
