@@ -10,7 +10,7 @@ func newLabCommand(env *environment) *cobra.Command {
   longshore lab store --dir store --listen 127.0.0.1:9000 --latency 30ms
   longshore lab bench even --scale 0.1`,
 	}
-	lab.AddCommand(newLabGenCommand(env))
+	lab.AddCommand(newLabGenCommand(env), newLabDiskCommand(env))
 	lab.AddCommand(newLabStoreCommand(env), newLabBenchCommand(env), newLabChartCommand(env), newLabRelayCommand(env))
 	lab.AddCommand(newLabChaosCommand(env), newLabSoakCommand(env), newLabServeCommand(env))
 	lab.AddCommand(newLabFetchCommand(env), newLabCheckCommand(env), newLabContendCommand(env))

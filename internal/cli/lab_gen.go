@@ -33,7 +33,10 @@ vary tenfold, and values compress about 2:1. The counts of tables and files are 
 files than tables, the smallest tables are empty. A file takes about 1 kB at least.
 
 With --distinct, the nth file of every table is a hard link to the same bytes, so a small machine can
-hold and serve a huge backup.`,
+hold and serve a huge backup.
+
+With --thin, no data file is stored: "lab store" makes each when it is asked for, and its values take
+almost no room on a "lab disk". Every byte is still made once here, for the manifest's digests.`,
 		Example: `  longshore lab gen --to backups/one --tables 100 --files 500 --bytes 100MB --seed 1
   longshore lab gen --to backups/huge --tables 64000 --files 1100000 --bytes 36TB --manifest-only
   longshore lab gen --to backups/even --tables 3 --files 30 --bytes 960MB --uniform-tables --uniform-files`,
@@ -51,6 +54,8 @@ hold and serve a huge backup.`,
 				switch ctx, progress := command.Context(), env.genProgress(config.Files); {
 				case manifestOnly:
 					b, err = dataset.Write(ctx, store, gen.ManifestOnly, progress)
+				case config.Thin:
+					b, err = dataset.Write(ctx, store, gen.Whole, progress)
 				case config.Distinct == 0:
 					b, err = dataset.Write(ctx, finalize.Checked(store, "data"), gen.Whole, progress)
 				case strings.Contains(to, "://"):
@@ -90,6 +95,7 @@ func (f *datasetFlags) register(flags *pflag.FlagSet) {
 	flags.Uint64Var(&f.Seed, "seed", 1, "chooses the data")
 	flags.BoolVar(&f.UniformTables, "uniform-tables", false, "give every table the same size")
 	flags.BoolVar(&f.UniformFiles, "uniform-files", false, "give every file the same size")
+	flags.BoolVar(&f.Thin, "thin", false, "use values for thin disks, in files that lab store makes on request")
 	flags.IntVar(&f.TenantTables, "tenant-tables", 0, "give so many tables to each tenant, named as in table-07/2, with Zipf-sized tenants")
 	flags.Var((*units.SizeFlag)(&f.Distinct), "distinct", "let the tables share about this much data, which is also the most in one table")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/gen"
 )
 
 func newLabStoreCommand(env *environment) *cobra.Command {
@@ -23,7 +24,8 @@ func newLabStoreCommand(env *environment) *cobra.Command {
 		Use:   "store --dir DIR [--listen ADDR]",
 		Short: "Serve a folder as an S3 store, with latency, caps and faults",
 		Long: `Serve a folder as an S3 store until interrupted. Its subfolders are the buckets. It takes
-uploads, and GET /_stats gives its counts of requests and bytes.
+uploads, and GET /_stats gives its counts of requests and bytes. It makes the data files of a backup
+from "lab gen --thin" when they are asked for.
 
 It checks no signatures: whoever can reach the address can read and write the buckets.`,
 		Example: `  longshore lab store --dir store --listen 127.0.0.1:9000 --latency 30ms --bandwidth 200MB/s
@@ -65,7 +67,7 @@ It checks no signatures: whoever can reach the address can read and write the bu
 		if err != nil {
 			return err
 		}
-		server := emulator.New(emulator.Dir(dir), config)
+		server := emulator.New(gen.Serving(emulator.Dir(dir)), config)
 		context.AfterFunc(command.Context(), func() { _ = listener.Close() })
 		endpoint := "http://" + listener.Addr().String()
 		err = env.result(map[string]string{"endpoint": endpoint}, "Serving %s as s3://BUCKET/PREFIX?endpoint=%s", printable(dir), endpoint)

@@ -62,14 +62,24 @@ func CheckDescriptors() error {
 // Pebble's caches, which lie outside that heap, and for the page cache. Unless GOGC is set, it also keeps
 // large buffers from being matched by as much garbage.
 func FitRuntime() {
+	fitMemory()
+	if os.Getenv("GOGC") == "" {
+		paceCollector(0)
+	}
+}
+
+// Assume makes Memory return bytes, and fits the runtime to that. It is for a process that has yet to size anything.
+func Assume(bytes int64) {
+	Memory = func() int64 { return bytes }
+	fitMemory()
+}
+
+func fitMemory() {
 	if cores := usableCores(Memory()); cores < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cores)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(Memory() / 2)
-	}
-	if os.Getenv("GOGC") == "" {
-		paceCollector(0)
 	}
 }
 

@@ -16,7 +16,7 @@ func (s *Server) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	defer object.close()
+	defer object.Close()
 	start, end, partial := parseRange(r.Header.Get("Range"), object.Size)
 	if partial && start >= object.Size {
 		return errInvalidRange

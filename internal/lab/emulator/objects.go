@@ -40,7 +40,8 @@ type Object struct {
 	io.ReaderAt // closed after use if it is an io.Closer
 }
 
-func (o Object) close() {
+// Close ends the use of the object.
+func (o Object) Close() {
 	if c, ok := o.ReaderAt.(io.Closer); ok {
 		_ = c.Close() // it was only read
 	}

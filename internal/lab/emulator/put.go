@@ -26,7 +26,7 @@ func putObject(r *request, buckets Buckets, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	defer object.close()
+	defer object.Close()
 	r.w.Header().Set("Etag", object.etag())
 	return nil
 }

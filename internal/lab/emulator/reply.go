@@ -18,6 +18,10 @@ type s3Error struct {
 
 func (e *s3Error) Error() string { return e.Code }
 
+func (e *s3Error) Is(target error) bool {
+	return target == fs.ErrNotExist && e.status == http.StatusNotFound
+}
+
 var (
 	errInvalidName    = &s3Error{status: http.StatusBadRequest, Code: "InvalidURI"}
 	errBadArgument    = &s3Error{status: http.StatusBadRequest, Code: "InvalidArgument"}

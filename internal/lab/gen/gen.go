@@ -6,6 +6,7 @@
 package gen
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -14,11 +15,13 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/lab/thin"
 )
 
 // Config describes a synthetic backup.
@@ -43,6 +46,9 @@ type Config struct {
 	// TenantTables, if not zero, gives so many tables in a row to each tenant, with names such as
 	// table-07/2. The tenants' sizes follow Zipf's law, and each of a tenant's tables is a third of the one before.
 	TenantTables int
+	// Thin gives values of 1 kB that take almost no room on a thin disk. The backup then has no
+	// stored data files: [Serving] makes each when it is asked for.
+	Thin bool
 }
 
 // TinyTables describes tables of one file of about 2 kB each.
@@ -78,6 +84,8 @@ func (c Config) check() error {
 		return fmt.Errorf("a tenant has up to %d tables", maxTenantTables)
 	case c.TenantTables > 0 && (c.UniformTables || c.Distinct > 0 || c.Files < int64(c.Tables)):
 		return errors.New("tenants' tables are not uniform, share no data, and need a file each")
+	case c.Thin && (c.Distinct != 0 || c.Tables > thin.PadSize):
+		return fmt.Errorf("thin tables share no data, and there are at most %d", thin.PadSize)
 	case c.Distinct < 0 || c.Distinct > 0 && c.Distinct < c.Bytes/int64(c.Tables):
 		return errors.New("the distinct data must be at least as large as the mean table")
 	}
@@ -91,6 +99,7 @@ type Dataset struct {
 	Config
 
 	id        string
+	kind      dataKind
 	sizes     sizeModel
 	firstFile []int64 // table t owns files firstFile[t] to firstFile[t+1]-1
 	firstPair []int64 // file n holds the dataset's pairs firstPair[n] to firstPair[n+1]-1
@@ -101,13 +110,17 @@ func New(c Config) (*Dataset, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	sizes, err := measureSizes()
+	kind := recordData
+	if c.Thin {
+		kind = thinData
+	}
+	sizes, err := kind.sizes()
 	if err != nil {
 		return nil, err
 	}
 	// Only writers of the very same bytes share an id, so they cannot harm each other.
 	id := sha256.Sum256(fmt.Appendf(nil, "%+v %x", c, sizes.digest))
-	d := &Dataset{Config: c, id: fmt.Sprintf("%x", id[:8]), sizes: sizes}
+	d := &Dataset{Config: c, id: fmt.Sprintf("%x", id[:8]), kind: kind, sizes: sizes}
 	d.layOut()
 	return d, nil
 }
@@ -140,7 +153,10 @@ func (d *Dataset) Keys(t int) int64 {
 
 // Pair returns the ith pair of table t, in key order, for i below Keys(t).
 func (d *Dataset) Pair(t int, i int64) (key, value []byte) {
-	return appendKey(nil, i), appendValue(nil, d.tableSeed(t), i)
+	for k, v := range d.PairRange(t, i, i+1) {
+		key, value = k, bytes.Clone(v)
+	}
+	return key, value
 }
 
 // Pairs yields the pairs of table t in key order. It reuses the slices.
@@ -148,7 +164,7 @@ func (d *Dataset) Pairs(t int) iter.Seq2[[]byte, []byte] { return d.PairRange(t,
 
 // PairRange is like [Dataset.Pairs], for the pairs numbered from start to end-1.
 func (d *Dataset) PairRange(t int, start, end int64) iter.Seq2[[]byte, []byte] {
-	return pairRange(d.tableSeed(t), start, end)
+	return d.kind.pairs(d.tableSeed(t), start, end)
 }
 
 // FileName returns the object name of file n.
@@ -157,7 +173,7 @@ func (d *Dataset) FileName(n int64) string { return backup.DataName(d.id, n) }
 // WriteFile writes the bytes of file n, the same every time, and returns its entry.
 func (d *Dataset) WriteFile(w io.Writer, n int64) (backup.File, error) {
 	t, start, end := d.locate(n)
-	return writeFile(w, d.FileName(n), d.PairRange(t, start, end))
+	return d.kind.writeFile(w, d.FileName(n), d.PairRange(t, start, end))
 }
 
 // locate returns the table of file n, and the range of its pairs that the file holds.
@@ -168,10 +184,31 @@ func (d *Dataset) locate(n int64) (t int, start, end int64) {
 }
 
 func (d *Dataset) tableSeed(t int) uint64 {
+	if d.Thin {
+		return mix(d.Seed)%thin.PadSize + uint64(t)*tableStride
+	}
 	if d.Distinct > 0 {
 		t = 0
 	}
 	return mix(mix(d.Seed) + uint64(t))
+}
+
+// A dataKind says what the pairs and files of a dataset are like.
+type dataKind struct {
+	pairs     func(tableSeed uint64, start, end int64) iter.Seq2[[]byte, []byte]
+	options   func() sstable.WriterOptions
+	pairBytes int // the mean
+	sizes     func() (sizeModel, error)
+}
+
+var (
+	recordData = dataKind{pairs: pairRange, options: fileOptions, pairBytes: meanPairBytes}.withSizes()
+	thinData   = dataKind{pairs: thinPairs, options: thinFileOptions, pairBytes: keySize + thinValueSize}.withSizes()
+)
+
+func (k dataKind) withSizes() dataKind {
+	k.sizes = sync.OnceValues(k.measureSizes)
+	return k
 }
 
 // fileOptions returns the settings with which the first release wrote its files. Keeping them keeps
@@ -184,8 +221,8 @@ func fileOptions() sstable.WriterOptions {
 	return options
 }
 
-func writeFile(out io.Writer, name string, pairs iter.Seq2[[]byte, []byte]) (backup.File, error) {
-	w := backup.NewFileWriterWith(out, fileOptions())
+func (k dataKind) writeFile(out io.Writer, name string, pairs iter.Seq2[[]byte, []byte]) (backup.File, error) {
+	w := backup.NewFileWriterWith(out, k.options())
 	defer w.Abort()
 	for key, value := range pairs {
 		if err := w.Add(key, value); err != nil {

@@ -3,7 +3,6 @@ package gen
 import (
 	"crypto/sha256"
 	"io"
-	"sync"
 )
 
 // A sizeModel converts between a file's pairs and its stored size. It is
@@ -15,14 +14,14 @@ type sizeModel struct {
 
 type sizeSample struct{ pairs, size float64 }
 
-var measureSizes = sync.OnceValues(func() (sizeModel, error) {
+func (k dataKind) measureSizes() (sizeModel, error) {
 	var model sizeModel
 	digest := sha256.New()
 	for _, pairs := range []int64{1, 2, 4, 16, 128, 8192} {
 		files := max(1, 512/(pairs+7)) // small files vary more
 		var total int64
 		for seed := range uint64(files) {
-			f, err := writeFile(io.Discard, "sample.sst", pairRange(mix(seed), 0, pairs))
+			f, err := k.writeFile(io.Discard, "sample.sst", k.pairs(mix(seed), 0, pairs))
 			if err != nil {
 				return sizeModel{}, err
 			}
@@ -33,7 +32,7 @@ var measureSizes = sync.OnceValues(func() (sizeModel, error) {
 	}
 	model.digest = digest.Sum(nil)
 	return model, nil
-})
+}
 
 func (m sizeModel) smallest() float64 { return m.samples[0].size }
 

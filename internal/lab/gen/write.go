@@ -14,7 +14,7 @@ import (
 type Mode int
 
 const (
-	// Whole stores the data files and the manifest.
+	// Whole stores the manifest and the data files, or for a thin dataset the recipe for them.
 	Whole Mode = iota
 	// ManifestOnly makes no files. The manifest is valid and can be planned, but its
 	// sizes are estimates and its digests and checksums match no data.
@@ -39,6 +39,9 @@ func (d *Dataset) Write(ctx context.Context, store backup.Store, mode Mode, prog
 	writers, err := d.writers()
 	if err != nil {
 		return nil, err
+	}
+	if d.Thin {
+		return d.writeOnRequest(ctx, store, progress)
 	}
 	whole := func(ctx context.Context, n int64) (backup.File, error) { return d.storeFile(ctx, store, n) }
 	return d.write(ctx, store, maker{d.id, 1, writers, whole}, progress)
@@ -142,7 +145,7 @@ func (d *Dataset) inventFile(n int64) backup.File {
 		SHA256:   sha256.Sum256([]byte(name)),
 		FirstKey: appendKey(nil, start),
 		LastKey:  appendKey(nil, end-1),
-		Totals:   backup.Totals{Keys: pairs, Bytes: pairs * uint64(meanPairBytes), Checksum: mix(d.Seed + uint64(n))},
+		Totals:   backup.Totals{Keys: pairs, Bytes: pairs * uint64(d.kind.pairBytes), Checksum: mix(d.Seed + uint64(n))},
 	}
 }
 

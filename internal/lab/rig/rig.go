@@ -61,6 +61,8 @@ type Config struct {
 	Queues bool
 	// VolumeSize, if not zero, gives each node a volume of so many bytes, uncapped at first. Keep does not keep them.
 	VolumeSize int64
+	// ThinDisks, if not zero, gives each node a thin disk of so many bytes instead, and the store one for uploads.
+	ThinDisks int64
 	// Binary is the longshore program that the cluster runs. The default is this executable.
 	Binary string
 	// Launch is as in local.Options.
@@ -166,16 +168,25 @@ func (r *Rig) generate(ctx context.Context) error {
 	return pack.Close()
 }
 
-func (r *Rig) startCluster(ctx context.Context) (err error) {
+func (r *Rig) startCluster(ctx context.Context) error {
 	r.config.Logf("Starting %d coordinators and %d nodes.", coordinators, r.config.Nodes)
-	r.Cluster, err = local.Open(filepath.Join(r.Dir, clusterDir), local.Options{
+	return r.startNodes(ctx, 0)
+}
+
+// startNodes lays out the cluster, mounts disks for the nodes from the first new one on, and starts every process.
+func (r *Rig) startNodes(ctx context.Context, firstNew int) error {
+	cluster, err := local.Open(filepath.Join(r.Dir, clusterDir), local.Options{
 		Nodes: r.config.Nodes, Zones: cmp.Or(r.config.Zones, 1), Binary: r.config.Binary, Attached: true, Place: r.place, Launch: r.launch,
 	})
 	if err != nil {
 		return err
 	}
-	if err := r.mountVolumes(); err != nil {
-		return err
+	r.Cluster = cluster
+	for _, node := range cluster.Nodes()[firstNew:] {
+		dir := cluster.DataDir(node.Name)
+		if err := errors.Join(r.mountVolume(dir), r.mountThin(dir, r.config.ThinDisks)); err != nil {
+			return err
+		}
 	}
 	r.onClose(r.killAll)
 	ctx, cancel := context.WithTimeout(ctx, upTimeout)
@@ -254,7 +265,7 @@ func (r *Rig) Host(name string) links.Host { return r.hosts[name] }
 // StoreHost returns the store's place in the Network.
 func (r *Rig) StoreHost() links.Host { return r.Network.Host(storeHost) }
 
-// Relays returns the pids of the processes that carry the links and the store, if this one does not.
+// Relays returns the pids of the processes, other than this one, that carry the links, the store and thin disks.
 func (r *Rig) Relays() []int { return r.relays }
 
 // SetNodeRate caps every node's link, each way, in bytes a second. Zero lifts the caps.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
+	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/links"
 )
 
@@ -41,6 +42,9 @@ type relayConfig struct {
 func (r *Rig) startStore(context.Context) (err error) {
 	c := r.config
 	if r.Meter, err = links.Share[emulator.Meter](filepath.Join(r.Dir, meterFile)); err != nil {
+		return err
+	}
+	if err := r.mountThin(filepath.Join(r.Dir, uploadsDir), thinStoreSize, "--all"); err != nil {
 		return err
 	}
 	var listener net.Listener
@@ -111,7 +115,7 @@ func serveStore(dir, packPath string, c emulator.Config, l net.Listener) (_ *emu
 	if err := errors.Join(err, uploads.MakeBucket(uploadsBucket)); err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
-	server := emulator.New(objects{uploads, pack}, c)
+	server := emulator.New(gen.Serving(objects{uploads, pack}), c)
 	go func() {
 		if err := server.Serve(l); err != nil {
 			slog.Error("the store emulator has stopped", "err", err)
@@ -122,29 +126,41 @@ func serveStore(dir, packPath string, c emulator.Config, l net.Listener) (_ *emu
 
 func (r *Rig) startRelays(count int) error {
 	config, err := json.Marshal(relayConfig{r.pack, r.config.Store, r.config.Links})
-	executable, executableErr := os.Executable()
-	if err := errors.Join(err, executableErr, os.WriteFile(filepath.Join(r.Dir, storeFile), config, 0o600)); err != nil {
+	if err := errors.Join(err, os.WriteFile(filepath.Join(r.Dir, storeFile), config, 0o600)); err != nil {
 		return err
 	}
-	var started errgroup.Group
+	var all errgroup.Group
 	for i := range count {
-		relay := exec.Command(executable, "lab", "relay", r.Dir, strconv.Itoa(i))
-		relay.Env, relay.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stderr
-		stdin, inErr := relay.StdinPipe()
-		stdout, outErr := relay.StdoutPipe()
-		if err := errors.Join(inErr, outErr, relay.Start()); err != nil {
-			return fmt.Errorf("start a relay: %w", err)
+		started, err := r.startHelper("relay", r.Dir, strconv.Itoa(i))
+		if err != nil {
+			return err
 		}
-		r.relays = append(r.relays, relay.Process.Pid)
-		r.onClose(func() error { return errors.Join(stdin.Close(), relay.Wait()) })
-		started.Go(func() error {
-			if _, err := bufio.NewReader(stdout).ReadString('\n'); err != nil {
-				return fmt.Errorf("a relay did not start: %w", err)
-			}
-			return nil
-		})
+		all.Go(started)
 	}
-	return started.Wait()
+	return all.Wait()
+}
+
+// startHelper runs a lab command that writes a line once it is ready, and ends with its input. started waits for that line.
+func (r *Rig) startHelper(args ...string) (started func() error, _ error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	helper := exec.Command(executable, append([]string{"lab"}, args...)...)
+	helper.Env, helper.Stderr = append(os.Environ(), "GOMAXPROCS=4"), os.Stderr
+	stdin, inErr := helper.StdinPipe()
+	stdout, outErr := helper.StdoutPipe()
+	if err := errors.Join(inErr, outErr, helper.Start()); err != nil {
+		return nil, fmt.Errorf("start a %s: %w", args[0], err)
+	}
+	r.relays = append(r.relays, helper.Process.Pid)
+	r.onClose(func() error { return errors.Join(stdin.Close(), helper.Wait()) })
+	return func() error {
+		if _, err := bufio.NewReader(stdout).ReadString('\n'); err != nil {
+			return fmt.Errorf("a %s did not start: %w", args[0], err)
+		}
+		return nil
+	}, nil
 }
 
 // Relay carries a share of the links and store connections of the rig in dir, as its relay number

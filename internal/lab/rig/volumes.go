@@ -7,18 +7,16 @@ import (
 // volumeImages holds the volumes' blocks. It is in RAM, so that their caps are their only limit.
 const volumeImages = "/dev/shm"
 
-// mountVolumes gives each node a volume as its data folder, if the configuration asks for them.
-func (r *Rig) mountVolumes() error {
+// mountVolume mounts a volume as a node's data folder, if the configuration asks for them.
+func (r *Rig) mountVolume(at string) error {
 	if r.config.VolumeSize == 0 {
 		return nil
 	}
-	for _, node := range r.Cluster.Nodes() {
-		v, err := volume.Mount(r.Cluster.DataDir(node.Name), volumeImages, r.config.VolumeSize)
-		if err != nil {
-			return err
-		}
-		r.onClose(v.Close)
-		r.Volumes = append(r.Volumes, v)
+	v, err := volume.Mount(at, volumeImages, r.config.VolumeSize)
+	if err != nil {
+		return err
 	}
+	r.onClose(v.Close)
+	r.Volumes = append(r.Volumes, v)
 	return nil
 }
