@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
@@ -27,6 +29,10 @@ import (
 //     nodes have shown that they know of nothing later. Most must then store the news before it accepts a change, so that
 //     a copy of the same disks cannot do likewise afterwards.
 
+// reconnectTime is how long a running node may take to reach a coordinator that has just started. A blank catalog
+// waits that long, since nodes with empty disks that start with it would otherwise always come first.
+const reconnectTime = 1500 * time.Millisecond
+
 const recoverAdvice = "run `longshore recover --catalog`"
 
 var errFewNodes = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the coordinators have no tables, and fewer than two nodes "+
@@ -35,17 +41,25 @@ var errFewNodes = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the co
 // authoritative is confirmed, for a call that may deny that a table exists.
 func (c *coordinator) authoritative(ctx context.Context) (*leader, error) {
 	l, err := c.confirmed(ctx)
-	if err != nil || c.kept.State.Head() != nil {
-		return l, err
+	if err != nil {
+		return nil, err
+	}
+	return l, l.mayDenyTables(ctx)
+}
+
+// mayDenyTables fails for a blank catalog that too few nodes vouch for.
+func (l *leader) mayDenyTables(ctx context.Context) error {
+	if l.kept.State.Head() != nil {
+		return nil
 	}
 	if err := l.informed(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	defer l.rlock()()
 	if len(l.sessions) < 2 {
-		return nil, errFewNodes
+		return errFewNodes
 	}
-	return l, nil
+	return nil
 }
 
 // openLog makes this coordinator, which leads the others, the leader of the catalog. Its errors are for operators.
@@ -86,7 +100,9 @@ type wait struct{ error }
 
 // advise adds the next step to an error of package keptlog.
 func advise(err error) error {
-	if _, lacking := errors.AsType[*keptlog.Shortfall](err); lacking {
+	if lacking, ok := errors.AsType[*keptlog.Shortfall](err); ok && lacking.OnlyNodes {
+		return wait{fmt.Errorf("%w; start them, or for one that will never return, run `longshore recover --gone NAME`", err)}
+	} else if ok {
 		return wait{fmt.Errorf("%w; start them, or if their disks are lost, %s", err, recoverAdvice)}
 	}
 	if errors.Is(err, keptlog.ErrOtherGroup) || errors.Is(err, keptlog.ErrClosed) {
@@ -121,6 +137,8 @@ func (c *coordinator) checkUnkept(ctx context.Context) error {
 	blank := c.blank()
 	if !blank {
 		holders = c.findHolders(ctx)
+	} else if !parallel.Sleep(ctx, reconnectTime-time.Since(c.contacts.began)) {
+		return ctx.Err()
 	}
 	keepers, err := c.firstKeepers(holders)
 	if err != nil || blank {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -20,10 +21,12 @@ type contacts struct {
 	mu      sync.Mutex
 	hellos  map[string]*pb.Hello // the last from each name in this run, admitted or not
 	keepers map[uint64]string    // by disk: the address to try next
+	givenUp map[uint64]bool      // by disk: keepers that an operator has given up in this run
+	began   time.Time
 }
 
 func newContacts() *contacts {
-	return &contacts{hellos: map[string]*pb.Hello{}, keepers: map[uint64]string{}}
+	return &contacts{hellos: map[string]*pb.Hello{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}, began: time.Now()}
 }
 
 func (k *contacts) note(h *pb.Hello) {
@@ -38,6 +41,25 @@ func (k *contacts) all() map[string]*pb.Hello {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return maps.Clone(k.hellos)
+}
+
+func (k *contacts) giveUp(disk uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.givenUp[disk] = true
+}
+
+// excuse implements keptlog.Excuses.
+func (k *contacts) excuse(of *keeperpb.Keeper) keptlog.Excuse {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.givenUp[of.Disk] {
+		return keptlog.GivenUp
+	}
+	if h := k.hellos[of.Name]; h != nil && h.Disk != of.Disk {
+		return keptlog.DiskLost
+	}
+	return keptlog.NoExcuse
 }
 
 // reach returns a keeper's service. It stays with one address until a call fails there, so that a clone

@@ -75,7 +75,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	}
 	c.copies.Versions = c.versions
 	keeper.Register(server, c.copies)
-	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach}
+	c.kept = &keptlog.Log{State: state, Raft: c.quorum, Reach: c.reach, Excuses: c.contacts.excuse}
 	close(c.opened)
 	calls := &leaderCalls{server: server, c: c}
 	defer calls.handlers.Wait()

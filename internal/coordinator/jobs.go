@@ -88,7 +88,7 @@ func (l *leader) describeRestore(job *pb.JobRecord) *api.Job {
 
 // job returns the confirmed leader and one of its jobs.
 func (c *coordinator) job(ctx context.Context, id string) (*leader, *pb.JobRecord, error) {
-	l, err := c.confirmed(ctx)
+	l, err := c.describing(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -122,7 +122,7 @@ func (c *coordinator) GetJob(ctx context.Context, r *api.GetJobRequest) (*api.Jo
 
 // ListJobs implements api.AdminServer.
 func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*api.ListJobsResponse, error) {
-	l, err := c.confirmed(ctx)
+	l, err := c.describing(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -105,4 +107,23 @@ func (l *leader) keepersNote() *string {
 func (l *leader) keeperFacts() problems.Keepers {
 	late, lacking := l.writer.Overdue(keeperLate)
 	return problems.Keepers{Late: keptlog.Names(late), TooFew: lacking != nil}
+}
+
+// giveUpKeeper lets the catalog go on without a node that it waits for, and returns the risk in that.
+// If the catalog does not wait for the node, it does nothing.
+func (c *coordinator) giveUpKeeper(ctx context.Context, name string, dryRun bool) (risks []string) {
+	keepers := c.kept.State.Head().GetKeepers()
+	i := slices.IndexFunc(keepers, func(k *keeperpb.Keeper) bool { return k.Name == name && !k.Coordinator })
+	if i < 0 || !c.quorum.Leading() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, keeperLate)
+	defer cancel()
+	if lacking := c.kept.Reachable(ctx); lacking == nil || !lacking.OnlyNodes || !keptlog.Has(lacking.Missing, keepers[i].Disk) {
+		return nil
+	}
+	if !dryRun {
+		c.contacts.giveUp(keepers[i].Disk)
+	}
+	return []string{fmt.Sprintf("The catalog will stop waiting for %s. If the coordinators' disks were rolled back, changes to tables that only the absent nodes held are lost.", name)}
 }

@@ -19,7 +19,7 @@ func checkLineage(h *pb.Hello, c *catalog.Catalog) error {
 	case h.Cluster == 0:
 		return nil
 	case h.Cluster != c.Cluster():
-		return fmt.Errorf("the data of %s, at %s, belongs to another catalog; start it with that one's coordinators; if they are lost, %s", h.Name, h.Address, advice)
+		return fmt.Errorf("the data of %s, at %s, belongs to another catalog; start it with that one's coordinators; if they are lost, `longshore recover --catalog` says how to bring it back; %s", h.Name, h.Address, advice)
 	case c.Overlooks(h.Copies):
 		return fmt.Errorf("%s, at %s, holds tables that a recovery of the catalog has lost; %s", h.Name, h.Address, advice)
 	case c.Includes(h.Lineage, h.SeenGen):

@@ -164,7 +164,11 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 		}
 		return &api.RecoverResponse{}, refusal(c.quorum.Gone(r.Gone))
 	}
-	l, err := c.confirmed(ctx)
+	catalogRisks := c.giveUpKeeper(ctx, r.Gone, r.DryRun || role == api.RoleCoordinator)
+	l, err := c.describing(ctx)
+	if err != nil && r.DryRun && len(catalogRisks) > 0 {
+		return &api.RecoverResponse{Risks: append(catalogRisks, fmt.Sprintf("Shards may lose their majority or their last copy with %s. That cannot be checked while the catalog waits.", r.Gone))}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +182,7 @@ func (c *coordinator) Recover(ctx context.Context, r *api.RecoverRequest) (*api.
 	if err == nil && !r.DryRun {
 		err = l.setNodeState(r.Gone, pb.NodeRecord_GONE)
 	}
-	return &api.RecoverResponse{Risks: risks}, unknownName(r.Gone, err)
+	return &api.RecoverResponse{Risks: append(risks, catalogRisks...)}, unknownName(r.Gone, err)
 }
 
 // risksWithout says what may be lost if a node never returns.

@@ -25,6 +25,10 @@ type recovery struct {
 // PlanCatalogRecovery implements api.AdminServer. The leader of the coordinators answers, or any one if they cannot have a leader.
 func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalogRecoveryRequest) (*api.CatalogRecovery, error) {
 	if _, err := c.authoritative(ctx); err == nil {
+		if names := c.strangers(ctx); len(names) > 0 {
+			return &api.CatalogRecovery{Obstacle: fmt.Sprintf("the coordinators serve another catalog than the one that these nodes belong to: %s. To bring that one back, "+
+				"export any tables that you need from this one, start the coordinators and their present nodes with empty data folders, and run this command again", units.Some(names))}, nil
+		}
 		return &api.CatalogRecovery{Serving: true, Keepers: keptlog.Names(c.kept.State.Head().GetKeepers())}, nil
 	}
 	plan := &api.CatalogRecovery{}
@@ -42,7 +46,7 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 		}
 	}
 	holders := c.findHolders(ctx)
-	r := keptlog.PlanRecovery(c.kept.State.Head(), holders)
+	r := keptlog.PlanRecovery(c.kept.State.Head(), holders, c.contacts.excuse)
 	if r == nil {
 		return &api.CatalogRecovery{Obstacle: "no running process has a copy of the catalog; start the nodes, and leave their data as it is"}, nil
 	}
@@ -56,6 +60,19 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 		plan.Obstacle, plan.Risks = obstacle(r), c.forcingRisks(copied, holders)
 	}
 	return plan, nil
+}
+
+// strangers names the running nodes that belong to another cluster.
+func (c *coordinator) strangers(ctx context.Context) (names []string) {
+	holders, hellos := c.findHolders(ctx), c.contacts.all()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, h := range holders {
+		if cluster := hellos[h.Name].GetCluster(); !h.Coordinator && cluster != 0 && cluster != c.catalog.Cluster() {
+			names = append(names, h.Name)
+		}
+	}
+	return names
 }
 
 func obstacle(r *keptlog.Recovery) string {
@@ -169,7 +186,7 @@ func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverC
 // adoptCopy gives the coordinators the latest copy, which must be no older than the one that the operator has agreed to.
 func (c *coordinator) adoptCopy(ctx context.Context, request *api.RecoverCatalogRequest) error {
 	holders := c.findHolders(ctx)
-	r, plan := keptlog.PlanRecovery(c.kept.State.Head(), holders), request.Plan
+	r, plan := keptlog.PlanRecovery(c.kept.State.Head(), holders, c.contacts.excuse), request.Plan
 	switch {
 	case r != nil && r.Complete() && r.Source == nil:
 		return nil

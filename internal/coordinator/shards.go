@@ -10,7 +10,7 @@ import (
 
 // ListShards implements api.AdminServer.
 func (c *coordinator) ListShards(_ *api.ListShardsRequest, stream grpc.ServerStreamingServer[api.ListShardsResponse]) error {
-	l, err := c.confirmed(stream.Context())
+	l, err := c.describing(stream.Context())
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,20 @@ func (c *coordinator) confirmed(ctx context.Context) (*leader, error) {
 	return l, nil
 }
 
+// describing is confirmed for a call that only lists tables, shards or jobs. In a cluster of three or four nodes
+// it goes on working when most of them have stopped answering, since an operator must then see what is affected.
+func (c *coordinator) describing(ctx context.Context) (*leader, error) {
+	l, err := c.confirmed(ctx)
+	if err == nil {
+		return l, nil
+	}
+	if l = c.leader.Load(); l == nil || l.keepersNote() == nil || c.unlessStalled(ctx, c.quorum.Read) != nil ||
+		c.unlessStalled(ctx, l.writer.ConfirmWithFewNodes) != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
 // observing is confirmed for a call that describes the cluster's processes. It also returns a leader that too few
 // keepers answer, since an operator needs the description most then. The status says so.
 func (c *coordinator) observing(ctx context.Context) (*leader, error) {

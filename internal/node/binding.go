@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/longshore-db/longshore/internal/keeper"
+	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process"
 	"github.com/longshore-db/longshore/internal/transport/names"
@@ -95,6 +98,13 @@ func (n *node) joinLineage(batch *pb.Orders) error {
 	n.stopReplicas()
 	if err := n.checkFork(batch); err != nil {
 		return fmt.Errorf("%w: %w", process.ErrDismissed, err)
+	}
+	// A node that was away at a forced recovery must not help old coordinators to go on with the lineage that it left.
+	for _, fork := range batch.Forks {
+		target := &keeperpb.Target{Disk: n.engine.DiskID(), Lineage: fork.Parent}
+		if _, err := n.catalogCopies.Promise(context.WithoutCancel(n.ctx), &keeperpb.PromiseRequest{Target: target, Epoch: keeper.Closed}); err != nil {
+			return err
+		}
 	}
 	if err := n.storeBinding(bindingOf(batch)); err != nil {
 		return err

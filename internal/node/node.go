@@ -36,6 +36,8 @@ import (
 
 // A node is one opening of a data directory.
 type node struct {
+	catalogCopies *keeper.Store
+
 	cfg          process.Config
 	log          *slog.Logger
 	ctx          context.Context // ends when the node closes
@@ -151,12 +153,11 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 		r.start(g)
 	}
 
-	copies, err := keeper.Open(n.engine)
-	if err != nil {
+	if n.catalogCopies, err = keeper.Open(n.engine); err != nil {
 		return nil, err
 	}
-	copies.Versions = n.versions
-	keeper.Register(n.server, copies)
+	n.catalogCopies.Versions = n.versions
+	keeper.Register(n.server, n.catalogCopies)
 	n.server.Handle(load.PeerPattern, trust.Node, n.loader)
 	n.server.Handle("POST /debug/compact", trust.Operator, http.HandlerFunc(n.compact))
 	api.RegisterKVServer(n.server, &kv{n: n, router: route.New(n.pool, tables.locator)})

@@ -278,3 +278,90 @@ func TestStatusNamesTheKeepersThatTheCatalogWaitsFor(t *testing.T) {
 	o.up(6)
 	o.checkData(want)
 }
+
+// The three coordinators are keepers, and the node that starts first has missed a change.
+func TestOldCoordinatorsAndOneLaggingNodeAreNoQuorum(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(3)
+	o.createWithValue(want, "first")
+	o.keepers()
+	o.kill("node-3")
+	rollBack := o.copyCoordinators()
+	o.createWithValue(want, "payroll")
+	o.kill()
+	rollBack()
+	o.launch("node-3")
+	o.checkCatalogIsSilent().says("most of the nodes", "node-1, node-2")
+	o.up(3)
+	o.createWithValue(want, "scratch")
+	o.checkData(want)
+}
+
+// copyCoordinators restarts the coordinators, and returns what starts them again as they were then.
+func (o *operator) copyCoordinators() (rollBack func()) {
+	o.kill(allCoordinators...)
+	var each []func()
+	for _, name := range allCoordinators {
+		each = append(each, o.copyDisk(name))
+	}
+	o.launch(allCoordinators...)
+	return func() {
+		o.kill(allCoordinators...)
+		for _, rollBack := range each {
+			rollBack()
+		}
+		o.launch(allCoordinators...)
+	}
+}
+
+func TestOneNodeOfThreeGoesOnAfterARestartOnceTheOthersAreGivenUp(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(3)
+	o.createWithValue(want, "orders")
+	o.run("verify") // every replica has the write
+	o.kill()
+	o.launch(append([]string{"node-3"}, allCoordinators...)...)
+	o.run("recover", "--gone", "node-1", "--yes").says("The catalog will stop waiting for node-1")
+	o.run("recover", "--gone", "node-2", "--yes")
+	o.loseDisks("node-1", "node-2")
+	o.up(3)
+	o.run("recover", "--shard", "all", "--yes")
+	o.checkExport(want)
+}
+
+func TestKeepersThatReturnAfterAForcedRecoveryDoNotHelpTheOldCoordinators(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(9)
+	o.createWithValue(want, "first")
+	rollBack := o.copyCoordinators()
+	keepers, _ := o.keepers()
+	o.kill(keepers[:4]...)
+	o.run("recover", "--catalog", "--force", "--yes")
+	o.up(9)
+	o.createWithValue(want, "payroll")
+	o.checkData(want)
+	o.kill(keepers[4:]...)
+	rollBack()
+	o.checkCatalogIsSilent().says("a forced recovery has replaced")
+	o.launch(keepers[4:]...)
+	o.run("recover", "--catalog")
+	o.checkData(want)
+}
+
+func TestEmptyCoordinatorsAndEmptyNodesAreNoNewClusterWhileOldNodesRun(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(6, "--zones", "3")
+	o.createWithValue(want, "orders")
+	lost := slices.Clone(allCoordinators)
+	for _, m := range o.members() {
+		if m.Role == "node" && m.Zone == "zone-1" {
+			lost = append(lost, m.Name)
+		}
+	}
+	o.loseDisks(lost...)
+	time.Sleep(3 * time.Second) // for the other nodes' pauses between tries to reach their longest
+	o.launch(lost...)
+	o.checkCatalogIsSilent()
+	o.run("recover", "--catalog")
+	o.checkExport(want)
+}

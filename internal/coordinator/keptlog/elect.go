@@ -3,9 +3,6 @@ package keptlog
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/keeper"
@@ -25,35 +22,9 @@ var (
 	errDeposed = errors.New("the catalog's keepers follow a later leader")
 )
 
-// Shortfall is the error of a leader that hears from too few keepers.
-type Shortfall struct{ Keepers, Missing []*keeperpb.Keeper }
-
-func (s *Shortfall) Error() string {
-	return fmt.Sprintf("the catalog needs %d of the %d processes that keep its log, and lacks %s",
-		keeper.Quorum(len(s.Keepers)), len(s.Keepers), strings.Join(Names(s.Missing), ", "))
-}
-
-// shortfall returns nil if present holds for a quorum of the keepers.
-func shortfall(keepers []*keeperpb.Keeper, present func(*keeperpb.Keeper) bool) *Shortfall {
-	missing := slices.DeleteFunc(slices.Clone(keepers), present)
-	if len(keepers)-len(missing) >= keeper.Quorum(len(keepers)) {
-		return nil
-	}
-	return &Shortfall{keepers, missing}
-}
-
-// Names returns the keepers' names, sorted.
-func Names(keepers []*keeperpb.Keeper) (names []string) {
-	for _, k := range keepers {
-		names = append(names, k.Name)
-	}
-	slices.Sort(names)
-	return names
-}
-
 // poll asks all the keepers at once, and returns as soon as a quorum has answered. If none does, it returns
 // the answers that there are, and a *Shortfall.
-func poll[T any](ctx context.Context, keepers []*keeperpb.Keeper, ask func(context.Context, *keeperpb.Keeper) (*T, error)) (map[*keeperpb.Keeper]*T, error) {
+func poll[T any](ctx context.Context, excuses Excuses, keepers []*keeperpb.Keeper, ask func(context.Context, *keeperpb.Keeper) (*T, error)) (map[*keeperpb.Keeper]*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	type result struct {
@@ -69,15 +40,30 @@ func poll[T any](ctx context.Context, keepers []*keeperpb.Keeper, ask func(conte
 		}()
 	}
 	answers := map[*keeperpb.Keeper]*T{}
+	lacking := &Shortfall{}
 	for range keepers {
 		if r := <-results; r.err == nil {
 			answers[r.from] = r.answer
 		}
-		if len(answers) == keeper.Quorum(len(keepers)) {
+		if lacking = excuses.shortfall(keepers, func(k *keeperpb.Keeper) bool { return answers[k] != nil }); lacking == nil {
 			return answers, nil
 		}
 	}
-	return answers, shortfall(keepers, func(k *keeperpb.Keeper) bool { return answers[k] != nil })
+	return answers, lacking
+}
+
+// describe polls the keepers that head names for their copies.
+func (l *Log) describe(ctx context.Context, head *keeperpb.Head) (map[*keeperpb.Keeper]*keeperpb.Copy, error) {
+	return poll(ctx, l.Excuses, head.GetKeepers(), func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.Copy, error) {
+		return l.Reach(k).Describe(ctx, target(k, head.Lineage))
+	})
+}
+
+// Reachable returns nil if a quorum of the keepers answers. It may be called beside the other methods.
+func (l *Log) Reachable(ctx context.Context) *Shortfall {
+	_, err := l.describe(ctx, l.State.Head())
+	lacking, _ := errors.AsType[*Shortfall](err)
+	return lacking
 }
 
 // elect returns a term in which the state holds the whole log, and no earlier leader's record can still be chosen.
@@ -115,9 +101,7 @@ func (l *Log) elect(ctx context.Context, takeOver bool) (*term, error) {
 // that an earlier leader may have had chosen there. The epoch is zero if head was out of date, and the state has advanced.
 func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) (epoch uint64, proposed *keeperpb.Record, _ error) {
 	// Looking first keeps a leader that cannot win from deposing one that has.
-	copies, lacking := poll(ctx, head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.Copy, error) {
-		return l.Reach(k).Describe(ctx, target(k, head.Lineage))
-	})
+	copies, lacking := l.describe(ctx, head)
 	latest := &keeperpb.Copy{Group: l.Raft.Group()}
 	for _, c := range copies {
 		if c.Promised > latest.Promised || c.Promised == latest.Promised && c.Group == l.Raft.Group() {
@@ -136,7 +120,7 @@ func (l *Log) campaign(ctx context.Context, head *keeperpb.Head, takeOver bool) 
 	}
 
 	epoch = max(latest.Promised, head.Epoch, l.outbid.Load()) + 1
-	promises, err := poll(ctx, head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.PromiseReply, error) {
+	promises, err := poll(ctx, l.Excuses, head.Keepers, func(ctx context.Context, k *keeperpb.Keeper) (*keeperpb.PromiseReply, error) {
 		reply, err := l.Reach(k).Promise(ctx, &keeperpb.PromiseRequest{Target: target(k, head.Lineage), Epoch: epoch, Group: l.Raft.Group(), Next: head.Index + 1})
 		if err == nil && !reply.Granted {
 			err = l.deposedBy(reply.Copy)

@@ -117,7 +117,7 @@ func TestALongLogBecomesACheckpointThatRecoversWhole(t *testing.T) {
 		}
 		w.cutOff(1, w.keepers)
 		w.cutOff(2, w.keepers[:2])
-		fresh, r := w.newGroup(2), PlanRecovery(nil, w.holders(2))
+		fresh, r := w.newGroup(2), PlanRecovery(nil, w.holders(2), nil)
 		if !r.Complete() || r.Copy.Checkpoint.Bytes < messageBytes/2 {
 			t.Fatalf("the plan is %v", r)
 		}
@@ -148,7 +148,7 @@ func TestForcingKeepsTheLastRecordAndClosesTheOldLineage(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world, g *group, writer *Writer) {
 		w.cutOff(2, w.keepers[:4])
 		fresh, holders := w.newGroup(2), w.holders(2)
-		r := PlanRecovery(nil, holders)
+		r := PlanRecovery(nil, holders, nil)
 		if r.Complete() {
 			t.Fatal("two keepers vouch for a copy")
 		}
@@ -158,7 +158,7 @@ func TestForcingKeepsTheLastRecordAndClosesTheOldLineage(t *testing.T) {
 
 		time.Sleep(time.Second)
 		g.expectSilence(writer)
-		if again := PlanRecovery(g.Log.State.Head(), w.holders(1)); !again.Complete() || again.Copy.Last.Lineage != fresh.Log.State.Head().Lineage {
+		if again := PlanRecovery(g.Log.State.Head(), w.holders(1), nil); !again.Complete() || again.Copy.Last.Lineage != fresh.Log.State.Head().Lineage {
 			t.Errorf("the old coordinators would recover %v", again)
 		}
 	})

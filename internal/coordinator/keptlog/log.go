@@ -24,7 +24,8 @@ type Log struct {
 	State *State
 	Raft  Raft
 	// Reach returns the service of a keeper.
-	Reach func(*keeperpb.Keeper) keeper.Service
+	Reach   func(*keeperpb.Keeper) keeper.Service
+	Excuses Excuses
 
 	// outbid is the highest epoch that has deposed this coordinator. The keeper that promised it may be
 	// too slow to be heard in the next election, and would depose that one's winner too.

@@ -33,7 +33,7 @@ func (r *Recovery) Complete() bool { return r.Shortfall == nil && !r.Replaced }
 
 // PlanRecovery picks the latest copy of the lineage that most nodes follow, or returns nil if there is no copy.
 // own is the head of the coordinators' state, or nil. A wrong choice is safe unless it is forced, since Open asks the keepers again.
-func PlanRecovery(own *keeperpb.Head, holders []Holder) *Recovery {
+func PlanRecovery(own *keeperpb.Head, holders []Holder, excuses Excuses) *Recovery {
 	latest, followers := map[uint64]*Recovery{}, map[uint64]int{}
 	if own != nil {
 		latest[own.Lineage] = &Recovery{Copy: &keeperpb.Copy{Chosen: own, Last: own}}
@@ -67,7 +67,7 @@ func PlanRecovery(own *keeperpb.Head, holders []Holder) *Recovery {
 		r.Replaced = r.Replaced || h.Copies[lineage].GetPromised() == keeper.Closed || followers[h.Follows] > followers[lineage]
 	}
 	answers := func(k *keeperpb.Keeper) bool { return present[k.Disk] }
-	r.Shortfall = cmp.Or(shortfall(r.Copy.Chosen.Keepers, answers), shortfall(r.Copy.Last.Keepers, answers))
+	r.Shortfall = cmp.Or(excuses.shortfall(r.Copy.Chosen.Keepers, answers), excuses.shortfall(r.Copy.Last.Keepers, answers))
 	return r
 }
 

@@ -22,11 +22,14 @@ var (
 )
 
 // The real leader's code meets the worst that coordinators' disks allow. A new group may start at any time from a copy of
-// any earlier one, however old, and no group stops. One keeper is rolled back again and again, and messages are lost and delayed.
+// any earlier one, however old, and no group stops. One keeper, or with an even seed three that are coordinators, are rolled back again and again.
+// Messages are lost and delayed.
 func TestSimulation(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds && !t.Failed(); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { simulate(newWorld(t, seed, 8)) }) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { simulate(newWorld(t, seed, 8), seed%2 == 0) })
+		})
 	}
 }
 
@@ -36,8 +39,14 @@ func (w *world) some(n int) []*keeperpb.Keeper {
 	return list[:n]
 }
 
-func simulate(w *world) {
-	t := w.t
+func simulate(w *world, coordinatorsKeep bool) {
+	t, faulty := w.t, w.keepers[:1]
+	if coordinatorsKeep {
+		faulty = w.keepers[:3]
+		for _, k := range faulty {
+			k.Coordinator = true
+		}
+	}
 	running := []*group{w.newGroup(1)}
 	must(t, running[0].Begin(t.Context(), w.keepers[:6]))
 	w.change(func() { w.lossy = true })
@@ -46,8 +55,7 @@ func simulate(w *world) {
 	first := running[0]
 	leaders.Go(func() { first.leadForever(ctx) })
 
-	const faulty = 1
-	saved, oldDisks := []*group{first.clone(0)}, []map[uint64]stored{{}}
+	saved, oldDisks := []*group{first.clone(0)}, map[uint64][]map[uint64]stored{1: {{}}, 2: {{}}, 3: {{}}}
 	for range 40 {
 		time.Sleep(time.Duration(w.intn(int(time.Second))))
 		switch g := running[w.intn(len(running))]; w.intn(6) {
@@ -64,8 +72,10 @@ func simulate(w *world) {
 			w.cutOff(g.id, w.some(w.intn(4)))
 		default:
 			w.change(func() {
-				oldDisks = append(oldDisks, w.disks[faulty])
-				w.disks[faulty] = maps.Clone(oldDisks[w.rand.IntN(len(oldDisks))])
+				for _, k := range faulty {
+					oldDisks[k.Disk] = append(oldDisks[k.Disk], w.disks[k.Disk])
+					w.disks[k.Disk] = maps.Clone(oldDisks[k.Disk][w.rand.IntN(len(oldDisks[k.Disk]))])
+				}
 			})
 		}
 	}
@@ -76,7 +86,7 @@ func simulate(w *world) {
 
 	// Every coordinator is now lost.
 	last := w.newGroup(99)
-	if r := PlanRecovery(nil, w.holders(99)); r != nil {
+	if r := PlanRecovery(nil, w.holders(99), nil); r != nil {
 		must(t, last.Fetch(t.Context(), r.Source, r.Copy.Last.Lineage))
 		last.open()
 	}

@@ -71,7 +71,7 @@ func (t *term) write(record *keeperpb.Record) (results []any, err error) {
 		f.feedWake.Send()
 	}
 	t.mu.Unlock()
-	err = t.await(t.ctx, func() bool { return t.quorum((*follower).upToDate) })
+	err = t.await(t.ctx, func() bool { return t.shortfall((*follower).upToDate) == nil })
 	if err == nil {
 		results, err = t.step(t.ctx, &keeperpb.Step{Records: []*keeperpb.Record{record}})
 	}
@@ -87,7 +87,7 @@ func (t *term) write(record *keeperpb.Record) (results []any, err error) {
 }
 
 // confirm returns once a quorum has shown, since the call, that it follows no later leader.
-func (t *term) confirm(ctx context.Context) error {
+func (t *term) confirm(ctx context.Context, needsNodes bool) error {
 	t.mu.Lock()
 	t.round++
 	round := t.round
@@ -95,18 +95,18 @@ func (t *term) confirm(ctx context.Context) error {
 		f.watchWake.Send()
 	}
 	t.mu.Unlock()
-	return t.await(ctx, func() bool { return t.quorum(func(f *follower) bool { return f.round >= round }) })
+	return t.await(ctx, func() bool {
+		lacking := t.shortfall(func(f *follower) bool { return f.round >= round })
+		return lacking == nil || lacking.OnlyNodes && !needsNodes
+	})
 }
 
-// quorum reports whether ok holds for a quorum of the keepers. The caller holds mu.
-func (t *term) quorum(ok func(*follower) bool) bool {
-	count := 0
-	for _, k := range t.head.Keepers {
-		if f := t.followers[k.Disk]; f != nil && ok(f) {
-			count++
-		}
-	}
-	return count >= keeper.Quorum(len(t.head.Keepers))
+// shortfall returns nil if ok holds for a quorum of the keepers. The caller holds mu.
+func (t *term) shortfall(ok func(*follower) bool) *Shortfall {
+	return t.Excuses.shortfall(t.head.Keepers, func(k *keeperpb.Keeper) bool {
+		f := t.followers[k.Disk]
+		return f != nil && ok(f)
+	})
 }
 
 // await returns once done does, which it calls with mu held.

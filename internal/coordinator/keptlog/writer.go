@@ -148,9 +148,15 @@ func (w *Writer) write(batch []*proposal) (results []any, err error) {
 
 // Confirm returns once it is certain that no other leader had written to the log at the time of the call.
 // Calls share their questions to the keepers, and wait for no disk.
-func (w *Writer) Confirm(ctx context.Context) error {
+func (w *Writer) Confirm(ctx context.Context) error { return w.confirm(ctx, true) }
+
+// ConfirmWithFewNodes is Confirm without the rule that most of the nodes among the keepers agree. It can be wrong only if
+// clones of these coordinators have since been elected by nodes which these cannot reach.
+func (w *Writer) ConfirmWithFewNodes(ctx context.Context) error { return w.confirm(ctx, false) }
+
+func (w *Writer) confirm(ctx context.Context, needsNodes bool) error {
 	if t := w.term.Load(); t != nil {
-		return t.confirm(ctx)
+		return t.confirm(ctx, needsNodes)
 	}
 	return context.Cause(w.ctx)
 }
@@ -163,7 +169,7 @@ func (w *Writer) Overdue(limit time.Duration) ([]*keeperpb.Keeper, *Shortfall) {
 	}
 	keepers := w.log.State.Head().GetKeepers()
 	late := t.overdue(keepers, limit)
-	return late, shortfall(keepers, func(k *keeperpb.Keeper) bool { return !Has(late, k.Disk) })
+	return late, w.log.Excuses.shortfall(keepers, func(k *keeperpb.Keeper) bool { return !Has(late, k.Disk) })
 }
 
 // Appoint changes the keepers, once the new ones have been filled. If some of those owe an answer for

@@ -4,6 +4,8 @@
  * ever stops. Any call may be lost. One keeper of each list is rolled back again and again, so it agrees to everything and
  * remembers nothing; it has no state here, and each quorum counts it. A record is named by the leader that first proposed it.
  *
+ * With four keepers a quorum is two of three sound ones. That is also the rule for three nodes and three rolled-back coordinators.
+ *
  * Checked: one record at most is chosen for each index, keepers know only chosen ones as chosen, and a confirmed read
  * misses no record.
  *
