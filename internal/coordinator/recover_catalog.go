@@ -135,6 +135,10 @@ func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Ho
 	} else {
 		risks = append(risks, "No node that answers has acted on a later change.")
 	}
+	if copied.Lineage() == 0 {
+		risks = append(risks, "The copy is from an earlier release, whose nodes do not show a table that was created later within a known shard. "+
+			"If there may be one, first stop the nodes and save their data with `longshore export --from-disk`.")
+	}
 	if len(silent) > 0 {
 		risks = append(risks, fmt.Sprintf("These nodes do not answer, or have lost their disks: %s. One that returns is refused if it has acted on a later change, and keeps its data.", units.Some(silent)))
 	}

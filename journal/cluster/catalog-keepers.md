@@ -37,6 +37,12 @@ Smaller decisions:
 - An upgraded catalog appointed keepers once most nodes had shown that they knew nothing later. Writing the model of founding showed the hole: the
   nodes learnt of the new lineage only with their next orders, so a copy of the old coordinators' disks could pass the same test after a
   change had been acknowledged. Now most nodes store the news first (`founding -DUPGRADE -DACTS_FIRST` is the former rule).
+- An independent test of the catalog found three wrong answers within ten minutes, by reading the code and aiming at it. The 100,000 seeds had found none, since they shared its assumptions.
+  - **Coordinators' disks fail together.** As keepers, three rolled-back coordinators and one lagging node were a quorum, and a new table returned another's value. A quorum now
+    also needs most of the nodes. So with two of three nodes away, changes wait. A node that is back with an empty disk, or that an operator gives up, is excused, which keeps `recover --shard` working there.
+  - **Keepers that were down at `--force` never closed the old lineage,** and later served it to old coordinators. A node now closes the lineages that it leaves.
+  - **Empty nodes always beat running ones to empty coordinators** (12 of 12 starts), because running ones were pausing between tries. That made a documented corner the usual
+    case. A blank catalog now waits out that pause. No rule can remove the corner: a cluster whose every disk is lost must start as a new one.
 - The first model interleaved single calls, and had not finished after 200 s. With each round of calls as one step it takes seconds, and the simulation covers single calls.
 - A test that stopped three of six nodes and then used the catalog now meets the new wait. It runs as before on nine nodes, and on six with the wait asserted.
 
