@@ -30,6 +30,7 @@ type member struct {
 	holding int  // replicas that it has now, with those whose successors are still being filled
 	leads   int  // shards that it should lead
 	leading int  // shards that it does lead
+	due     int  // shards, besides leads, that it will lead once its replicas have started
 	bytes   int64
 
 	ids     []uint64 // see idsOn
@@ -89,6 +90,9 @@ func newCensus(r *Round, settling []*pb.JobRecord, yield func()) *census {
 		m := &member{
 			Target: t, exempt: c.settling && exempt(settling, t.Name),
 			count: share.Replicas, movable: share.Healthy > 0, holding: share.Holding, leads: share.Leads, leading: share.Leading, bytes: share.Bytes,
+		}
+		if !c.settling { // a job does not wait for them
+			m.due = share.Due
 		}
 		c.byName[t.Name], c.members = m, append(c.members, m)
 		if v.MayLead(t.Name) {
@@ -164,7 +168,22 @@ func (c *census) wanted(count metric) bounds {
 		return c.required(count)
 	}
 	mean := count.mean(c.sharing(count))
-	return bounds{int(min(math.Ceil(mean*(2-evenSkew)), mean)), Most(mean, evenSkew)}
+	most := Most(mean, evenSkew)
+	if count.leadership {
+		mean = count.level(c.leaders)
+		most = max(most, Most(mean, 1), min(Most(mean, evenSkew), c.required(count).most))
+	}
+	return bounds{int(min(math.Ceil(mean*(2-evenSkew)), mean)), most}
+}
+
+// level is like mean, for leadership. A member can lead only the shards that it holds, so the others share the rest.
+func (count metric) level(members []*member) float64 {
+	rest := count.sum(members)
+	sharing := slices.SortedFunc(slices.Values(members), func(a, b *member) int { return a.count - b.count })
+	for len(sharing) > 1 && sharing[0].count*len(sharing) < rest {
+		rest, sharing = rest-sharing[0].count, sharing[1:]
+	}
+	return float64(rest) / float64(max(1, len(sharing)))
 }
 
 func (c *census) within(count metric) bool {

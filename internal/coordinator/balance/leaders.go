@@ -68,7 +68,8 @@ type handoff struct {
 
 // wantsLead reports whether one member should lead a shard fewer, and another one more.
 func (b bounds) wantsLead(from, to *member) bool {
-	return from.leads-to.leads >= 2 && to.leads < min(b.most, to.count) && (from.leads > b.most || b.under(to, to.leads))
+	has := to.leads + to.due
+	return from.leads-has >= 2 && has < min(b.most, to.count) && (from.leads > b.most || b.under(to, has))
 }
 
 // offerMore adds to a member's handoffs from its next few shards, and reports whether any are left after those.
@@ -154,7 +155,7 @@ func (c *census) openLeads() {
 			return
 		}
 		for _, to := range order {
-			if to.leads >= leaders.most || to.count >= counts.most || to.Filling >= maxFilling {
+			if to.leads+to.due >= leaders.most || to.count >= counts.most || to.Filling >= maxFilling {
 				continue
 			}
 			if e, from := c.chooseLed(over, to, counts); e != nil {

@@ -79,8 +79,13 @@ func (v *View) classify(s *pb.Shard) Standing {
 	if len(s.Leaving) > 0 {
 		st.holders = v.Holders(s)
 	}
-	if planned := s.Member(s.Leader); leader != nil && planned != nil && planned != leader && v.Runs(s, planned) && v.MayLead(planned.Node) {
-		st.Lead = planned
+	if planned := s.Member(s.Leader); leader != nil && planned != nil && planned != leader && v.nodes[planned.Node].present() && v.MayLead(planned.Node) {
+		switch report := v.Report(s, planned); {
+		case report.GetState() == pb.ReplicaReport_RUNNING:
+			st.Lead = planned
+		case report.GetState() == pb.ReplicaReport_RECOVERING, report == nil && !v.DiskGone(planned):
+			st.Due = planned
+		}
 	}
 	set.add(IsHandingOver, st.Lead != leader)
 	set.add(IsUnsettled, !s.Settled && serves)

@@ -31,6 +31,8 @@ type Standing struct {
 	Stored int64
 	// Leader is the replica that leads, or nil. Lead is the one that soon will: the planned one if that can take over, or else Leader.
 	Leader, Lead *pb.Replica
+	// Due is the planned leader if its node is back but it has yet to start, or else nil.
+	Due *pb.Replica
 
 	holders    []*pb.Replica
 	conditions conditions
@@ -46,6 +48,7 @@ type Share struct {
 	Holding  int // replicas that it has now, with those whose successors are still being filled
 	Leads    int // shards whose Lead it has
 	Leading  int // shards whose Leader it has
+	Due      int // shards whose Due it has
 	Bytes    int64
 }
 
@@ -55,6 +58,7 @@ func (s *Share) add(other Share, sign int) {
 	s.Holding += sign * other.Holding
 	s.Leads += sign * other.Leads
 	s.Leading += sign * other.Leading
+	s.Due += sign * other.Due
 	s.Bytes += int64(sign) * other.Bytes
 }
 
@@ -96,7 +100,7 @@ func (t *Tally) addShard(st Standing, sign int) {
 		stays := one(i < len(st.Replicas))
 		t.Share(r.Node).add(Share{
 			Replicas: stays, Healthy: stays * one(!st.Has(IsUnhealthy)), Bytes: int64(stays) * st.Stored, Holding: one(slices.Contains(st.holders, r)),
-			Leads: one(r == st.Lead), Leading: one(r == st.Leader),
+			Leads: one(r == st.Lead), Leading: one(r == st.Leader), Due: one(r == st.Due),
 		}, sign)
 	}
 }
