@@ -120,11 +120,13 @@ func (f *fleet) takeOrders(n *node) {
 func (f *fleet) download(n *node, link, store float64) (used float64, loaded bool) {
 	var queue []*pb.Shard
 	for _, id := range slices.Sorted(maps.Keys(n.replicas)) {
-		if s := f.catalog.Shard(id); n.up && s.GetState() == pb.Shard_LOADING && s.Member(n.replicas[id].id) != nil && n.replicas[id].fetched < s.StoredBytes {
+		if s := f.catalog.Shard(id); n.up && s.Member(n.replicas[id].id) != nil && n.replicas[id].fetched < s.StoredBytes &&
+			(s.Loads(s.Member(n.replicas[id].id)) || f.slowCopies && n.replicas[id].state == pb.ReplicaReport_JOINING) {
 			queue = append(queue, s)
 		}
 	}
-	slices.SortStableFunc(queue, func(a, b *pb.Shard) int { return a.LoadOrder().Compare(b.LoadOrder()) })
+	order := func(s *pb.Shard) pb.LoadOrder { return s.LoadOrderOf(s.Member(n.replicas[s.Id].id), false) }
+	slices.SortStableFunc(queue, func(a, b *pb.Shard) int { return order(a).Compare(order(b)) })
 	for i, s := range queue {
 		r := n.replicas[s.Id]
 		take := min(link, float64(s.StoredBytes-r.fetched))

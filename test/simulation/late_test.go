@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -108,4 +110,28 @@ func TestALateReplicaIsNoLastCopyUntilItHasLoaded(t *testing.T) {
 		t.Fatal("no shard waits for the backup, or one offers a late replica as its last copy")
 	}
 	w.until("the survivors load", func() bool { return w.every(func(s *pb.Shard) bool { return !w.view.Reloading(s) }) })
+}
+
+func TestBothPassesEndTogetherOnUnequalLinks(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for name, link := range map[string]func(int, float64) float64{"equal": someAt(0, 1), "six at 0.45": someAt(6, 0.45), "spread": spread, "brownout": brownout, "late": lateSlowdown} {
+		for _, zones := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, "/zones=", zones), func(t *testing.T) {
+				t.Parallel()
+				run := func(readyCopies uint32) (open, end float64) {
+					w := newWorld(t, 7, 30, zones)
+					w.readyCopies, w.slowCopies = readyCopies, true
+					f := planFleet(w, slices.Repeat([]int64{33_333_333}, 60), link)
+					end = f.run()
+					return f.ready[len(f.ready)-1] / f.floor(), end
+				}
+				_, onePass := run(3)
+				for copies, most := range map[uint32]float64{1: 0.45, 2: 0.78} {
+					if open, end := run(copies); open > most || end > 1.03*onePass {
+						t.Errorf("with %d copies, tables open at %.3f of the floor and the job ends at %.3f; with three, at %.3f", copies, open, end, onePass)
+					}
+				}
+			})
+		}
+	}
 }

@@ -94,6 +94,9 @@ func (v *View) count(s *pb.Shard, sign int64) {
 		if s.State == pb.Shard_SEALED || task.Order.SecondPass() {
 			f.SecondPassLeft += sign * left
 		}
+		if task.Order.SecondPass() {
+			n.load(s.Job).secondPassLeft += sign * left
+		}
 		if left > 0 && sign > 0 {
 			n.load(s.Job).queue.ReplaceOrInsert(task)
 		} else if left > 0 {

@@ -14,8 +14,9 @@ import (
 
 // load is one node's part in one job. Its progress is the growth of what its replicas say that they have fetched.
 type load struct {
-	queue *btree.BTreeG[schedule.Task] // its unfinished replicas
-	speed schedule.Meter
+	queue          *btree.BTreeG[schedule.Task] // its unfinished replicas
+	secondPassLeft int64                        // the bytes that those of the second pass still need
+	speed          schedule.Meter
 
 	// Since the node's last report: the bytes and files that it has gained, and whether it has finished a replica.
 	gained, gainedFiles int64
@@ -119,6 +120,23 @@ func (n *Status) Queue(job uint64) iter.Seq[schedule.Task] {
 	return func(yield func(schedule.Task) bool) {
 		if l := n.loads[job]; l != nil {
 			l.queue.Ascend(yield)
+		}
+	}
+}
+
+// SecondPassLeft returns the bytes that a node has yet to load in a job's second pass.
+func (n *Status) SecondPassLeft(job uint64) int64 {
+	if l := n.loads[job]; l != nil {
+		return l.secondPassLeft
+	}
+	return 0
+}
+
+// QueueBackward is Queue from the last replica to the first.
+func (n *Status) QueueBackward(job uint64) iter.Seq[schedule.Task] {
+	return func(yield func(schedule.Task) bool) {
+		if l := n.loads[job]; l != nil {
+			l.queue.Descend(yield)
 		}
 	}
 }

@@ -21,7 +21,9 @@ const stallTimeout = 5 * time.Second
 func Steal(r *balance.Round) {
 	for _, job := range r.View.Running() {
 		if r.View.Active(job) && !job.Request.Policy.GetStayPut() && r.View.Flow(job.Number).Left > 0 {
-			newStealing(r, job).steal()
+			s := newStealing(r, job)
+			s.steal()
+			s.spreadSecondPass()
 		}
 	}
 }
@@ -34,6 +36,8 @@ type stealing struct {
 	targets   map[string]*balance.Target
 	stalled   []string
 	meanBytes float64 // of a node
+	median    float64 // of the nodes' speeds
+	firstPass bool    // tables wait for some replicas, so the workers' queues hold only those
 
 	named     map[string]*schedule.Worker
 	partners  map[string]*big.Int // by node: a bit for each worker that shares a shard with it
@@ -46,8 +50,10 @@ func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 		Round: r, job: job, targets: make(map[string]*balance.Target, len(r.Targets)), stalled: stalledNodes(v, job),
 		named: make(map[string]*schedule.Worker, len(r.Targets)), partners: map[string]*big.Int{}, leastHarm: map[uint64]int{},
 	}
+	s.firstPass = v.Flow(job.Number).Left > v.Flow(job.Number).SecondPassLeft
 	recent, _ := v.Speeds(job.Number, schedule.Recent)
-	usual, _ := v.Speeds(job.Number, schedule.Memory)
+	usual, median := v.Speeds(job.Number, schedule.Memory)
+	s.median = median
 	rate, _ := v.Flow(job.Number).Rate(schedule.Recent)
 	for _, t := range r.Targets {
 		s.meanBytes += float64(t.Bytes) / float64(len(r.Targets))
@@ -56,9 +62,12 @@ func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 			Name: t.Name, Speed: recent[t.Name], Usual: usual[t.Name], Backlog: float64(status.Left[job.Number]), Stalled: slices.Contains(s.stalled, t.Name),
 			Takes: !r.Crowded(t) && v.Steady(t.Name) && status.Jobs[job.Number].GetTrouble() == "",
 		}
+		if s.firstPass && !w.Stalled {
+			w.Backlog -= float64(status.SecondPassLeft(job.Number))
+		}
 		// While the whole job stands still, speeds show nothing, and only the deadline moves work.
 		if _, measured := status.Speed(job.Number, schedule.Recent); w.Backlog == 0 || measured && rate > 0 || w.Stalled {
-			w.Queue, w.Index = s.head(t.Name), len(s.workers)
+			w.Queue, w.Index = s.head(w), len(s.workers)
 			if !w.Stalled {
 				w.MayGiveTo = (&reach{stealing: s, from: w}).includes
 			}
@@ -86,9 +95,12 @@ func stalledNodes(v *health.View, job *pb.JobRecord) (stalled []string) {
 }
 
 // head returns the start of a node's queue.
-func (s *stealing) head(node string) []schedule.Task {
+func (s *stealing) head(w *schedule.Worker) []schedule.Task {
 	tasks := make([]schedule.Task, 0, schedule.Window)
-	for task := range s.View.Status(node).Queue(s.job.Number) {
+	for task := range s.View.Status(w.Name).Queue(s.job.Number) {
+		if s.firstPass && !w.Stalled && task.Order.SecondPass() {
+			break
+		}
 		if tasks = append(tasks, task); len(tasks) == schedule.Window {
 			break
 		}
@@ -103,15 +115,19 @@ func replicaOf(s *pb.Shard, node string) *pb.Replica {
 func (s *stealing) steal() {
 	for m := range schedule.Moves(s.workers, s.allowed) {
 		shard, from, to := s.View.Shard(m.Task.Order.Shard), s.targets[m.From.Name], s.targets[m.To.Name]
-		s.Move(shard, replicaOf(shard, from.Name), to)
-		m.To.Takes = !s.Crowded(to)
-		if s.AtMinimum(from) {
-			s.Exempt(from.Name)
-		}
-		if from.Replicas--; s.Full() {
+		if s.move(shard, from, to); s.Full() {
 			return
 		}
 	}
+}
+
+func (s *stealing) move(shard *pb.Shard, from, to *balance.Target) {
+	s.Move(shard, replicaOf(shard, from.Name), to)
+	s.named[to.Name].Takes = !s.Crowded(to)
+	if s.AtMinimum(from) {
+		s.Exempt(from.Name)
+	}
+	from.Replicas--
 }
 
 // allowed reports whether a move keeps the cluster's shape.
@@ -148,7 +164,8 @@ func (s *stealing) allowed(m schedule.Move) bool {
 
 // mayCopy reports whether a late replica of a sealed shard may move, which takes a snapshot.
 func (s *stealing) mayCopy(m schedule.Move, shard *pb.Shard, replica *pb.Replica) bool {
-	return m.From.Stalled && s.View.Healthy(shard) && !s.View.Report(shard, replica).GetWantsSnapshot() && s.targets[m.To.Name].Filling == 0
+	worthwhile := !s.firstPass && shard.Published && m.To.Idle() && m.To.Speed > s.median/2 // nobody can steal it from a slow taker
+	return (m.From.Stalled || worthwhile) && s.View.Healthy(shard) && !s.View.Report(shard, replica).GetWantsSnapshot() && s.targets[m.To.Name].Filling == 0
 }
 
 // worthwhile reports whether a move from a node that makes progress is worth its cost.

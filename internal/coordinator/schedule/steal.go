@@ -26,8 +26,8 @@ const Delay = 0.5
 // Window is how many of a worker's next tasks its Queue should hold. It bounds the cost of a round.
 const Window = 64
 
-// speedError is the share by which the measured speeds of equal workers may differ.
-const speedError = 0.1
+// SpeedError is the share by which the measured speeds of equal workers may differ.
+const SpeedError = 0.1
 
 // Task is one unit of work, in bytes. A task that moves starts again from nothing.
 type Task struct {
@@ -194,7 +194,7 @@ func (w *Worker) gains(i int, to *Worker) bool {
 	// A taker's time is free if it has nothing left of the same rank. Only then is it worth repeating work.
 	if free := to.Idle() || t.Order.Rank > to.next.Order.Rank; !free {
 		// Equal workers pass each other by chance, so work goes only to one that will also end clearly sooner.
-		sooner := (1+speedError)*seconds(to.Backlog+t.Size, to.Usual) < seconds(w.Backlog-t.Size, w.Usual)
+		sooner := (1+SpeedError)*seconds(to.Backlog+t.Size, to.Usual) < seconds(w.Backlog-t.Size, w.Usual)
 		return !w.begun[i] && done < w.finish[i] && sooner
 	}
 	// The little that is left of a task may be only its check, and is not worth starting again.
