@@ -181,7 +181,7 @@ func (x ControlJobRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ControlJobRequest_Action.Descriptor instead.
 func (ControlJobRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type ChangeTableRequest_Action int32
@@ -233,7 +233,7 @@ func (x ChangeTableRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeTableRequest_Action.Descriptor instead.
 func (ChangeTableRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -286,7 +286,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type RestoreRequest struct {
@@ -717,6 +717,11 @@ type Plan struct {
 	ExpectedLimit string `protobuf:"bytes,14,opt,name=expected_limit,json=expectedLimit,proto3" json:"expected_limit,omitempty"`
 	// Why a restore would be refused: taken names, or too little disk.
 	Refusals []string `protobuf:"bytes,15,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// How many replicas hold a table when it opens, and how much of `expected_seconds` passes until the last one does.
+	ReadyCopies          uint32  `protobuf:"varint,480,opt,name=ready_copies,json=readyCopies,proto3" json:"ready_copies,omitempty"`
+	ExpectedReadySeconds float64 `protobuf:"fixed64,481,opt,name=expected_ready_seconds,json=expectedReadySeconds,proto3" json:"expected_ready_seconds,omitempty"`
+	// Set if tables open with one copy.
+	Reload *Reload `protobuf:"bytes,482,opt,name=reload,proto3" json:"reload,omitempty"`
 	// The id of the recovery point, if the backup is one.
 	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -854,6 +859,27 @@ func (x *Plan) GetExpectedLimit() string {
 func (x *Plan) GetRefusals() []string {
 	if x != nil {
 		return x.Refusals
+	}
+	return nil
+}
+
+func (x *Plan) GetReadyCopies() uint32 {
+	if x != nil {
+		return x.ReadyCopies
+	}
+	return 0
+}
+
+func (x *Plan) GetExpectedReadySeconds() float64 {
+	if x != nil {
+		return x.ExpectedReadySeconds
+	}
+	return 0
+}
+
+func (x *Plan) GetReload() *Reload {
+	if x != nil {
+		return x.Reload
 	}
 	return nil
 }
@@ -1188,8 +1214,10 @@ type Job struct {
 	ReadySeconds float64 `protobuf:"fixed64,482,opt,name=ready_seconds,json=readySeconds,proto3" json:"ready_seconds,omitempty"`
 	// While it runs: about how long until the last table opens. Negative while unknown.
 	ReadySecondsLeft float64 `protobuf:"fixed64,483,opt,name=ready_seconds_left,json=readySecondsLeft,proto3" json:"ready_seconds_left,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while a restore whose tables open with one copy loads at a known rate.
+	Reload        *Reload `protobuf:"bytes,484,opt,name=reload,proto3" json:"reload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1579,6 +1607,66 @@ func (x *Job) GetReadySecondsLeft() float64 {
 	return 0
 }
 
+func (x *Job) GetReload() *Reload {
+	if x != nil {
+		return x.Reload
+	}
+	return nil
+}
+
+// Reload says how long shards with one copy could wait for another to be loaded, if their node or their zone went away.
+type Reload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeSeconds   float64                `protobuf:"fixed64,1,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	ZoneSeconds   float64                `protobuf:"fixed64,2,opt,name=zone_seconds,json=zoneSeconds,proto3" json:"zone_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reload) Reset() {
+	*x = Reload{}
+	mi := &file_api_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reload) ProtoMessage() {}
+
+func (x *Reload) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reload.ProtoReflect.Descriptor instead.
+func (*Reload) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Reload) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
+func (x *Reload) GetZoneSeconds() float64 {
+	if x != nil {
+		return x.ZoneSeconds
+	}
+	return 0
+}
+
 // Rank is one level of priority in a restore.
 type Rank struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1591,7 +1679,7 @@ type Rank struct {
 
 func (x *Rank) Reset() {
 	*x = Rank{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1691,7 @@ func (x *Rank) String() string {
 func (*Rank) ProtoMessage() {}
 
 func (x *Rank) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1704,7 @@ func (x *Rank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rank.ProtoReflect.Descriptor instead.
 func (*Rank) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rank) GetPatterns() []string {
@@ -1655,7 +1743,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1755,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1768,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Selection) GetTables() []string {
@@ -1748,7 +1836,7 @@ type ListJobTablesRequest struct {
 
 func (x *ListJobTablesRequest) Reset() {
 	*x = ListJobTablesRequest{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1848,7 @@ func (x *ListJobTablesRequest) String() string {
 func (*ListJobTablesRequest) ProtoMessage() {}
 
 func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1861,7 @@ func (x *ListJobTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListJobTablesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListJobTablesRequest) GetId() string {
@@ -1792,7 +1880,7 @@ type ListJobTablesResponse struct {
 
 func (x *ListJobTablesResponse) Reset() {
 	*x = ListJobTablesResponse{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1892,7 @@ func (x *ListJobTablesResponse) String() string {
 func (*ListJobTablesResponse) ProtoMessage() {}
 
 func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1905,7 @@ func (x *ListJobTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListJobTablesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListJobTablesResponse) GetTables() []*JobTable {
@@ -1851,7 +1939,7 @@ type JobTable struct {
 
 func (x *JobTable) Reset() {
 	*x = JobTable{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1951,7 @@ func (x *JobTable) String() string {
 func (*JobTable) ProtoMessage() {}
 
 func (x *JobTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1964,7 @@ func (x *JobTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobTable.ProtoReflect.Descriptor instead.
 func (*JobTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JobTable) GetName() string {
@@ -1945,7 +2033,7 @@ type Phase struct {
 
 func (x *Phase) Reset() {
 	*x = Phase{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2045,7 @@ func (x *Phase) String() string {
 func (*Phase) ProtoMessage() {}
 
 func (x *Phase) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2058,7 @@ func (x *Phase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Phase.ProtoReflect.Descriptor instead.
 func (*Phase) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Phase) GetName() string {
@@ -2002,7 +2090,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2102,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2115,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Traffic) GetStoreBytes() int64 {
@@ -2082,7 +2170,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2182,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2195,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2136,7 +2224,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2236,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2249,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListJobsRequest) GetFrom() uint64 {
@@ -2184,7 +2272,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2284,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2297,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2251,7 +2339,7 @@ type ControlJobRequest struct {
 
 func (x *ControlJobRequest) Reset() {
 	*x = ControlJobRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2351,7 @@ func (x *ControlJobRequest) String() string {
 func (*ControlJobRequest) ProtoMessage() {}
 
 func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2364,7 @@ func (x *ControlJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJobRequest.ProtoReflect.Descriptor instead.
 func (*ControlJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControlJobRequest) GetId() string {
@@ -2343,7 +2431,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2443,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2456,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type ListShardsResponse struct {
@@ -2380,7 +2468,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2480,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2493,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -2435,7 +2523,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2535,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2548,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -2527,7 +2615,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2627,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2640,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type ListNodesResponse struct {
@@ -2570,7 +2658,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2670,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2683,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2659,7 +2747,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2759,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2772,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Node) GetKeepsCatalog() bool {
@@ -2822,7 +2910,7 @@ type ChangeTableRequest struct {
 
 func (x *ChangeTableRequest) Reset() {
 	*x = ChangeTableRequest{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2922,7 @@ func (x *ChangeTableRequest) String() string {
 func (*ChangeTableRequest) ProtoMessage() {}
 
 func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2935,7 @@ func (x *ChangeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTableRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeTableRequest) GetAction() ChangeTableRequest_Action {
@@ -2893,7 +2981,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2993,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3006,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type ChangeNodeRequest struct {
@@ -2935,7 +3023,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3035,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3048,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -3015,7 +3103,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3115,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3128,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -3084,7 +3172,7 @@ type LimitRepairRequest struct {
 
 func (x *LimitRepairRequest) Reset() {
 	*x = LimitRepairRequest{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3184,7 @@ func (x *LimitRepairRequest) String() string {
 func (*LimitRepairRequest) ProtoMessage() {}
 
 func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3197,7 @@ func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairRequest.ProtoReflect.Descriptor instead.
 func (*LimitRepairRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LimitRepairRequest) GetRateLimit() int64 {
@@ -3142,7 +3230,7 @@ type LimitRepairResponse struct {
 
 func (x *LimitRepairResponse) Reset() {
 	*x = LimitRepairResponse{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3242,7 @@ func (x *LimitRepairResponse) String() string {
 func (*LimitRepairResponse) ProtoMessage() {}
 
 func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3255,7 @@ func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairResponse.ProtoReflect.Descriptor instead.
 func (*LimitRepairResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LimitRepairResponse) GetRateLimit() int64 {
@@ -3185,7 +3273,7 @@ type PlanCatalogRecoveryRequest struct {
 
 func (x *PlanCatalogRecoveryRequest) Reset() {
 	*x = PlanCatalogRecoveryRequest{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3285,7 @@ func (x *PlanCatalogRecoveryRequest) String() string {
 func (*PlanCatalogRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3298,7 @@ func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCatalogRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanCatalogRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 // CatalogRecovery describes the copy of the catalog that a recovery would go on from.
@@ -3237,7 +3325,7 @@ type CatalogRecovery struct {
 
 func (x *CatalogRecovery) Reset() {
 	*x = CatalogRecovery{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3337,7 @@ func (x *CatalogRecovery) String() string {
 func (*CatalogRecovery) ProtoMessage() {}
 
 func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3350,7 @@ func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecovery.ProtoReflect.Descriptor instead.
 func (*CatalogRecovery) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CatalogRecovery) GetServing() bool {
@@ -3339,7 +3427,7 @@ type RecoverCatalogRequest struct {
 
 func (x *RecoverCatalogRequest) Reset() {
 	*x = RecoverCatalogRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3439,7 @@ func (x *RecoverCatalogRequest) String() string {
 func (*RecoverCatalogRequest) ProtoMessage() {}
 
 func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3452,7 @@ func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverCatalogRequest) GetPlan() *CatalogRecovery {
@@ -3389,7 +3477,7 @@ type RecoverCatalogResponse struct {
 
 func (x *RecoverCatalogResponse) Reset() {
 	*x = RecoverCatalogResponse{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3489,7 @@ func (x *RecoverCatalogResponse) String() string {
 func (*RecoverCatalogResponse) ProtoMessage() {}
 
 func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3502,7 @@ func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type RecoverRequest struct {
@@ -3433,7 +3521,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3533,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3546,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -3501,7 +3589,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3601,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3614,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -3552,7 +3640,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3652,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3665,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -3598,7 +3686,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3698,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3711,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -3660,7 +3748,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3760,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3773,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -3757,7 +3845,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3857,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3870,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -3817,7 +3905,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3917,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3930,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -3870,7 +3958,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +3970,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +3983,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -3948,7 +4036,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4048,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4061,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -4012,7 +4100,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4112,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4125,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type StatusResponse struct {
@@ -4058,7 +4146,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4158,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4171,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -4147,7 +4235,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4247,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4260,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Problem) GetKind() string {
@@ -4264,7 +4352,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x8c\x01 \x03(\tR\n" +
 	"unreadable\x12\x1b\n" +
-	"\bwarnings\x18\xea\x03 \x03(\tR\bwarnings\"\xe3\x03\n" +
+	"\bwarnings\x18\xea\x03 \x03(\tR\bwarnings\"\xed\x04\n" +
 	"\x04Plan\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -4284,7 +4372,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10expected_seconds\x18\f \x01(\x01R\x0fexpectedSeconds\x12\x14\n" +
 	"\x05notes\x18\r \x03(\tR\x05notes\x12%\n" +
 	"\x0eexpected_limit\x18\x0e \x01(\tR\rexpectedLimit\x12\x1a\n" +
-	"\brefusals\x18\x0f \x03(\tR\brefusals\x12\x15\n" +
+	"\brefusals\x18\x0f \x03(\tR\brefusals\x12\"\n" +
+	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x125\n" +
+	"\x16expected_ready_seconds\x18\xe1\x03 \x01(\x01R\x14expectedReadySeconds\x12-\n" +
+	"\x06reload\x18\xe2\x03 \x01(\v2\x14.longshore.v1.ReloadR\x06reload\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\"j\n" +
 	"\aBalance\x12!\n" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
@@ -4307,7 +4398,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x88\r\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xb7\r\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4371,7 +4462,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12$\n" +
 	"\rlate_replicas\x18\xe1\x03 \x01(\x03R\flateReplicas\x12$\n" +
 	"\rready_seconds\x18\xe2\x03 \x01(\x01R\freadySeconds\x12-\n" +
-	"\x12ready_seconds_left\x18\xe3\x03 \x01(\x01R\x10readySecondsLeft\"A\n" +
+	"\x12ready_seconds_left\x18\xe3\x03 \x01(\x01R\x10readySecondsLeft\x12-\n" +
+	"\x06reload\x18\xe4\x03 \x01(\v2\x14.longshore.v1.ReloadR\x06reload\"N\n" +
+	"\x06Reload\x12!\n" +
+	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
+	"\fzone_seconds\x18\x02 \x01(\x01R\vzoneSeconds\"A\n" +
 	"\x04Rank\x12\x1a\n" +
 	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x1d\n" +
 	"\n" +
@@ -4635,7 +4730,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -4650,45 +4745,46 @@ var file_api_admin_proto_goTypes = []any{
 	(*BackupRequest)(nil),              // 10: longshore.v1.BackupRequest
 	(*MissingTables)(nil),              // 11: longshore.v1.MissingTables
 	(*Job)(nil),                        // 12: longshore.v1.Job
-	(*Rank)(nil),                       // 13: longshore.v1.Rank
-	(*Selection)(nil),                  // 14: longshore.v1.Selection
-	(*ListJobTablesRequest)(nil),       // 15: longshore.v1.ListJobTablesRequest
-	(*ListJobTablesResponse)(nil),      // 16: longshore.v1.ListJobTablesResponse
-	(*JobTable)(nil),                   // 17: longshore.v1.JobTable
-	(*Phase)(nil),                      // 18: longshore.v1.Phase
-	(*Traffic)(nil),                    // 19: longshore.v1.Traffic
-	(*GetJobRequest)(nil),              // 20: longshore.v1.GetJobRequest
-	(*ListJobsRequest)(nil),            // 21: longshore.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),           // 22: longshore.v1.ListJobsResponse
-	(*ControlJobRequest)(nil),          // 23: longshore.v1.ControlJobRequest
-	(*ListShardsRequest)(nil),          // 24: longshore.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),         // 25: longshore.v1.ListShardsResponse
-	(*Shard)(nil),                      // 26: longshore.v1.Shard
-	(*ListNodesRequest)(nil),           // 27: longshore.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),          // 28: longshore.v1.ListNodesResponse
-	(*Node)(nil),                       // 29: longshore.v1.Node
-	(*ChangeTableRequest)(nil),         // 30: longshore.v1.ChangeTableRequest
-	(*ChangeTableResponse)(nil),        // 31: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),          // 32: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),         // 33: longshore.v1.ChangeNodeResponse
-	(*LimitRepairRequest)(nil),         // 34: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),        // 35: longshore.v1.LimitRepairResponse
-	(*PlanCatalogRecoveryRequest)(nil), // 36: longshore.v1.PlanCatalogRecoveryRequest
-	(*CatalogRecovery)(nil),            // 37: longshore.v1.CatalogRecovery
-	(*RecoverCatalogRequest)(nil),      // 38: longshore.v1.RecoverCatalogRequest
-	(*RecoverCatalogResponse)(nil),     // 39: longshore.v1.RecoverCatalogResponse
-	(*RecoverRequest)(nil),             // 40: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 41: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 42: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 43: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 44: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 45: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 46: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 47: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 48: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 49: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 50: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 51: longshore.v1.Problem
+	(*Reload)(nil),                     // 13: longshore.v1.Reload
+	(*Rank)(nil),                       // 14: longshore.v1.Rank
+	(*Selection)(nil),                  // 15: longshore.v1.Selection
+	(*ListJobTablesRequest)(nil),       // 16: longshore.v1.ListJobTablesRequest
+	(*ListJobTablesResponse)(nil),      // 17: longshore.v1.ListJobTablesResponse
+	(*JobTable)(nil),                   // 18: longshore.v1.JobTable
+	(*Phase)(nil),                      // 19: longshore.v1.Phase
+	(*Traffic)(nil),                    // 20: longshore.v1.Traffic
+	(*GetJobRequest)(nil),              // 21: longshore.v1.GetJobRequest
+	(*ListJobsRequest)(nil),            // 22: longshore.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),           // 23: longshore.v1.ListJobsResponse
+	(*ControlJobRequest)(nil),          // 24: longshore.v1.ControlJobRequest
+	(*ListShardsRequest)(nil),          // 25: longshore.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),         // 26: longshore.v1.ListShardsResponse
+	(*Shard)(nil),                      // 27: longshore.v1.Shard
+	(*ListNodesRequest)(nil),           // 28: longshore.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),          // 29: longshore.v1.ListNodesResponse
+	(*Node)(nil),                       // 30: longshore.v1.Node
+	(*ChangeTableRequest)(nil),         // 31: longshore.v1.ChangeTableRequest
+	(*ChangeTableResponse)(nil),        // 32: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 33: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 34: longshore.v1.ChangeNodeResponse
+	(*LimitRepairRequest)(nil),         // 35: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 36: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 37: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 38: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 39: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 40: longshore.v1.RecoverCatalogResponse
+	(*RecoverRequest)(nil),             // 41: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 42: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 43: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 44: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 45: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 46: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 47: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 48: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 49: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 50: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 51: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 52: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -4697,69 +4793,71 @@ var file_api_admin_proto_depIdxs = []int32{
 	12, // 3: longshore.v1.RestoreResponse.job:type_name -> longshore.v1.Job
 	8,  // 4: longshore.v1.RestoreResponse.plan:type_name -> longshore.v1.Plan
 	9,  // 5: longshore.v1.Plan.balance:type_name -> longshore.v1.Balance
-	0,  // 6: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
-	18, // 7: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
-	19, // 8: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
-	9,  // 9: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
-	14, // 10: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
-	13, // 11: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
-	11, // 12: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
-	17, // 13: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
-	12, // 14: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
-	2,  // 15: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
-	0,  // 16: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
-	26, // 17: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
-	29, // 18: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	45, // 19: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
-	3,  // 20: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	4,  // 21: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	37, // 22: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	44, // 23: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	48, // 24: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	45, // 25: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	51, // 26: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	29, // 27: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 28: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 29: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	5,  // 30: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 31: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	20, // 32: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	15, // 33: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	21, // 34: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	23, // 35: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	24, // 36: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	27, // 37: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	30, // 38: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	32, // 39: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	34, // 40: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	40, // 41: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	36, // 42: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	38, // 43: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	42, // 44: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	49, // 45: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	46, // 46: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	7,  // 47: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 48: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 49: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	16, // 50: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	22, // 51: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 52: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	25, // 53: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	28, // 54: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	31, // 55: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	33, // 56: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	35, // 57: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	41, // 58: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	37, // 59: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	39, // 60: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	43, // 61: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	50, // 62: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	47, // 63: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	47, // [47:64] is the sub-list for method output_type
-	30, // [30:47] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 6: longshore.v1.Plan.reload:type_name -> longshore.v1.Reload
+	0,  // 7: longshore.v1.Job.prefer:type_name -> longshore.v1.Preference
+	19, // 8: longshore.v1.Job.phases:type_name -> longshore.v1.Phase
+	20, // 9: longshore.v1.Job.traffic:type_name -> longshore.v1.Traffic
+	9,  // 10: longshore.v1.Job.balance:type_name -> longshore.v1.Balance
+	15, // 11: longshore.v1.Job.selection:type_name -> longshore.v1.Selection
+	14, // 12: longshore.v1.Job.ranks:type_name -> longshore.v1.Rank
+	11, // 13: longshore.v1.Job.backup_lacks:type_name -> longshore.v1.MissingTables
+	13, // 14: longshore.v1.Job.reload:type_name -> longshore.v1.Reload
+	18, // 15: longshore.v1.ListJobTablesResponse.tables:type_name -> longshore.v1.JobTable
+	12, // 16: longshore.v1.ListJobsResponse.jobs:type_name -> longshore.v1.Job
+	2,  // 17: longshore.v1.ControlJobRequest.action:type_name -> longshore.v1.ControlJobRequest.Action
+	0,  // 18: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
+	27, // 19: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
+	30, // 20: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
+	46, // 21: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	3,  // 22: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
+	4,  // 23: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	38, // 24: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	45, // 25: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	49, // 26: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	46, // 27: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	52, // 28: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	30, // 29: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 30: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 31: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	5,  // 32: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 33: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	21, // 34: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	16, // 35: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	22, // 36: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	24, // 37: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	25, // 38: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	28, // 39: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	31, // 40: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	33, // 41: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	35, // 42: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	41, // 43: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	37, // 44: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	39, // 45: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	43, // 46: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	50, // 47: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	47, // 48: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	7,  // 49: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 50: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 51: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	17, // 52: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	23, // 53: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 54: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	26, // 55: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	29, // 56: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	32, // 57: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	34, // 58: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	36, // 59: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	42, // 60: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	38, // 61: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	40, // 62: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	44, // 63: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	51, // 64: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	48, // 65: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	49, // [49:66] is the sub-list for method output_type
+	32, // [32:49] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -4767,14 +4865,14 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
-	file_api_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

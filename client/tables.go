@@ -40,6 +40,8 @@ type Table struct {
 	// OpensIn is about how long a table that is restoring will take to become ready. It is zero if
 	// that is not known, as while the job is paused or has only just begun.
 	OpensIn time.Duration
+	// Copies is 1 or 2 while a restore has yet to give all of a ready table its three copies. Otherwise it is zero.
+	Copies int
 }
 
 // Tables yields, in order of name, the tables that match any of the globs, or
@@ -62,7 +64,7 @@ func (c *Client) Tables(ctx context.Context, globs ...string) iter.Seq2[Table, e
 			for _, t := range tables {
 				l.request.After = t.Name
 				table := Table{Name: t.Name, ID: t.Id, State: t.State, Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum, Created: t.Created, Reason: t.Reason}
-				table.OpensIn = duration(t.SecondsLeft)
+				table.OpensIn, table.Copies = duration(t.SecondsLeft), int(t.Copies)
 				if !yield(table, nil) {
 					return
 				}

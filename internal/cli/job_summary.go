@@ -34,6 +34,7 @@ func summarizeJob(job *api.Job) facts {
 		tables += fmt.Sprintf("; %s more left out, as not restored yet", units.Count(job.TablesLeftOut))
 	}
 	f.add("Tables", "%s", tables)
+	summarizeCopies(&f, job)
 	summarizeOrder(&f, job)
 	if lacks := job.BackupLacks; lacks != nil {
 		f.add("Partial", "the backup lacks %v that had not been restored when it was taken", backup.Missing{Count: lacks.Count, Names: lacks.Names})
@@ -104,6 +105,9 @@ func summarizePace(f *facts, job *api.Job) {
 func describePace(job *api.Job) string {
 	if job.SecondsLeft < 0 || job.State == api.JobPaused {
 		return units.Rate(job.Rate)
+	}
+	if opensEarly(job.ReadyCopies) && job.ReadySecondsLeft > 0 && span(job.ReadySecondsLeft) != span(job.SecondsLeft) {
+		return fmt.Sprintf("%s, %s left, all tables open in %s", units.Rate(job.Rate), span(job.SecondsLeft), span(job.ReadySecondsLeft))
 	}
 	return fmt.Sprintf("%s, %s left", units.Rate(job.Rate), span(job.SecondsLeft))
 }

@@ -40,6 +40,12 @@ func summarizePlan(plan *api.Plan) facts {
 	if plan.ExpectedSeconds > 0 {
 		f.add("Time", "about %s if disks and processors keep up, as %s (from a short probe)", span(max(1, plan.ExpectedSeconds)), plan.ExpectedLimit)
 	}
+	if opensEarly(plan.ReadyCopies) {
+		f.add("Open", "after about %s; %s", span(max(1, plan.ExpectedReadySeconds)), keepBackup(plan.ReadyCopies))
+	}
+	if plan.Reload != nil {
+		f.add("Risk", "%s", describeReload(plan.Reload))
+	}
 	for _, note := range plan.Notes {
 		f.add("Note", "%s", note)
 	}

@@ -45,6 +45,9 @@ func describeProgress(job *api.Job) string {
 	if job.TablesFailed > 0 {
 		text += fmt.Sprintf(" (%s failed)", units.Count(job.TablesFailed))
 	}
+	if job.ReadySeconds > 0 && job.LateReplicas > 0 {
+		text += ", " + counted(job.LateReplicas, "late replica") + " to load"
+	}
 	if job.Groups > 0 {
 		text += ", " + describeGroups(job)
 	}
@@ -86,6 +89,10 @@ func (w warned) news(job *api.Job) (lines string) {
 			w[warning] = true
 			lines += "Warning: " + printable(warning) + "\n"
 		}
+	}
+	if job.Reload != nil && !w["reload"] {
+		w["reload"] = true
+		lines += "Note: " + describeReload(job.Reload) + ".\n"
 	}
 	return lines
 }

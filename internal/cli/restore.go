@@ -123,6 +123,9 @@ func (env *environment) restore(ctx context.Context, a *admin, request *api.Rest
 	for _, warning := range reply.Warnings {
 		env.logf("Warning: %s.", printable(warning))
 	}
+	if opensEarly(job.ReadyCopies) && !job.Ended() {
+		env.logf("Its %s.", keepBackup(job.ReadyCopies))
+	}
 	for _, why := range reply.Unreadable {
 		env.logf("Warning: %s. The job uses the other copies meanwhile.", printable(why))
 	}

@@ -22,6 +22,8 @@ type tableRow struct {
 	Reason   string  `json:"reason,omitempty"`
 	// SecondsLeft is about how long a restoring table will take to open, if that is known.
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// Copies is set while a ready table has fewer than three.
+	Copies int `json:"copies,omitempty"`
 }
 
 func newTablesCommand(env *environment) *cobra.Command {
@@ -43,6 +45,7 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 						return err
 					}
 					row := tableRow{Name: t.Name, ID: t.ID, State: t.State, Reason: t.Reason, SecondsLeft: t.OpensIn.Round(time.Millisecond).Seconds()}
+					row.Copies = t.Copies
 					if !t.Created {
 						row.Keys, row.Bytes, row.Checksum = &t.Keys, &t.Bytes, new(fmt.Sprintf("%016x", t.Checksum))
 					}
@@ -54,6 +57,8 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 						cells = append(cells, t.Reason)
 					} else if t.OpensIn > 0 {
 						cells = append(cells, "opens in about "+span(t.OpensIn.Seconds()))
+					} else if t.Copies > 0 {
+						cells = append(cells, fmt.Sprintf("has %d of 3 copies", t.Copies))
 					}
 					if err := list.row(row, cells...); err != nil {
 						return err

@@ -204,6 +204,7 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 	case pb.TableRecord_RENAMING:
 		row.State, row.Reason = api.TableUnavailable, "being renamed"
 	default:
+		row.Copies = layout.FewerCopies(t.Id)
 		if reason := ls.outageOf(layout, t); reason != "" {
 			row.State, row.Reason = api.TableUnavailable, reason
 		}

@@ -26,6 +26,8 @@ var (
 	jobTablesMetric      = metric("job_tables", "Tables of a running job.", "id")
 	jobTablesDoneMetric  = metric("job_done_tables", "Tables that a running job has reported.", "id")
 	jobSecondsLeftMetric = metric("job_seconds_left", "Expected time until a running job ends, or -1 if it is unknown.", "id")
+	jobReadyLeftMetric   = metric("job_ready_seconds_left", "Expected time until a running restore opens its last table, or -1 if it is unknown.", "id")
+	jobLateMetric        = metric("job_late_replicas", "Replicas of verified shards that a running restore has yet to load.", "id")
 	jobPausedMetric      = metric("job_paused", "1 while a job is paused.", "id")
 )
 
@@ -57,6 +59,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobTablesMetric, job.Tables, job.Id)
 			gauge(jobTablesDoneMetric, job.TablesDone, job.Id)
 			gauge(jobSecondsLeftMetric, int64(job.SecondsLeft), job.Id)
+			gauge(jobReadyLeftMetric, int64(job.ReadySecondsLeft), job.Id)
+			gauge(jobLateMetric, job.LateReplicas, job.Id)
 			gauge(jobPausedMetric, flag[job.State == api.JobPaused], job.Id)
 		}
 		informed := l.view.Informed()

@@ -59,6 +59,7 @@ func (n *node) serve(ctx context.Context, name string, key []byte, id uint64, do
 			} else if errors.Is(err, shard.ErrOutside) {
 				// The name may mean a new table by now, whose old shards are gone and cannot say so.
 				n.names.Revalidate(n.ctx, name)
+				n.loader.Demand(t.key)
 			}
 			if retried || !errors.Is(err, shard.ErrFenced) {
 				return n.failure(err)

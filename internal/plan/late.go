@@ -1,9 +1,13 @@
 package plan
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 )
+
+// earlyShare is the part of a backup that gets two copies in the first pass even if one is asked for.
+const earlyShare = 0.02
 
 // lateTries bounds the work of evening out the first pass. The more shards there are, the fewer tries each needs.
 const lateTries = 2_000_000
@@ -14,6 +18,9 @@ const lateTries = 2_000_000
 func ChooseLate(shards []Shard, nodes []Node, placement Placement, readyCopies int) [][]uint32 {
 	followers := []uint32{1, 2}
 	late := slices.Repeat([][]uint32{followers[readyCopies-1:]}, len(shards))
+	if readyCopies == 1 {
+		secondCopiesFirst(shards, late)
+	}
 	if readyCopies != 2 {
 		return late
 	}
@@ -43,4 +50,36 @@ func ChooseLate(shards []Shard, nodes []Node, placement Placement, readyCopies i
 		}
 	}
 	return late
+}
+
+// secondCopiesFirst gives a second copy in the first pass to the shards that are wanted first, and then to those with
+// the most tables, for as long as they fit in earlyShare.
+func secondCopiesFirst(shards []Shard, late [][]uint32) {
+	var room float64
+	var chosen []int
+	for i, s := range shards {
+		if room += earlyShare * float64(s.Stored); s.Rank > 0 || s.Tables > 1 {
+			chosen = append(chosen, i)
+		}
+	}
+	slices.SortStableFunc(chosen, func(a, b int) int {
+		return cmp.Or(cmp.Compare(shards[b].Rank, shards[a].Rank), cmp.Compare(shards[b].Tables, shards[a].Tables))
+	})
+	for turn, i := range chosen {
+		if room -= float64(shards[i].Stored); room >= 0 {
+			late[i] = late[i][turn%2:][:1]
+		}
+	}
+}
+
+// ReloadSeconds returns about how long shards that have one copy wait for another, if a node or one of three equal zones
+// goes away just as the first pass ends. rate is the bytes a second that all the nodes load together.
+func ReloadSeconds(bytes, shardSize int64, nodes int, rate float64) (node, zone float64) {
+	const (
+		failover = 5  // seconds to notice the loss, and to elect a leader
+		partners = 32 // about how many nodes share shards with one
+	)
+	each, others := rate/float64(nodes), float64(nodes)*(Copies-1)/Copies
+	load := func(bytes float64) float64 { return failover + max(bytes, float64(shardSize))/each }
+	return load(float64(bytes) / float64(nodes) / min(others, partners)), load(float64(bytes) / Copies / others)
 }

@@ -76,6 +76,9 @@ func (e early) awaitFilled() {
 	e.awaitJob("j", func(j job) bool { return j.Late == 0 })
 	e.checkOpen()
 	e.run("verify").says("on every replica;")
+	if listed := e.run("tables").stdout.String(); strings.Contains(listed, "copies") {
+		e.Fatal(listed)
+	}
 }
 
 func withEachSetting(t *testing.T, nodes int, test func(e early, copies string)) {
@@ -88,6 +91,9 @@ func withEachSetting(t *testing.T, nodes int, test func(e early, copies string))
 func TestOpenTablesOutliveANodeAndItsDisk(t *testing.T) {
 	withEachSetting(t, 6, func(e early, copies string) {
 		e.run("verify").says("fewer than three")
+		if listed := e.run("tables", "--tables", e.largest()).stdout.String(); !strings.Contains(listed, "has "+copies+" of 3 copies") {
+			e.Fatal(listed)
+		}
 		shards := e.shards()
 		e.loseDisks(shards[slices.IndexFunc(shards, func(s shard) bool { return strings.Contains(s.Note, "yet to load") })].Leader)
 		if copies == "1" {

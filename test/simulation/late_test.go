@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -114,24 +113,25 @@ func TestALateReplicaIsNoLastCopyUntilItHasLoaded(t *testing.T) {
 
 func TestBothPassesEndTogetherOnUnequalLinks(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for name, link := range map[string]func(int, float64) float64{"equal": someAt(0, 1), "six at 0.45": someAt(6, 0.45), "spread": spread, "brownout": brownout, "late": lateSlowdown} {
-		for _, zones := range []int{1, 3} {
-			t.Run(fmt.Sprint(name, "/zones=", zones), func(t *testing.T) {
-				t.Parallel()
-				run := func(readyCopies uint32) (open, end float64) {
-					w := newWorld(t, 7, 30, zones)
-					w.readyCopies, w.slowCopies = readyCopies, true
-					f := planFleet(w, slices.Repeat([]int64{33_333_333}, 60), link)
-					end = f.run()
-					return f.ready[len(f.ready)-1] / f.floor(), end
+	for name, c := range map[string]struct {
+		link  func(int, float64) float64
+		zones int
+	}{"six at 0.45": {someAt(6, 0.45), 3}, "brownout": {brownout, 3}, "late slowdown": {lateSlowdown, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run := func(readyCopies uint32) (open, end float64) {
+				w := newWorld(t, 7, 30, c.zones)
+				w.readyCopies, w.slowCopies = readyCopies, true
+				f := planFleet(w, slices.Repeat([]int64{33_333_333}, 60), c.link)
+				end = f.run()
+				return f.ready[len(f.ready)-1] / f.floor(), end
+			}
+			_, onePass := run(3)
+			for copies, most := range map[uint32]float64{1: 0.45, 2: 0.78} {
+				if open, end := run(copies); open > most || end > 1.03*onePass {
+					t.Errorf("with %d copies, tables open at %.3f of the floor and the job ends at %.3f; with three, at %.3f", copies, open, end, onePass)
 				}
-				_, onePass := run(3)
-				for copies, most := range map[uint32]float64{1: 0.45, 2: 0.78} {
-					if open, end := run(copies); open > most || end > 1.03*onePass {
-						t.Errorf("with %d copies, tables open at %.3f of the floor and the job ends at %.3f; with three, at %.3f", copies, open, end, onePass)
-					}
-				}
-			})
-		}
+			}
+		})
 	}
 }

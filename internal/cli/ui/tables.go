@@ -38,6 +38,9 @@ func indexTables(tables iter.Seq2[client.Table, error]) (*tableIndex, error) {
 			return nil, err
 		}
 		x.states[t.State]++
+		if t.Copies > 0 && t.Reason == "" {
+			t.Reason = fmt.Sprintf("has %d of 3 copies", t.Copies)
+		}
 		x.tables = append(x.tables, indexed{t.Name, folder.String(t.Name), unique.Make([2]string{t.State, t.Reason}), t.Keys, t.Bytes, t.Checksum})
 	}
 	return x, nil

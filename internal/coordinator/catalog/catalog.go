@@ -66,6 +66,7 @@ type Catalog struct {
 	shardByID  map[uint64]*pb.Shard
 	jobByID    map[string]*pb.JobRecord
 	holdings   map[string]*Holding
+	late       lateIndex
 	open       map[uint64]int           // by job: shards that are neither published nor damaged
 	unsealed   map[uint64]int           // by table: its pieces that are not sealed
 	unfinished map[uint64]*pb.JobRecord // restores
@@ -105,6 +106,7 @@ func New() *Catalog {
 		shardByID:  map[uint64]*pb.Shard{},
 		jobByID:    map[string]*pb.JobRecord{},
 		holdings:   map[string]*Holding{},
+		late:       newLateIndex(),
 		open:       map[uint64]int{},
 		unsealed:   map[uint64]int{},
 		unfinished: map[uint64]*pb.JobRecord{},

@@ -1,10 +1,15 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/google/btree"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -47,4 +52,49 @@ func forgetContent(s *pb.Shard) {
 	if s.Published && s.Content.GetReadBack() != nil && !s.HasLate() {
 		s.Content = &pb.Content{Epoch: s.Content.Epoch, PublishedWith: s.Content.PublishedWith}
 	}
+}
+
+// lateIndex holds by their ends the shards that have one late member, and those that have two.
+type lateIndex [Copies - 1]*btree.BTreeG[keys.Span]
+
+func newLateIndex() (x lateIndex) {
+	for i := range x {
+		x[i] = btree.NewG(32, func(a, b keys.Span) bool { return bytes.Compare(a.End, b.End) < 0 })
+	}
+	return x
+}
+
+func (x lateIndex) clone() lateIndex { return lateIndex{x[0].Clone(), x[1].Clone()} }
+
+// indexLate follows a change to a shard's record. One of the two may be nil.
+func (c *Catalog) indexLate(before, after *pb.Shard) {
+	was, now := before.CountLate(), after.CountLate()
+	if was == now {
+		return
+	}
+	if was > 0 {
+		c.late[was-1].Delete(before.Span())
+	}
+	if now > 0 {
+		c.late[now-1].ReplaceOrInsert(after.Span())
+	}
+	if after.GetPublished() && c.tableWatcher != nil {
+		for t := range c.TablesIn(after.Span()) {
+			c.tableWatcher(t.Name)
+		}
+	}
+}
+
+// FewerCopies returns how many copies all of a table has if it has late replicas, and otherwise zero.
+func (c *Catalog) FewerCopies(table uint64) (copies uint32) {
+	span := keys.TableSpan(table)
+	for i, shards := range c.late {
+		shards.AscendGreaterOrEqual(keys.Span{End: append(slices.Clip(span.Start), 0)}, func(first keys.Span) bool {
+			if first.Overlaps(span) {
+				copies = uint32(Copies - 1 - i)
+			}
+			return false
+		})
+	}
+	return copies
 }

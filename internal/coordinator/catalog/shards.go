@@ -128,6 +128,7 @@ func (c *Catalog) shardChanged(before, after *pb.Shard) {
 	if after != nil {
 		c.index(after, 1)
 	}
+	c.indexLate(before, after)
 	if c.watcher != nil {
 		c.watcher.ShardChanged(before, after)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/plan"
 )
 
 // Notes is what the leader knows of a job beyond the view.
@@ -81,6 +82,10 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		rate, _ := flow.Rate(schedule.Recent)
 		p.Rate, p.SecondsLeft = rate/catalog.Copies, timeLeft(v, job)
 		p.Bottleneck, p.Yielded = bottleneck(v, job), yielded(v, job)
+		if job.ReadyCopies() == 1 && rate > 0 {
+			p.Reload = &api.Reload{}
+			p.Reload.NodeSeconds, p.Reload.ZoneSeconds = plan.ReloadSeconds(job.Bytes, job.ShardSize, int(job.PlannedNodes), rate)
+		}
 		if p.SecondsLeft >= 0 {
 			p.ReadySecondsLeft = p.SecondsLeft * (1 - float64(flow.SecondPassLeft)/float64(max(flow.Left, 1)))
 		}

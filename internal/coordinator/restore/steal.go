@@ -164,7 +164,7 @@ func (s *stealing) allowed(m schedule.Move) bool {
 
 // mayCopy reports whether a late replica of a sealed shard may move, which takes a snapshot.
 func (s *stealing) mayCopy(m schedule.Move, shard *pb.Shard, replica *pb.Replica) bool {
-	worthwhile := !s.firstPass && shard.Published && m.To.Idle() && m.To.Speed > s.median/2 // nobody can steal it from a slow taker
+	worthwhile := !s.firstPass && shard.Published && m.To.Idle() && m.To.Usual > s.median/2 // nobody can steal it from a slow taker
 	return (m.From.Stalled || worthwhile) && s.View.Healthy(shard) && !s.View.Report(shard, replica).GetWantsSnapshot() && s.targets[m.To.Name].Filling == 0
 }
 

@@ -37,6 +37,27 @@ func (l *Loader) WantLate(shard *pb.Shard, id uint64) Late {
 	return Late{Fetched: r.reported, Loaded: r.loaded(), GivenUp: r.awaitsSnapshot() && !r.loaded()}
 }
 
+// Demand says that a client has asked for a key that the node does not hold. If that is because the key's shard waits for
+// a late replica here, this replica goes before the others that are waited for.
+func (l *Loader) Demand(key []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, late := range l.late {
+		for _, r := range late {
+			if r.urgency() != pb.Urgency_URGENCY_NOW {
+				break
+			}
+			if !r.demanded && r.shard.Span().Contains(key) {
+				l.unlistLate(r)
+				r.demanded, r.job.unsorted = true, true
+				l.listLate(r)
+				l.poke()
+				return
+			}
+		}
+	}
+}
+
 func (r *replica) sealed() bool        { return r.shard.GetState() == pb.Shard_SEALED }
 func (r *replica) urgency() pb.Urgency { return r.shard.Member(r.id).GetUrgency() }
 

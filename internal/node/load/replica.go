@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -30,6 +31,8 @@ type replica struct {
 	needed bool
 	// givenUp says that the backup has not supplied this late replica.
 	givenUp bool
+	// demanded says that a client waits for it.
+	demanded bool
 
 	// What exists. The worker changes these with the Loader locked, and reads them without.
 	download *download
@@ -50,7 +53,11 @@ type replica struct {
 
 func (r *replica) epoch() uint64 { return r.shard.GetContent().GetEpoch() }
 func (r *replica) order() pb.LoadOrder {
-	return r.shard.LoadOrderOf(r.shard.Member(r.id), r.job != nil && r.job.onePass)
+	order := r.shard.LoadOrderOf(r.shard.Member(r.id), r.job != nil && r.job.onePass)
+	if r.demanded && r.urgency() == pb.Urgency_URGENCY_NOW {
+		order.Rank = math.MaxUint32
+	}
+	return order
 }
 func (r *replica) leads() bool { return r.shard.Leader == r.id }
 

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/longshore-db/longshore/api"
@@ -30,6 +31,8 @@ func Expect(p *api.Plan, rates Rates, request *api.RestoreRequest) {
 	p.ExpectedSeconds = plan.Copies * bytes / links
 	p.ExpectedLimit = fmt.Sprintf("each node reads %s", units.Rate(links/float64(p.Nodes)))
 
+	linkSeconds := p.ExpectedSeconds
+
 	if request.GetSource() == api.Source_SOURCE_STORE {
 		bytes *= plan.Copies
 	}
@@ -38,5 +41,15 @@ func Expect(p *api.Plan, rates Rates, request *api.RestoreRequest) {
 	}
 	if limit := float64(request.GetRateLimit()); limit > 0 && bytes/limit > p.ExpectedSeconds {
 		p.ExpectedSeconds, p.ExpectedLimit = bytes/limit, fmt.Sprintf("the rate limit is %s", units.Rate(limit))
+	}
+
+	p.ReadyCopies = cmp.Or(request.GetReadyCopies(), plan.Copies)
+	p.ExpectedReadySeconds = p.ExpectedSeconds * float64(p.ReadyCopies) / plan.Copies
+	if p.ExpectedSeconds > linkSeconds && request.GetSource() != api.Source_SOURCE_STORE || request.GetSource() == api.Source_SOURCE_PEERS {
+		p.ExpectedReadySeconds = p.ExpectedSeconds // replicas that share downloads load in one pass
+	}
+	if p.ReadyCopies == 1 && p.Bytes > 0 {
+		p.Reload = &api.Reload{}
+		p.Reload.NodeSeconds, p.Reload.ZoneSeconds = plan.ReloadSeconds(p.Bytes, p.ShardSize, int(p.Nodes), plan.Copies*float64(p.Bytes)/p.ExpectedSeconds)
 	}
 }

@@ -6,7 +6,7 @@ import { byId, count, el, fill, named, pill, printable, rate, size, span } from 
  * @typedef {{id: string, kind: string, state: string, url: string}
  *   & Partial<Record<"reason" | "phase" | "bottleneck", string>>
  *   & Partial<Record<"tables" | "tables_done" | "tables_failed" | "bytes" | "bytes_done" | "shards" | "shards_done"
- *     | "seconds" | "seconds_left" | "rate" | "moved" | "keys_verified", number>>
+ *     | "seconds" | "seconds_left" | "ready_seconds" | "ready_seconds_left" | "late_replicas" | "rate" | "moved" | "keys_verified", number>>
  *   & {traffic?: {retries?: number, throttled?: number}}} Job
  */
 
@@ -29,6 +29,13 @@ function pace(job) {
   return [figure(left > 0 ? span(left) : "–", `left, after ${span(seconds)}`), figure(rate(job.rate), job.phase ? `now, in the ${job.phase} phase` : "now")];
 }
 
+/** @param {Job} job */
+function opening(job) {
+  const { ready_seconds: after = 0, ready_seconds_left: left = 0, late_replicas: late = 0 } = job;
+  if (after > 0) return [figure(span(after), "until all tables opened" + (late ? `; ${count(late)} late replicas to load` : ""))];
+  return left > 0 ? [figure(span(left), "until all tables open")] : [];
+}
+
 /** @param {Job | undefined} job */
 export function showJob(job) {
   if (!job) return fill(byId("job"), el("p", "quiet", "No jobs yet. Start one with ", el("code", "", "longshore restore URL"), "."));
@@ -44,6 +51,7 @@ export function showJob(job) {
       "figures",
       figure(`${percent(job)}%`, `${size(job.bytes_done)} of ${size(job.bytes)}`),
       ...pace(job),
+      ...opening(job),
       figure(count(job.tables_done), `of ${count(job.tables)} tables` + (job.tables_failed ? `; ${count(job.tables_failed)} failed` : "")),
       figure(count(job.shards_done), `of ${count(job.shards)} shards`),
       ...(job.kind === "restore" ? [figure(count(job.keys_verified), "keys verified")] : []),
