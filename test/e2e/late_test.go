@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -19,11 +20,12 @@ type early struct {
 }
 
 // betweenPasses opens some tables with so many copies, and then writes to every shard of them.
-func betweenPasses(o *operator, nodes int, copies string) early {
+func betweenPasses(o *operator, nodes int, copies string, flags ...string) early {
 	o.Helper()
 	e := early{operator: o, sample: o.generate("b", medium)}
 	o.up(nodes, "--zones", "3")
-	o.run("restore", e.url, "--id", "j", "--detach", "--ready-copies", copies, "--first", e.largest(), "--source", "store", "--rate-limit", "6MB/s")
+	flags = append(flags, "--ready-copies", copies, "--first", e.largest(), "--source", "store", "--rate-limit", "6MB/s")
+	o.run(append([]string{"restore", e.url, "--id", "j", "--detach"}, flags...)...)
 	o.run("table", "wait", e.largest())
 	o.run("job", "pause", "j")
 	o.run("job", "limit", "j", "0")
@@ -184,5 +186,42 @@ func TestALongLogFillsItsLateReplica(t *testing.T) {
 		full := slices.DeleteFunc(e.shards(), func(s shard) bool { return s.State != "serving" || s.Note != "" })
 		return unless(len(full) > len(before), "no further shard has three copies")
 	})
+	e.finish()
+}
+
+func TestAShardWithALateReplicaStillSplits(t *testing.T) {
+	e := betweenPasses(newOperator(t), 3, "2", "--shard-size", "2MiB")
+	c, before := e.client(), len(e.shards())
+	for i := range 32 {
+		key, value := fmt.Sprint("hot", i), noise(uint64(i), 128<<10)
+		e.eventually(func() error { return c.Put(e.ctx, e.largest(), []byte(key), []byte(value)) })
+		e.open[e.largest()][key] = value
+	}
+	e.eventually(func() error { return unless(len(e.shards()) > before, "no shard has split") })
+	e.finish()
+}
+
+func TestTablesChangeAndAreBackedUpBetweenThePasses(t *testing.T) {
+	o := newOperator(t)
+	e := early{operator: o, sample: o.generate("b", medium)}
+	small := slices.SortedFunc(maps.Keys(e.contents), func(a, b string) int { return len(e.contents[a]) - len(e.contents[b]) })[5:8]
+	o.up(3)
+	o.run("restore", e.url, "--id", "j", "--detach", "--ready-copies", "2", "--source", "store", "--rate-limit", "3MB/s")
+	o.run(append([]string{"table", "wait"}, small...)...)
+	o.run("job", "pause", "j")
+	o.run("job", "limit", "j", "0")
+	o.run("put", small[0], "k", "dropped with its table")
+	o.run("table", "drop", small[0], "--yes")
+	o.run("table", "rename", small[1], "renamed")
+	o.run("put", "renamed", "k", "v")
+	e.contents["renamed"] = e.contents[small[1]]
+	e.contents["renamed"]["k"] = "v"
+	delete(e.contents, small[0])
+	delete(e.contents, small[1])
+	o.run("verify", "--tables", "renamed").says("fewer than three")
+	o.run("backup", "--to", o.store.url("copy"), "--tables", "renamed")
+	o.run("restore", o.store.url("copy"), "--id", "copy", "--prefix", "copy/", "--detach")
+	o.run("table", "wait", "copy/renamed")
+	e.add("copy/", e.only("renamed"))
 	e.finish()
 }

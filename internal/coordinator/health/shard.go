@@ -230,6 +230,9 @@ func (v *View) Note(s *pb.Shard) string {
 			notes = append(notes, r.Node+" has yet to load its copy")
 		}
 	}
+	if v.LacksData(s) && s.State == pb.Shard_SEALED && v.awaitsBackup(s) {
+		notes = append(notes, fmt.Sprintf("it serves again once job %s has loaded another copy from the backup", v.Job(s.Job).Id))
+	}
 	notes = append(notes, v.StuckCopies(s)...)
 	slices.Sort(awaited)
 	for _, node := range slices.Compact(awaited) {

@@ -33,7 +33,9 @@ func urgency(v *health.View, s *pb.Shard) pb.Urgency {
 	atRisk := func(r *pb.Replica) bool {
 		return v.Maintenance(r.Node) > 0 || !r.Late && (v.Away(r.Node) > 0 || v.Unrecoverable(s, r) || v.Unreadable(s, r) || !v.MayLead(r.Node))
 	}
-	if stored, _ := v.Sizes(s); s.WantsSplit(stored) || slices.ContainsFunc(s.Members(), atRisk) || len(s.Leaving) > 0 && v.DoubledUp(s) {
+	_, leading := v.Leader(s)
+	splitDue := leading.GetSizes().GetMiddle() != nil && s.WantsSplit(leading.Sizes.Stored)
+	if splitDue || slices.ContainsFunc(s.Members(), atRisk) || len(s.Leaving) > 0 && v.DoubledUp(s) {
 		return pb.Urgency_URGENCY_SOON
 	}
 	return pb.Urgency_URGENCY_LATER

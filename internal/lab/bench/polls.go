@@ -31,7 +31,7 @@ func (r *run) recordPolls(polls []Sample) {
 		r.set("most_tables_seconds", polls[i].Seconds)
 	}
 	if i := reached(100); i >= 0 && r.FloorSeconds != nil {
-		r.set("all_tables_ratio", polls[i].Seconds / *r.FloorSeconds)
+		r.set(allTablesRatio, polls[i].Seconds / *r.FloorSeconds)
 	}
 }
 

@@ -6,6 +6,7 @@ import "math"
 const (
 	wallSeconds            = "seconds"
 	floorRatio             = "floor_ratio"
+	allTablesRatio         = "all_tables_ratio"
 	halfTablesShare        = "half_tables_share"
 	timeLeftError          = "time_left_error"
 	cpuPerGB               = "cpu_seconds_per_gb"

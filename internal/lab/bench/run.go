@@ -107,7 +107,7 @@ func Run(ctx context.Context, s Scenario, o Options) (_ Result, err error) {
 	} else if err = r.start(); err == nil {
 		err = errors.Join(r.measure(request), r.liftCaps(), r.Close())
 	}
-	r.judge(s.Goals)
+	r.judge(s.goalsFor(request.ReadyCopies))
 	return r.Result, cmp.Or(ctx.Err(), err)
 }
 

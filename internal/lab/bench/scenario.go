@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/longshore-db/longshore/internal/lab/emulator"
@@ -86,6 +87,22 @@ type Goal struct {
 	Figure  string  `json:"figure"`
 	Limit   float64 `json:"limit"`
 	AtLeast bool    `json:"at_least,omitempty"` // otherwise the limit is a maximum
+
+	// oneCopy, if set, is the limit for tables that open with one copy. Limit is then for two, and three have none.
+	oneCopy float64
+}
+
+// goalsFor returns the scenario's goals for tables that open with so many copies, or with the default if that is zero.
+func (s Scenario) goalsFor(readyCopies uint32) (goals []Goal) {
+	for _, g := range s.Goals {
+		if readyCopies == 1 {
+			g.Limit = cmp.Or(g.oneCopy, g.Limit)
+		}
+		if g.oneCopy == 0 || readyCopies < replicas {
+			goals = append(goals, g)
+		}
+	}
+	return goals
 }
 
 // Scaled shrinks a scenario by a factor. Nodes, data and the store's caps shrink together, so a node's

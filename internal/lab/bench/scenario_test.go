@@ -51,7 +51,7 @@ func TestScalingKeepsTheFloor(t *testing.T) {
 }
 
 func TestGoalsNeedAVerifiedRunAndAFigure(t *testing.T) {
-	goals := []Goal{atMost("a", 2), atMost("a", 1), {"a", 2, true}, {"a", 3, true}, atMost("missing", 1)}
+	goals := []Goal{atMost("a", 2), atMost("a", 1), {Figure: "a", Limit: 2, AtLeast: true}, {Figure: "a", Limit: 3, AtLeast: true}, atMost("missing", 1)}
 	r := Result{Figures: map[string]float64{"a": 2}}
 	r.judge(goals)
 	for i, want := range []bool{true, false, true, false, false} {

@@ -38,6 +38,12 @@ func capped(nodes int, link int64, data gen.Config) Scenario {
 
 func atMost(figure string, limit float64) Goal { return Goal{Figure: figure, Limit: limit} }
 
+// These are the goals for when every table serves: on equal, healthy machines, and on any others.
+var (
+	opensAtFloor   = Goal{Figure: allTablesRatio, Limit: 0.72, oneCopy: 0.40}
+	opensNearFloor = Goal{Figure: allTablesRatio, Limit: 0.78, oneCopy: 0.45}
+)
+
 // nearFloor is the goals of a capped job: a time near the floor, and a true estimate of the time left.
 func nearFloor(ratio float64) []Goal {
 	return []Goal{atMost(floorRatio, ratio), atMost(timeLeftError, 0.15)}
@@ -50,7 +56,7 @@ func Scenarios() (all []Scenario) {
 		all = append(all, s)
 	}
 	even := capped(30, 5*mb, gen.Config{Bytes: 2 * gb, Tables: 2000, Files: 12_000})
-	add("even", "the nodes' links are the limit", even, append(nearFloor(1.04), atMost(halfTablesShare, 0.1))...)
+	add("even", "the nodes' links are the limit", even, append(nearFloor(1.04), atMost(halfTablesShare, 0.1), opensAtFloor)...)
 
 	storeBound := capped(30, 20*mb, even.Data)
 	storeBound.Store.Bandwidth = 50 * mb
@@ -66,7 +72,7 @@ func Scenarios() (all []Scenario) {
 
 	s = even
 	s.Events = []Event{{DestroyNode, 0.4}, {KillLeader, 0.6}}
-	add("dead-node", "a node is destroyed, then the leading coordinator killed", s, nearFloor(1.04)...)
+	add("dead-node", "a node is destroyed, then the leading coordinator killed", s, append(nearFloor(1.04), opensNearFloor)...)
 
 	s = even
 	s.Store.Faults = emulator.Faults{Errors: 0.02, Cuts: 0.01, Stalls: 0.002, StallFor: time.Minute}
@@ -124,7 +130,7 @@ func Scenarios() (all []Scenario) {
 	s.StoreInRAM = true
 	add("uncapped/own-disk", "the same, with the store's files off the nodes' disk", s, uncapped...)
 	s.InRAM = true
-	add("uncapped/ram", "the same with no disk", s, append(uncapped, Goal{nodeGBPerSecond, 2.4, true})...)
+	add("uncapped/ram", "the same with no disk", s, append(uncapped, Goal{Figure: nodeGBPerSecond, Limit: 2.4, AtLeast: true})...)
 
 	s = requestBound
 	s.WatchDisk, s.after = true, (*run).useRestoredTables

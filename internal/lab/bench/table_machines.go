@@ -18,7 +18,7 @@ func addUnequalLinks(add adder, even Scenario) {
 		return s
 	}
 	half := with(someAt(6.0/30, 0.45))
-	add("unequal/half", "six links run at 0.45", half, nearFloor(1.08)...)
+	add("unequal/half", "six links run at 0.45", half, append(nearFloor(1.08), opensNearFloor)...)
 	add("unequal/spread", "the links are spread evenly over a factor of two", with(spread), nearFloor(1.08)...)
 	for _, point := range []struct{ links, speed float64 }{{1, 0.5}, {6, 0.2}, {6, 0.7}} {
 		add(fmt.Sprintf("unequal/sweep/%g-at-%g", point.links, point.speed), fmt.Sprintf("%g of the links at %g", point.links, point.speed),
@@ -55,11 +55,11 @@ func addSlowDisks(add adder) {
 	const bytesPerOperation = 200_000
 	large := capped(6, 0, gen.FixedFiles(24, 3072*mb, 32*mb, 0))
 	large.Volume = volume.Caps{Rate: 40 * mb}
-	add("disk/large", "the disks are the limit; 32 MB files", large, append(nearFloor(1.05), atMost(namedNodes, 0))...)
+	add("disk/large", "the disks are the limit; 32 MB files", large, append(nearFloor(1.05), atMost(namedNodes, 0), opensAtFloor)...)
 
 	s := large
 	s.Data = gen.Config{Bytes: large.Data.Bytes, Tables: 780, Files: 13_500}
-	add("disk/many", "the same, with many tables and small files", s, append(nearFloor(1.08), atMost(namedNodes, 0))...)
+	add("disk/many", "the same, with many tables and small files", s, append(nearFloor(1.08), atMost(namedNodes, 0), opensAtFloor)...)
 	s.Volume.Operations = s.Volume.Rate / bytesPerOperation
 	add("disk/iops", "disk/many, at one operation for each 200 kB of bandwidth", s, nearFloor(1.10)...)
 
@@ -80,7 +80,7 @@ func addWeakMachines(add adder) {
 	s := capped(3, 85*mb, gen.Config{Bytes: 1760 * mb, Tables: 260, Files: 4400})
 	s.Volume, s.Cores, s.Contested = volume.Caps{Rate: 55 << 20}, 1, 0.64
 	s.Clients, s.WriteShare = 100, 0.5
-	goals := append(nearFloor(1.08), atMost(putP99Ratio, 1.3), atMost(clientErrors, 0))
+	goals := append(nearFloor(1.08), atMost(putP99Ratio, 1.3), opensNearFloor, atMost(clientErrors, 0))
 	add("weak/small", "one contested core and a 55 MiB/s disk for each node, beside clients; 400 kB files", s, goals...)
 	s.Data = gen.FixedFiles(11, s.Data.Bytes, 32*mb, 0)
 	add("weak/large", "the same with 32 MB files", s, goals...)
