@@ -144,6 +144,9 @@ func (r *run) start() (err error) {
 	if s.DiskRate > 0 {
 		config.Launch = r.slowDisk
 	}
+	if s.Data.Thin {
+		config.ThinDisks, config.Launch = s.thinDiskSize(), r.denseNode
+	}
 	if r.Rig, err = rig.Start(r.ctx, config); err != nil {
 		return err
 	}

@@ -90,6 +90,7 @@ func Scenarios() (all []Scenario) {
 	addTenants(add, even)
 	addSlowDisks(add)
 	addWeakMachines(add)
+	addDense(add)
 	addRealData(add)
 
 	steered := func(name, about string, steer steering, goal Goal) {

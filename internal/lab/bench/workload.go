@@ -39,6 +39,9 @@ type workload struct {
 	writes  float64 // their share of the operations; zero is writeShare
 	// coldGets makes half of the gets choose among all pairs equally, so that they miss the caches.
 	coldGets bool
+	uniform  bool // all operations do so
+	// usable, if set, says which tables may be used now. Operations on others are left out.
+	usable func(table int) bool
 }
 
 // latencies is what a workload saw.
@@ -57,8 +60,10 @@ func (l latencies) percentile(p int) time.Duration {
 	if len(l.all) == 0 {
 		return 0
 	}
-	return l.all[len(l.all)*p/100]
+	return l.all[min(len(l.all)*p/100, len(l.all)-1)]
 }
+
+func (l latencies) longest() time.Duration { return l.percentile(100) }
 
 func (l latencies) stalls() int {
 	first, _ := slices.BinarySearch(l.all, stallTime)
@@ -84,10 +89,13 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 		high, low := bits.Mul64(zipf.Uint64()+1, scatterPrime)
 		n := bits.Rem64(high, low, pairs)
 		write := random.Float64() < cmp.Or(w.writes, writeShare)
-		if w.coldGets && !write && random.IntN(2) == 0 {
+		if w.uniform || w.coldGets && !write && random.IntN(2) == 0 {
 			n = random.Uint64N(pairs)
 		}
 		t := sort.Search(d.Tables, func(t int) bool { return ends[t] > n })
+		if w.usable != nil && !w.usable(t) {
+			continue
+		}
 		operations.Go(func() {
 			wrong, err := w.operate(ctx, t, d.Keys(t)-int64(ends[t]-n), write)
 			took := time.Since(due)

@@ -80,7 +80,7 @@ func Serve(ctx context.Context, d Disk, ready func()) error {
 	}
 	server, err := fs.Mount(d.At, &node{root.(*fs.LoopbackNode), v}, &fs.Options{
 		EntryTimeout: new(time.Second), AttrTimeout: new(time.Second),
-		MountOptions: fuse.MountOptions{Name: "thin", DirectMount: true, DisableXAttrs: true, DisableReadDirPlus: true, MaxWrite: 1 << 20},
+		MountOptions: fuse.MountOptions{Name: "thin", DirectMount: true, DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true, MaxWrite: 1 << 20},
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w: %w", d.At, ErrNoMount, err)

@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/process/local"
+)
+
+const (
+	denseMemory     = 4 * gb // that each node is told it has
+	denseClientRate = 500
+	// A stage of life on dense nodes lasts so long at full scale, and referenceTime at least.
+	denseStageTime = time.Minute
+
+	longestRequest = "longest_request_seconds"
+	lifePeakMB     = "node_life_peak_mb"
+)
+
+// addDense adds the scenarios in which each node holds as much as one of 150 does of 36 TB.
+func addDense(add adder) {
+	s := capped(6, 0, gen.Config{Bytes: 1440 * gb, Tables: 2560, Files: 44_000, Thin: true})
+	s.Zones = 3
+	slow := s
+	s.after = (*run).liveDensely
+	add("dense", "720 GB on each node, on thin disks; then clients, a restart, a new node, a huge drop and a backup", s,
+		atMost(longestRequest, 1), atMost(clientErrors, 0), atMost(lifePeakMB, denseMemory/mb))
+
+	slow.DiskRate, slow.steer = 125<<20, writeToReadyTables
+	add("dense/slow", "that restore on disks of 125 MiB/s, with steady writes to the tables that are ready", slow,
+		atMost(floorRatio, 1.12), atMost("all_tables_ratio", 0.78), atMost(clientErrors, 0),
+		atMost(nodePeakMB, denseMemory/mb), atMost(memoryGrowth, flatGrowth), atMost(logGrowth, flatGrowth))
+}
+
+// thinDiskSize returns the size of a disk that a node's share of thin data fills to 72%, or zero for other data.
+func (s Scenario) thinDiskSize() int64 {
+	if !s.Data.Thin {
+		return 0
+	}
+	return max(4*gb, replicas*s.Data.Bytes/int64(s.Nodes)*100/72)
+}
+
+// denseNode turns a node's `serve` into `lab serve`, which can be told its memory.
+func (r *run) denseNode(p local.Process, command *exec.Cmd) {
+	if r.slowDisk(p, command); p.Role == local.Node {
+		command.Args = append(command.Args, "--memory", fmt.Sprint(denseMemory, "B"))
+	}
+}
+
+// A stage is something that happens to a cluster while clients use it.
+type stage struct {
+	name   string
+	does   func() error
+	writes bool // the clients only write, all over the tables
+	fails  bool // a node fails, so requests may be slow or fail
+}
+
+// liveDensely takes the restored cluster through several stages, and records the slowest request of each.
+func (r *run) liveDensely() error {
+	d, victim := r.backup.Dataset, r.victims[0]
+	bySize := make([]int, d.Tables)
+	for t := range bySize {
+		bySize[t] = t
+	}
+	slices.SortFunc(bySize, func(a, b int) int { return cmp.Compare(d.Keys(b), d.Keys(a)) })
+	largest, next := d.TableName(bySize[0]), d.TableName(bySize[min(1, d.Tables-1)])
+	clients := workload{client: r.Client, dataset: d, rate: denseClientRate, coldGets: true}
+	nothing := func() error { return nil }
+	for _, s := range []stage{
+		{name: "writes", does: nothing, writes: true},
+		{name: "clients", does: nothing},
+		{name: "failover", does: func() error { return r.kill(victim) }, fails: true},
+		{name: "return", does: func() error { return r.Cluster.Up(r.ctx) }},
+		{name: "new_node", does: func() error { return r.AddNode(r.ctx) }},
+	} {
+		if err := r.runStage(s, clients); err != nil {
+			return err
+		}
+	}
+	clients.usable = func(t int) bool { return t != bySize[0] }
+	for _, s := range []stage{
+		{name: "drop", does: func() error { return r.dropTable(largest) }},
+		{name: "backup", does: func() error { return r.await(r.submitBackup) }},
+	} {
+		if err := r.runStage(s, clients); err != nil {
+			return err
+		}
+	}
+	// Every key is read back afterwards. The second largest table thereby checks the new backup.
+	r.options.Logf("Restoring the dropped table, and another from the new backup.")
+	if err := r.dropTable(next); err != nil {
+		return err
+	}
+	r.note(r.await(r.submitRestore(&api.RestoreRequest{Id: "copy", Url: r.UploadURL(uploadName), Tables: []string{next}})))
+	r.note(r.await(r.submitRestore(&api.RestoreRequest{Id: "dropped", Url: r.backup.URL, Tables: []string{largest}})))
+	return nil
+}
+
+func (r *run) dropTable(name string) error {
+	_, err := r.Admin.ChangeTable(r.ctx, &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Name: name})
+	return err
+}
+
+func (r *run) await(job submit) error {
+	_, err := r.follow(r.ctx, job, func(*api.Job) {})
+	return err
+}
+
+// runStage runs clients from before a stage's action until both that and the stage's time have ended.
+func (r *run) runStage(s stage, clients workload) error {
+	r.options.Logf("Timing clients in the stage %q.", s.name)
+	length := max(time.Duration(float64(denseStageTime)*r.Scale), referenceTime)
+	if s.fails {
+		length = referenceTime // the node returns before its replicas are replaced
+	}
+	if s.writes {
+		clients.writes, clients.uniform = 1, true
+	}
+	running, stop := context.WithCancel(r.ctx)
+	results := make(chan latencies)
+	go func() { results <- clients.run(r.ctx, running) }()
+	start, before := time.Now(), r.readUsage()
+	err := s.does()
+	r.set(s.name+"_action_seconds", time.Since(start).Seconds())
+	for err == nil && time.Since(start) < length && parallel.Sleep(r.ctx, sampleInterval) {
+		if shape, err := r.Shape(r.ctx); err == nil { // one sample more or less does not matter
+			_, led, _ := shape.Loads()
+			r.raise(s.name+"_leader_skew", led.Skew())
+		}
+	}
+	stop()
+	seen := <-results
+	if err != nil {
+		return fmt.Errorf("the stage %q: %w", s.name, err)
+	}
+	r.note(seen.wrong)
+	r.set(s.name+"_p50_ms", milliseconds(seen.percentile(50)))
+	r.set(s.name+"_longest_seconds", seen.longest().Seconds())
+	nodes := between(before, r.readUsage(), r.Cluster.Nodes())
+	r.raise(lifePeakMB, nodes.peak/mb)
+	r.raise(s.name+"_written_mb", nodes.written/mb) // a restart resets a node's count, and this then gives zero
+	if !s.fails {
+		r.raise(longestRequest, seen.longest().Seconds())
+		r.set(clientErrors, r.Figures[clientErrors]+float64(seen.errors))
+	}
+	return nil
+}
+
+// raise makes a figure the largest of the values that it is given.
+func (r *Result) raise(figure string, value float64) { r.set(figure, max(r.Figures[figure], value)) }

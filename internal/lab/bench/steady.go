@@ -1,0 +1,76 @@
+package bench
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+)
+
+const (
+	memoryGrowth = "memory_growth"
+	logGrowth    = "log_growth"
+	// An amount counts as flat if its peak in the second half of a job is at most flatGrowth times that in the first.
+	flatGrowth = 1.25
+)
+
+// writeToReadyTables writes to each of the job's tables from when it is ready, and watches the nodes' memory and logs.
+func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (map[string]float64, error) {
+	return func(ctx context.Context) (map[string]float64, error) {
+		d := r.backup.Dataset
+		ready := make([]atomic.Bool, d.Tables)
+		clients := workload{client: r.Client, dataset: d, rate: denseClientRate, writes: 1, usable: func(t int) bool { return ready[t].Load() }}
+		results := make(chan latencies)
+		go func() { results <- clients.run(r.ctx, ctx) }()
+		var memory, logs []float64
+		for parallel.Sleep(ctx, diskInterval) {
+			for table, err := range r.Client.Tables(ctx, "table-*") {
+				if t, known := d.TableIndex(table.Name); err == nil && known && table.State == client.StateReady {
+					ready[t].Store(true)
+				}
+			}
+			resident, logged := r.largestFootprints()
+			memory, logs = append(memory, resident), append(logs, logged)
+		}
+		seen := <-results
+		r.note(seen.wrong)
+		figures := map[string]float64{
+			"client_operations": float64(len(seen.all)), "client_p99_ms": milliseconds(seen.p99()), clientErrors: float64(seen.errors),
+		}
+		for figure, samples := range map[string][]float64{memoryGrowth: memory, logGrowth: logs} {
+			if half := len(samples) / 2; half > 0 {
+				figures[figure] = slices.Max(samples[half:]) / max(1, slices.Max(samples[:half]))
+			}
+		}
+		figures["log_peak_mb"] = slices.Max(append(logs, 0)) / mb
+		return figures, nil
+	}
+}
+
+// largestFootprints returns the most bytes that a node now has in memory, and in its log folder.
+func (r *run) largestFootprints() (resident, logged float64) {
+	for _, node := range r.Cluster.Nodes() {
+		// Processes and files come and go, and then count as nothing.
+		pid, _ := r.Cluster.Pid(node.Name)
+		if p, err := procfs.NewProc(pid); err == nil {
+			status, _ := p.NewStatus()
+			resident = max(resident, float64(status.VmRSS))
+		}
+		var bytes int64
+		files, _ := os.ReadDir(filepath.Join(r.Cluster.DataDir(node.Name), "log"))
+		for _, file := range files {
+			if info, err := file.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		logged = max(logged, float64(bytes))
+	}
+	return resident, logged
+}
