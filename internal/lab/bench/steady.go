@@ -19,6 +19,8 @@ const (
 	logGrowth    = "log_growth"
 	// An amount counts as flat if its peak in the second half of a job is at most flatGrowth times that in the first.
 	flatGrowth = 1.25
+	// leastFootprint is what a log database fills before it begins to reuse its files.
+	leastFootprint = 32 * mb
 )
 
 // writeToReadyTables writes to each of the job's tables from when it is ready, and watches the nodes' memory and logs.
@@ -46,7 +48,7 @@ func writeToReadyTables(r *run, _ *api.RestoreRequest) func(context.Context) (ma
 		}
 		for figure, samples := range map[string][]float64{memoryGrowth: memory, logGrowth: logs} {
 			if half := len(samples) / 2; half > 0 {
-				figures[figure] = slices.Max(samples[half:]) / max(1, slices.Max(samples[:half]))
+				figures[figure] = slices.Max(samples[half:]) / max(leastFootprint, slices.Max(samples[:half]))
 			}
 		}
 		figures["log_peak_mb"] = slices.Max(append(logs, 0)) / mb

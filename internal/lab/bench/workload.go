@@ -40,7 +40,7 @@ type workload struct {
 	// coldGets makes half of the gets choose among all pairs equally, so that they miss the caches.
 	coldGets bool
 	uniform  bool // all operations do so
-	// usable, if set, says which tables may be used now. Operations on others are left out.
+	// usable, if set, says which tables may be used now. They take the operations of the others.
 	usable func(table int) bool
 }
 
@@ -93,11 +93,12 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 			n = random.Uint64N(pairs)
 		}
 		t := sort.Search(d.Tables, func(t int) bool { return ends[t] > n })
-		if w.usable != nil && !w.usable(t) {
+		i := d.Keys(t) - int64(ends[t]-n)
+		if t = w.nextUsable(t); t < 0 {
 			continue
 		}
 		operations.Go(func() {
-			wrong, err := w.operate(ctx, t, d.Keys(t)-int64(ends[t]-n), write)
+			wrong, err := w.operate(ctx, t, i%d.Keys(t), write)
 			took := time.Since(due)
 			mu.Lock()
 			defer mu.Unlock()
@@ -117,6 +118,17 @@ func (w workload) run(ctx, stop context.Context) (seen latencies) {
 	slices.Sort(seen.all)
 	slices.Sort(seen.puts)
 	return seen
+}
+
+// nextUsable returns the first table, from t on and around, that has keys and may be used; or -1.
+func (w workload) nextUsable(t int) int {
+	for range w.dataset.Tables {
+		if w.usable == nil || w.usable(t) && w.dataset.Keys(t) > 0 {
+			return t
+		}
+		t = (t + 1) % w.dataset.Tables
+	}
+	return -1
 }
 
 // runFor is run for a fixed time.

@@ -2,13 +2,16 @@ package engine
 
 import (
 	"errors"
+	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 // dropAtOnce has every lease wait for its turn to drop a span, before any gets one.
@@ -100,4 +103,38 @@ func TestAViewKeepsOnlyThePacksOfItsOwnKeys(t *testing.T) {
 
 	e = open(t, testConfig(crashed)) // Pebble never let go of the deleted packs
 	expect(t, must(e.Claim(everything)), data.within(keys.TableSpan(4)))
+}
+
+func TestAViewKeepsNoWrittenFilesOfOtherKeys(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	e := openSwept(t, disk)
+	copied, dropped := must(e.Claim(keys.TableSpan(1))), must(e.Claim(keys.TableSpan(2)))
+	check(t, errors.Join(dropped.Put(keys.Encode(2, userKey(0)), nil), e.data.Flush()))
+	defer must(copied.View()).Close()
+	check(t, errors.Join(dropped.Release(), e.tidy(true)))
+	e.data.TestOnlyWaitForCleaning()
+	if tableBytes(disk) > 0 {
+		knownbug.Expect(t, "A slow copy or backup delays freeing the space of dropped writes", "stay", errors.New("the files stay"))
+	}
+}
+
+// BenchmarkHugeDrop drops a table that has 750 shards on the node. Writes to other tables crawl for that long.
+func BenchmarkHugeDrop(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		e := open(b, Config{FS: vfs.Default, Dir: b.TempDir(), Log: slog.New(slog.DiscardHandler)})
+		check(b, e.Sweep())
+		var leases []*Lease
+		for i := range uint64(750) {
+			leases = append(leases, load(b, e, keys.TableSpan(2+2*i), randomTables(i, 2+2*i, 1, 5, 10)))
+		}
+		rand.New(rand.NewPCG(1, 0)).Shuffle(len(leases), func(i, j int) { leases[i], leases[j] = leases[j], leases[i] })
+		b.StartTimer()
+		var drops errgroup.Group
+		for _, lease := range leases {
+			drops.Go(func() error { return lease.Drop(everything) })
+		}
+		check(b, drops.Wait())
+	}
 }
