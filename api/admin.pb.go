@@ -324,7 +324,11 @@ type RestoreRequest struct {
 	// How many replicas must hold a table for it to open: 1, 2 or 3, or zero for the default. The others load afterwards.
 	ReadyCopies uint32 `protobuf:"varint,480,opt,name=ready_copies,json=readyCopies,proto3" json:"ready_copies,omitempty"`
 	// Accept a backup that is not encrypted, although the coordinators have a backup key.
-	Plaintext     bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
+	Plaintext bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
+	// Restore beside live tables of the same names, and swap each table or group in at one moment.
+	Replace bool `protobuf:"varint,500,opt,name=replace,proto3" json:"replace,omitempty"`
+	// With `replace`: keep each old table, with this before its name. If empty, old tables are deleted.
+	KeepOld       string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +508,20 @@ func (x *RestoreRequest) GetPlaintext() bool {
 		return x.Plaintext
 	}
 	return false
+}
+
+func (x *RestoreRequest) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetKeepOld() string {
+	if x != nil {
+		return x.KeepOld
+	}
+	return ""
 }
 
 // Policy selects alternative designs for benchmarks. The zero value is the product.
@@ -1215,9 +1233,12 @@ type Job struct {
 	// While it runs: about how long until the last table opens. Negative while unknown.
 	ReadySecondsLeft float64 `protobuf:"fixed64,483,opt,name=ready_seconds_left,json=readySecondsLeft,proto3" json:"ready_seconds_left,omitempty"`
 	// Set while a restore whose tables open with one copy loads at a known rate.
-	Reload        *Reload `protobuf:"bytes,484,opt,name=reload,proto3" json:"reload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reload *Reload `protobuf:"bytes,484,opt,name=reload,proto3" json:"reload,omitempty"`
+	// For a restore with `replace`: the live tables that it has replaced so far, and the prefix that they are kept under, if any.
+	TablesReplaced int64  `protobuf:"varint,500,opt,name=tables_replaced,json=tablesReplaced,proto3" json:"tables_replaced,omitempty"`
+	KeepOld        string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1614,6 +1635,20 @@ func (x *Job) GetReload() *Reload {
 	return nil
 }
 
+func (x *Job) GetTablesReplaced() int64 {
+	if x != nil {
+		return x.TablesReplaced
+	}
+	return 0
+}
+
+func (x *Job) GetKeepOld() string {
+	if x != nil {
+		return x.KeepOld
+	}
+	return ""
+}
+
 // Reload says how long shards with one copy could wait for another to be loaded, if their node or their zone went away.
 type Reload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1923,7 +1958,7 @@ type JobTable struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// restoring, restored or failed.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// The table's present name. Empty for a failed table of a cancelled job.
+	// The table's present name. Empty for a failed table of a cancelled job, and for one that has yet to replace another.
 	ClusterName string `protobuf:"bytes,3,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// From the backup. For a restored table, the data read back from the engine had the same.
 	Keys     uint64 `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -4309,7 +4344,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xf5\x04\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xac\x05\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -4335,7 +4370,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\ras_of_unix_ms\x18\xeb\x03 \x01(\x03R\n" +
 	"asOfUnixMs\x12\"\n" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12\x1d\n" +
-	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\"\xd0\x02\n" +
+	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\x12\x19\n" +
+	"\areplace\x18\xf4\x03 \x01(\bR\areplace\x12\x1a\n" +
+	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +
@@ -4398,7 +4435,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xb7\r\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xfd\r\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4463,7 +4500,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rlate_replicas\x18\xe1\x03 \x01(\x03R\flateReplicas\x12$\n" +
 	"\rready_seconds\x18\xe2\x03 \x01(\x01R\freadySeconds\x12-\n" +
 	"\x12ready_seconds_left\x18\xe3\x03 \x01(\x01R\x10readySecondsLeft\x12-\n" +
-	"\x06reload\x18\xe4\x03 \x01(\v2\x14.longshore.v1.ReloadR\x06reload\"N\n" +
+	"\x06reload\x18\xe4\x03 \x01(\v2\x14.longshore.v1.ReloadR\x06reload\x12(\n" +
+	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\x12\x1a\n" +
+	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\"N\n" +
 	"\x06Reload\x12!\n" +
 	"\fnode_seconds\x18\x01 \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\fzone_seconds\x18\x02 \x01(\x01R\vzoneSeconds\"A\n" +

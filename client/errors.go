@@ -17,7 +17,7 @@ import (
 var (
 	// ErrNoSuchKey means that the table is ready and does not hold the key.
 	ErrNoSuchKey = errors.New("no such key")
-	// ErrNoSuchTable means that the table does not exist, or was dropped or
+	// ErrNoSuchTable means that the table does not exist, or was replaced, dropped or
 	// renamed in the middle of a scan.
 	ErrNoSuchTable = errors.New("no such table")
 	// ErrBeingRestored means that the table is not whole yet. [OpensIn] says how long that may last.

@@ -35,6 +35,11 @@ func summarizeJob(job *api.Job) facts {
 	}
 	f.add("Tables", "%s", tables)
 	summarizeCopies(&f, job)
+	if job.TablesReplaced > 0 && job.KeepOld != "" {
+		f.add("Replaced", "%s, kept under %s", counted(job.TablesReplaced, "live table"), job.KeepOld)
+	} else if job.TablesReplaced > 0 {
+		f.add("Replaced", "%s, not kept", counted(job.TablesReplaced, "live table"))
+	}
 	summarizeOrder(&f, job)
 	if lacks := job.BackupLacks; lacks != nil {
 		f.add("Partial", "the backup lacks %v that had not been restored when it was taken", backup.Missing{Count: lacks.Count, Names: lacks.Names})

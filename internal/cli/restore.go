@@ -41,6 +41,7 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
   longshore restore s3://backups/monday --group-by / --first 'acme/*'
   longshore restore s3://backups/monday --mirror s3://replica/monday
   longshore restore s3://backups/main --as-of 2027-01-08T09:30Z
+  longshore restore s3://backups/main --tables 'acme/*' --group-by / --replace --keep-old old/
   longshore restore ./backup --tables 'users/*' --prefix check/ --detach`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -51,6 +52,8 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	flags.StringArrayVar(&request.First, "first", nil, "load tables that match this `glob` before the others (repeatable; the most urgent first)")
 	flags.StringVar(&request.GroupBy, "group-by", "", "open together the tables whose names agree up to the first `separator`")
 	flags.StringVar(&request.Prefix, "prefix", "", "put this before each table's name")
+	flags.BoolVar(&request.Replace, "replace", false, "restore beside live tables of the same names, and swap each table or group in at one moment")
+	flags.StringVar(&request.KeepOld, "keep-old", "", "with --replace, keep each old table with this `prefix` before its name (default: delete it)")
 	flags.Var((*units.SizeFlag)(&request.ShardSize), "shard-size", "shard size to aim for (default: up to 256MiB, less for small backups)")
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster reads from the store, such as 500MB/s")
 	flags.StringVar(&source, "source", "auto", "where replicas get files: store, peers (one download for each shard) or auto")
@@ -69,6 +72,9 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	command.PreRunE = func(_ *cobra.Command, args []string) (err error) {
 		if flags.Changed("group-by") && request.GroupBy == "" {
 			return usagef("--group-by needs a separator, such as /")
+		}
+		if flags.Changed("keep-old") && (request.KeepOld == "" || !request.Replace) {
+			return usagef("--keep-old needs --replace and a prefix, such as old/")
 		}
 		if request.Point = point.ID; !point.AsOf.IsZero() {
 			request.AsOfUnixMs = point.AsOf.UnixMilli()

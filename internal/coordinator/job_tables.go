@@ -61,6 +61,12 @@ func describeJobTable(job *pb.JobRecord, t *pb.TableRecord, clusterName string) 
 	if t.Unreported {
 		table.OpenedUnixMs, table.Reason = 0, catalog.UnreportedNote
 	}
+	if t.Staged {
+		table.ClusterName = ""
+	}
+	if t.Staged && t.Unreported {
+		table.Reason = "it is verified, and has yet to be swapped in"
+	}
 	return table
 }
 

@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
@@ -52,6 +50,9 @@ func checkRestore(r *api.RestoreRequest) error {
 	}
 	if r.ShardSize < 0 || r.RateLimit < 0 {
 		return errors.New("sizes and rates cannot be negative")
+	}
+	if r.KeepOld != "" && !r.Replace {
+		return errors.New("only a restore that replaces tables has old ones to keep")
 	}
 	if r.Point != "" && r.AsOfUnixMs != 0 {
 		return errors.New("a recovery point is chosen by its id or by a time, not both")
@@ -144,7 +145,7 @@ func describeSelection(r *api.RestoreRequest, m *manifest.Manifest) *api.Selecti
 func (l *leader) openJob(r *api.RestoreRequest, job *pb.JobRecord, m *manifest.Manifest) (*scattered, error) {
 	l.naming.Lock()
 	defer l.naming.Unlock()
-	namesRevision, err := l.checkNames(r.Prefix, m.Tables)
+	namesRevision, _, err := l.checkNames(r, m.Tables)
 	if err != nil {
 		return nil, err
 	}
@@ -185,39 +186,6 @@ func (l *leader) inspect(ctx context.Context, r *api.RestoreRequest, found locat
 		l.closeManifest(m)
 	}
 	return m, nodes, err
-}
-
-// checkNames refuses names that are taken, reserved or too long. Opening the job fails
-// if any name is claimed after the revision that it returns.
-func (l *leader) checkNames(prefix string, tables []backup.Table) (revision uint64, err error) {
-	unlock := l.rlock()
-	revision = l.view.NamesRevision()
-	unlock()
-	var taken []string
-	for chunk := range slices.Chunk(tables, listChunk) {
-		unlock := l.rlock()
-		for _, t := range chunk {
-			if l.view.Named(prefix+t.Name) != nil {
-				taken = append(taken, fmt.Sprintf("%q", prefix+t.Name))
-			} else if err == nil {
-				err = l.view.CheckUnclaimed(prefix + t.Name)
-			}
-		}
-		unlock()
-		if err != nil {
-			return 0, errors.New(err.Error()) // final even if the catalog is only busy, as that can last
-		}
-		for _, t := range chunk {
-			if err := backup.CheckTableName(prefix + t.Name); err != nil {
-				return 0, fmt.Errorf("with --prefix: %w", err)
-			}
-		}
-	}
-	if len(taken) > 0 {
-		slices.Sort(taken)
-		return 0, fmt.Errorf("these table names are already taken: %s; use --prefix or --exclude, or drop the tables", units.Some(taken))
-	}
-	return revision, nil
 }
 
 // scattered is a placement of shards on the nodes that were usable at the time.

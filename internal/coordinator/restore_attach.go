@@ -85,7 +85,7 @@ func (l *leader) checkStillRestored(job *pb.JobRecord) error {
 func (l *leader) findJob(r *api.RestoreRequest, digest []byte) (*pb.JobRecord, error) {
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !sameSelection(job.Request, r) {
-			return nil, fmt.Errorf("job %s exists with another selection or grouping, or is no restore; choose another --id", r.Id)
+			return nil, fmt.Errorf("job %s exists with another selection, grouping or replacement, or is no restore; choose another --id", r.Id)
 		}
 		return job, nil
 	}
@@ -106,5 +106,6 @@ func sameSelection(a, b *api.RestoreRequest) bool {
 	same := func(a, b []string) bool {
 		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
 	}
-	return a != nil && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
+	return a != nil && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld &&
+		same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
 }

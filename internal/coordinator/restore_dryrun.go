@@ -20,7 +20,10 @@ func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.
 		return nil, noRoom
 	}
 	summary := manifest.Summary(m, p.nodes, p.placement)
-	_, taken := l.checkNames(r.Prefix, m.Tables)
+	_, replaced, taken := l.checkNames(r, m.Tables)
+	if r.Replace && taken == nil {
+		summary.Notes = append(summary.Notes, describeReplacement(r, replaced))
+	}
 	unreadable := m.CheckStore(ctx, found.urls[0], objstore.Options{Dial: l.Dial}, found.urls[1:]...)
 	if unreadable == nil && len(m.Sample.Pieces) > 0 {
 		for _, url := range found.urls {

@@ -1068,7 +1068,7 @@ type TableRecord struct {
 	MinRevision uint64 `protobuf:"varint,12,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// Why it failed, or is deferred.
 	Reason string `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
-	// While renaming. The table holds both names.
+	// While renaming. The table holds both names. It is empty if the table is only fenced, for a swap.
 	NewName string `protobuf:"bytes,14,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	// While dropping or renaming, the shards that have yet to commit the fence.
 	Fences int64 `protobuf:"varint,15,opt,name=fences,proto3" json:"fences,omitempty"`
@@ -1083,7 +1083,15 @@ type TableRecord struct {
 	// While ready: an Unreported record covers it, so clients may not use it yet.
 	Unreported bool `protobuf:"varint,24,opt,name=unreported,proto3" json:"unreported,omitempty"`
 	// While unreported: its job has been cancelled, which keeps it.
-	JobCancelled  bool `protobuf:"varint,25,opt,name=job_cancelled,json=jobCancelled,proto3" json:"job_cancelled,omitempty"`
+	JobCancelled bool `protobuf:"varint,25,opt,name=job_cancelled,json=jobCancelled,proto3" json:"job_cancelled,omitempty"`
+	// It is to replace the table of its name. Until then it only reserves that name, and `keep_old_as`.
+	Staged bool `protobuf:"varint,500,opt,name=staged,proto3" json:"staged,omitempty"`
+	// While staged: the name that the old table gets. If empty, that table is deleted.
+	KeepOldAs string `protobuf:"bytes,501,opt,name=keep_old_as,json=keepOldAs,proto3" json:"keep_old_as,omitempty"`
+	// While a group is being swapped in, on its new and its old tables: the new ones' ids.
+	Swap *GroupSpan `protobuf:"bytes,502,opt,name=swap,proto3" json:"swap,omitempty"`
+	// On the first of those new tables: how many old ones have fences that are yet to be committed.
+	Unfenced      int64 `protobuf:"varint,503,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,6 +1273,34 @@ func (x *TableRecord) GetJobCancelled() bool {
 	return false
 }
 
+func (x *TableRecord) GetStaged() bool {
+	if x != nil {
+		return x.Staged
+	}
+	return false
+}
+
+func (x *TableRecord) GetKeepOldAs() string {
+	if x != nil {
+		return x.KeepOldAs
+	}
+	return ""
+}
+
+func (x *TableRecord) GetSwap() *GroupSpan {
+	if x != nil {
+		return x.Swap
+	}
+	return nil
+}
+
+func (x *TableRecord) GetUnfenced() int64 {
+	if x != nil {
+		return x.Unfenced
+	}
+	return 0
+}
+
 // Once its tables are written, a JobRecord has a fixed size, whatever the size of the job.
 type JobRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,9 +1369,11 @@ type JobRecord struct {
 	// Set for a restore of a partial backup.
 	BackupLacks *api.MissingTables `protobuf:"bytes,60,opt,name=backup_lacks,json=backupLacks,proto3" json:"backup_lacks,omitempty"`
 	// The recovery point that a restore reads, or that a backup adds once its root is known.
-	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	// The live tables that a restore has replaced.
+	TablesReplaced int64 `protobuf:"varint,500,opt,name=tables_replaced,json=tablesReplaced,proto3" json:"tables_replaced,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -1704,6 +1742,13 @@ func (x *JobRecord) GetPoint() string {
 	return ""
 }
 
+func (x *JobRecord) GetTablesReplaced() int64 {
+	if x != nil {
+		return x.TablesReplaced
+	}
+	return 0
+}
+
 // Outcome is what the leading coordinator saw when a job ended.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1904,6 +1949,7 @@ type Command struct {
 	//	*Command_BeginTracing
 	//	*Command_TraceBefore
 	//	*Command_ReportTables
+	//	*Command_BeginSwaps
 	//	*Command_OpenBackup
 	//	*Command_StepBackup
 	//	*Command_RequireVersion
@@ -2373,6 +2419,15 @@ func (x *Command) GetReportTables() *ReportTables {
 	return nil
 }
 
+func (x *Command) GetBeginSwaps() *BeginSwaps {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginSwaps); ok {
+			return x.BeginSwaps
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetOpenBackup() *JobRecord {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_OpenBackup); ok {
@@ -2613,6 +2668,10 @@ type Command_ReportTables struct {
 	ReportTables *ReportTables `protobuf:"bytes,90,opt,name=report_tables,json=reportTables,proto3,oneof"`
 }
 
+type Command_BeginSwaps struct {
+	BeginSwaps *BeginSwaps `protobuf:"bytes,500,opt,name=begin_swaps,json=beginSwaps,proto3,oneof"`
+}
+
 type Command_OpenBackup struct {
 	OpenBackup *JobRecord `protobuf:"bytes,50,opt,name=open_backup,json=openBackup,proto3,oneof"`
 }
@@ -2723,6 +2782,8 @@ func (*Command_BeginTracing) isCommand_Kind() {}
 func (*Command_TraceBefore) isCommand_Kind() {}
 
 func (*Command_ReportTables) isCommand_Kind() {}
+
+func (*Command_BeginSwaps) isCommand_Kind() {}
 
 func (*Command_OpenBackup) isCommand_Kind() {}
 
@@ -3701,6 +3762,52 @@ func (x *ReportTables) GetFirstTables() []uint64 {
 	return nil
 }
 
+// BeginSwaps takes the place of ReportTables in a restore that replaces live tables.
+type BeginSwaps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of unreported tables. In a job without a separator, each table is a group.
+	Groups        []*GroupSpan `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginSwaps) Reset() {
+	*x = BeginSwaps{}
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginSwaps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginSwaps) ProtoMessage() {}
+
+func (x *BeginSwaps) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginSwaps.ProtoReflect.Descriptor instead.
+func (*BeginSwaps) Descriptor() ([]byte, []int) {
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *BeginSwaps) GetGroups() []*GroupSpan {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Rebuild starts an unpublished shard again from the backup, under a new id.
 type Rebuild struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3712,7 +3819,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3831,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[28]
+	mi := &file_internal_pb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3844,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Rebuild) GetAt() *ShardAt {
@@ -3766,7 +3873,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3885,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[29]
+	mi := &file_internal_pb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3898,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Retry) GetJob() uint64 {
@@ -3827,7 +3934,7 @@ type ControlJob struct {
 
 func (x *ControlJob) Reset() {
 	*x = ControlJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3946,7 @@ func (x *ControlJob) String() string {
 func (*ControlJob) ProtoMessage() {}
 
 func (x *ControlJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[30]
+	mi := &file_internal_pb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3959,7 @@ func (x *ControlJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlJob.ProtoReflect.Descriptor instead.
 func (*ControlJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ControlJob) GetJob() uint64 {
@@ -3894,7 +4001,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4013,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[31]
+	mi := &file_internal_pb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4026,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddLocations) GetJob() uint64 {
@@ -3946,7 +4053,7 @@ type FinishJob struct {
 
 func (x *FinishJob) Reset() {
 	*x = FinishJob{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4065,7 @@ func (x *FinishJob) String() string {
 func (*FinishJob) ProtoMessage() {}
 
 func (x *FinishJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[32]
+	mi := &file_internal_pb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4078,7 @@ func (x *FinishJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJob.ProtoReflect.Descriptor instead.
 func (*FinishJob) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FinishJob) GetJob() uint64 {
@@ -3998,7 +4105,7 @@ type Exempt struct {
 
 func (x *Exempt) Reset() {
 	*x = Exempt{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4117,7 @@ func (x *Exempt) String() string {
 func (*Exempt) ProtoMessage() {}
 
 func (x *Exempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[33]
+	mi := &file_internal_pb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4130,7 @@ func (x *Exempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exempt.ProtoReflect.Descriptor instead.
 func (*Exempt) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Exempt) GetJob() uint64 {
@@ -4056,7 +4163,7 @@ type Prioritize struct {
 
 func (x *Prioritize) Reset() {
 	*x = Prioritize{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +4175,7 @@ func (x *Prioritize) String() string {
 func (*Prioritize) ProtoMessage() {}
 
 func (x *Prioritize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[34]
+	mi := &file_internal_pb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +4188,7 @@ func (x *Prioritize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prioritize.ProtoReflect.Descriptor instead.
 func (*Prioritize) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Prioritize) GetShards() []uint64 {
@@ -4131,7 +4238,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4250,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[35]
+	mi := &file_internal_pb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4263,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Move) GetAt() *ShardAt {
@@ -4192,7 +4299,7 @@ type Abandon struct {
 
 func (x *Abandon) Reset() {
 	*x = Abandon{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4311,7 @@ func (x *Abandon) String() string {
 func (*Abandon) ProtoMessage() {}
 
 func (x *Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[36]
+	mi := &file_internal_pb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4324,7 @@ func (x *Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
 func (*Abandon) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Abandon) GetAt() *ShardAt {
@@ -4247,7 +4354,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4259,7 +4366,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[37]
+	mi := &file_internal_pb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4272,7 +4379,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Salvage) GetAt() *ShardAt {
@@ -4310,7 +4417,7 @@ type UpdateLate struct {
 
 func (x *UpdateLate) Reset() {
 	*x = UpdateLate{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4429,7 @@ func (x *UpdateLate) String() string {
 func (*UpdateLate) ProtoMessage() {}
 
 func (x *UpdateLate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[38]
+	mi := &file_internal_pb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4442,7 @@ func (x *UpdateLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLate.ProtoReflect.Descriptor instead.
 func (*UpdateLate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UpdateLate) GetShard() uint64 {
@@ -4376,7 +4483,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4495,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[39]
+	mi := &file_internal_pb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4508,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Lead) GetShard() uint64 {
@@ -4430,7 +4537,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4549,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[40]
+	mi := &file_internal_pb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +4562,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Settle) GetAt() *ShardAt {
@@ -4492,7 +4599,7 @@ type BeginSplit struct {
 
 func (x *BeginSplit) Reset() {
 	*x = BeginSplit{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4504,7 +4611,7 @@ func (x *BeginSplit) String() string {
 func (*BeginSplit) ProtoMessage() {}
 
 func (x *BeginSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[41]
+	mi := &file_internal_pb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4517,7 +4624,7 @@ func (x *BeginSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSplit.ProtoReflect.Descriptor instead.
 func (*BeginSplit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BeginSplit) GetAt() *ShardAt {
@@ -4560,7 +4667,7 @@ type BeginMerge struct {
 
 func (x *BeginMerge) Reset() {
 	*x = BeginMerge{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4679,7 @@ func (x *BeginMerge) String() string {
 func (*BeginMerge) ProtoMessage() {}
 
 func (x *BeginMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[42]
+	mi := &file_internal_pb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4692,7 @@ func (x *BeginMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMerge.ProtoReflect.Descriptor instead.
 func (*BeginMerge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BeginMerge) GetLeft() *ShardAt {
@@ -4622,7 +4729,7 @@ type ChangeTable struct {
 
 func (x *ChangeTable) Reset() {
 	*x = ChangeTable{}
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4741,7 @@ func (x *ChangeTable) String() string {
 func (*ChangeTable) ProtoMessage() {}
 
 func (x *ChangeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_catalog_proto_msgTypes[43]
+	mi := &file_internal_pb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4754,7 @@ func (x *ChangeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTable.ProtoReflect.Descriptor instead.
 func (*ChangeTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ChangeTable) GetRequest() *api.ChangeTableRequest {
@@ -4763,7 +4870,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\b\n" +
-	"\x04GONE\x10\x02\"\xbd\x05\n" +
+	"\x04GONE\x10\x02\"\xc8\x06\n" +
 	"\vTableRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12;\n" +
@@ -4789,7 +4896,11 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\x18 \x01(\bR\n" +
 	"unreported\x12#\n" +
-	"\rjob_cancelled\x18\x19 \x01(\bR\fjobCancelled\"W\n" +
+	"\rjob_cancelled\x18\x19 \x01(\bR\fjobCancelled\x12\x17\n" +
+	"\x06staged\x18\xf4\x03 \x01(\bR\x06staged\x12\x1f\n" +
+	"\vkeep_old_as\x18\xf5\x03 \x01(\tR\tkeepOldAs\x122\n" +
+	"\x04swap\x18\xf6\x03 \x01(\v2\x1d.longshore.internal.GroupSpanR\x04swap\x12\x1b\n" +
+	"\bunfenced\x18\xf7\x03 \x01(\x03R\bunfenced\"W\n" +
 	"\x05State\x12\r\n" +
 	"\tRESTORING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
@@ -4797,7 +4908,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06FAILED\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\f\n" +
 	"\bDROPPING\x10\x04\x12\f\n" +
-	"\bRENAMING\x10\x05\"\xd3\r\n" +
+	"\bRENAMING\x10\x05\"\xfd\r\n" +
 	"\tJobRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x129\n" +
@@ -4855,7 +4966,8 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06backup\x182 \x01(\v2 .longshore.internal.BackupRecordR\x06backup\x12%\n" +
 	"\x0eended_revision\x183 \x01(\x04R\rendedRevision\x12>\n" +
 	"\fbackup_lacks\x18< \x01(\v2\x1b.longshore.v1.MissingTablesR\vbackupLacks\x12\x15\n" +
-	"\x05point\x18\xea\x03 \x01(\tR\x05point\">\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12(\n" +
+	"\x0ftables_replaced\x18\xf4\x03 \x01(\x03R\x0etablesReplaced\">\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tSUCCEEDED\x10\x01\x12\n" +
@@ -4876,7 +4988,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.longshore.internal.CommandR\bcommands\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\v \x01(\x04R\x05since\"\xec\x16\n" +
+	"\x05since\x18\v \x01(\x04R\x05since\"\xb0\x17\n" +
 	"\aCommand\x12\x16\n" +
 	"\x05found\x18\x01 \x01(\x06H\x00R\x05found\x12<\n" +
 	"\bregister\x18\x02 \x01(\v2\x1e.longshore.internal.NodeRecordH\x00R\bregister\x12H\n" +
@@ -4936,7 +5048,9 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"traceTable\x12%\n" +
 	"\rbegin_tracing\x18, \x01(\bH\x00R\fbeginTracing\x12#\n" +
 	"\ftrace_before\x18- \x01(\fH\x00R\vtraceBefore\x12G\n" +
-	"\rreport_tables\x18Z \x01(\v2 .longshore.internal.ReportTablesH\x00R\freportTables\x12@\n" +
+	"\rreport_tables\x18Z \x01(\v2 .longshore.internal.ReportTablesH\x00R\freportTables\x12B\n" +
+	"\vbegin_swaps\x18\xf4\x03 \x01(\v2\x1e.longshore.internal.BeginSwapsH\x00R\n" +
+	"beginSwaps\x12@\n" +
 	"\vopen_backup\x182 \x01(\v2\x1d.longshore.internal.JobRecordH\x00R\n" +
 	"openBackup\x12A\n" +
 	"\vstep_backup\x183 \x01(\v2\x1e.longshore.internal.StepBackupH\x00R\n" +
@@ -5012,7 +5126,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.longshore.internal.ShardAtR\x06shards\x12!\n" +
 	"\freport_later\x18\x02 \x01(\bR\vreportLater\"1\n" +
 	"\fReportTables\x12!\n" +
-	"\ffirst_tables\x18\x01 \x03(\x04R\vfirstTables\"L\n" +
+	"\ffirst_tables\x18\x01 \x03(\x04R\vfirstTables\"C\n" +
+	"\n" +
+	"BeginSwaps\x125\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1d.longshore.internal.GroupSpanR\x06groups\"L\n" +
 	"\aRebuild\x12+\n" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"G\n" +
@@ -5100,7 +5217,7 @@ func file_internal_pb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_pb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_pb_catalog_proto_goTypes = []any{
 	(NodeRecord_State)(0),             // 0: longshore.internal.NodeRecord.State
 	(TableRecord_State)(0),            // 1: longshore.internal.TableRecord.State
@@ -5133,153 +5250,158 @@ var file_internal_pb_catalog_proto_goTypes = []any{
 	(*Exclude)(nil),                   // 28: longshore.internal.Exclude
 	(*Publish)(nil),                   // 29: longshore.internal.Publish
 	(*ReportTables)(nil),              // 30: longshore.internal.ReportTables
-	(*Rebuild)(nil),                   // 31: longshore.internal.Rebuild
-	(*Retry)(nil),                     // 32: longshore.internal.Retry
-	(*ControlJob)(nil),                // 33: longshore.internal.ControlJob
-	(*AddLocations)(nil),              // 34: longshore.internal.AddLocations
-	(*FinishJob)(nil),                 // 35: longshore.internal.FinishJob
-	(*Exempt)(nil),                    // 36: longshore.internal.Exempt
-	(*Prioritize)(nil),                // 37: longshore.internal.Prioritize
-	(*Move)(nil),                      // 38: longshore.internal.Move
-	(*Abandon)(nil),                   // 39: longshore.internal.Abandon
-	(*Salvage)(nil),                   // 40: longshore.internal.Salvage
-	(*UpdateLate)(nil),                // 41: longshore.internal.UpdateLate
-	(*Lead)(nil),                      // 42: longshore.internal.Lead
-	(*Settle)(nil),                    // 43: longshore.internal.Settle
-	(*BeginSplit)(nil),                // 44: longshore.internal.BeginSplit
-	(*BeginMerge)(nil),                // 45: longshore.internal.BeginMerge
-	(*ChangeTable)(nil),               // 46: longshore.internal.ChangeTable
-	nil,                               // 47: longshore.internal.Exclude.ReasonsEntry
-	(*Shard)(nil),                     // 48: longshore.internal.Shard
-	(*Fork)(nil),                      // 49: longshore.internal.Fork
-	(*KeySpan)(nil),                   // 50: longshore.internal.KeySpan
-	(*ShardSet)(nil),                  // 51: longshore.internal.ShardSet
-	(*Totals)(nil),                    // 52: longshore.internal.Totals
-	(api.Reason)(0),                   // 53: longshore.v1.Reason
-	(*api.Versions)(nil),              // 54: longshore.v1.Versions
-	(api.Preference)(0),               // 55: longshore.v1.Preference
-	(*api.RestoreRequest)(nil),        // 56: longshore.v1.RestoreRequest
-	(*api.Traffic)(nil),               // 57: longshore.v1.Traffic
-	(*api.Selection)(nil),             // 58: longshore.v1.Selection
-	(*api.Rank)(nil),                  // 59: longshore.v1.Rank
-	(*BackupRecord)(nil),              // 60: longshore.internal.BackupRecord
-	(*api.MissingTables)(nil),         // 61: longshore.v1.MissingTables
-	(*api.Balance)(nil),               // 62: longshore.v1.Balance
-	(*Copy)(nil),                      // 63: longshore.internal.Copy
-	(*StepBackup)(nil),                // 64: longshore.internal.StepBackup
-	(*Content)(nil),                   // 65: longshore.internal.Content
-	(*Replica)(nil),                   // 66: longshore.internal.Replica
-	(api.ControlJobRequest_Action)(0), // 67: longshore.v1.ControlJobRequest.Action
-	(Urgency)(0),                      // 68: longshore.internal.Urgency
-	(*api.ChangeTableRequest)(nil),    // 69: longshore.v1.ChangeTableRequest
+	(*BeginSwaps)(nil),                // 31: longshore.internal.BeginSwaps
+	(*Rebuild)(nil),                   // 32: longshore.internal.Rebuild
+	(*Retry)(nil),                     // 33: longshore.internal.Retry
+	(*ControlJob)(nil),                // 34: longshore.internal.ControlJob
+	(*AddLocations)(nil),              // 35: longshore.internal.AddLocations
+	(*FinishJob)(nil),                 // 36: longshore.internal.FinishJob
+	(*Exempt)(nil),                    // 37: longshore.internal.Exempt
+	(*Prioritize)(nil),                // 38: longshore.internal.Prioritize
+	(*Move)(nil),                      // 39: longshore.internal.Move
+	(*Abandon)(nil),                   // 40: longshore.internal.Abandon
+	(*Salvage)(nil),                   // 41: longshore.internal.Salvage
+	(*UpdateLate)(nil),                // 42: longshore.internal.UpdateLate
+	(*Lead)(nil),                      // 43: longshore.internal.Lead
+	(*Settle)(nil),                    // 44: longshore.internal.Settle
+	(*BeginSplit)(nil),                // 45: longshore.internal.BeginSplit
+	(*BeginMerge)(nil),                // 46: longshore.internal.BeginMerge
+	(*ChangeTable)(nil),               // 47: longshore.internal.ChangeTable
+	nil,                               // 48: longshore.internal.Exclude.ReasonsEntry
+	(*Shard)(nil),                     // 49: longshore.internal.Shard
+	(*Fork)(nil),                      // 50: longshore.internal.Fork
+	(*KeySpan)(nil),                   // 51: longshore.internal.KeySpan
+	(*ShardSet)(nil),                  // 52: longshore.internal.ShardSet
+	(*Totals)(nil),                    // 53: longshore.internal.Totals
+	(api.Reason)(0),                   // 54: longshore.v1.Reason
+	(*api.Versions)(nil),              // 55: longshore.v1.Versions
+	(*GroupSpan)(nil),                 // 56: longshore.internal.GroupSpan
+	(api.Preference)(0),               // 57: longshore.v1.Preference
+	(*api.RestoreRequest)(nil),        // 58: longshore.v1.RestoreRequest
+	(*api.Traffic)(nil),               // 59: longshore.v1.Traffic
+	(*api.Selection)(nil),             // 60: longshore.v1.Selection
+	(*api.Rank)(nil),                  // 61: longshore.v1.Rank
+	(*BackupRecord)(nil),              // 62: longshore.internal.BackupRecord
+	(*api.MissingTables)(nil),         // 63: longshore.v1.MissingTables
+	(*api.Balance)(nil),               // 64: longshore.v1.Balance
+	(*Copy)(nil),                      // 65: longshore.internal.Copy
+	(*StepBackup)(nil),                // 66: longshore.internal.StepBackup
+	(*Content)(nil),                   // 67: longshore.internal.Content
+	(*Replica)(nil),                   // 68: longshore.internal.Replica
+	(api.ControlJobRequest_Action)(0), // 69: longshore.v1.ControlJobRequest.Action
+	(Urgency)(0),                      // 70: longshore.internal.Urgency
+	(*api.ChangeTableRequest)(nil),    // 71: longshore.v1.ChangeTableRequest
 }
 var file_internal_pb_catalog_proto_depIdxs = []int32{
 	4,   // 0: longshore.internal.Record.header:type_name -> longshore.internal.Header
 	9,   // 1: longshore.internal.Record.node:type_name -> longshore.internal.NodeRecord
 	11,  // 2: longshore.internal.Record.job:type_name -> longshore.internal.JobRecord
 	10,  // 3: longshore.internal.Record.table:type_name -> longshore.internal.TableRecord
-	48,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
+	49,  // 4: longshore.internal.Record.shard:type_name -> longshore.internal.Shard
 	10,  // 5: longshore.internal.Record.abandoned_table:type_name -> longshore.internal.TableRecord
 	5,   // 6: longshore.internal.Record.unreported:type_name -> longshore.internal.Unreported
-	49,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
+	50,  // 7: longshore.internal.Header.forks:type_name -> longshore.internal.Fork
 	7,   // 8: longshore.internal.Header.answers:type_name -> longshore.internal.Answer
-	50,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
+	51,  // 9: longshore.internal.Header.unknown:type_name -> longshore.internal.KeySpan
 	6,   // 10: longshore.internal.Header.dismissed:type_name -> longshore.internal.Dismissed
-	50,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
-	50,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
-	51,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
-	52,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
+	51,  // 11: longshore.internal.Header.untraced:type_name -> longshore.internal.KeySpan
+	51,  // 12: longshore.internal.Header.passed_over:type_name -> longshore.internal.KeySpan
+	52,  // 13: longshore.internal.Header.published:type_name -> longshore.internal.ShardSet
+	53,  // 14: longshore.internal.Unreported.verified:type_name -> longshore.internal.Totals
 	8,   // 15: longshore.internal.Answer.refusal:type_name -> longshore.internal.Refusal
-	53,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
+	54,  // 16: longshore.internal.Refusal.reason:type_name -> longshore.v1.Reason
 	0,   // 17: longshore.internal.NodeRecord.state:type_name -> longshore.internal.NodeRecord.State
-	54,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
+	55,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
 	1,   // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
-	2,   // 20: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	55,  // 21: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	56,  // 22: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	52,  // 23: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	57,  // 24: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12,  // 25: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	58,  // 26: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	59,  // 27: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	60,  // 28: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	61,  // 29: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	57,  // 30: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	62,  // 31: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14,  // 32: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,   // 33: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	20,  // 34: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15,  // 35: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	17,  // 36: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	63,  // 37: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	44,  // 38: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	23,  // 39: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	22,  // 40: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	24,  // 41: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	25,  // 42: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	27,  // 43: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	28,  // 44: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	29,  // 45: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	31,  // 46: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	32,  // 47: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	33,  // 48: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	35,  // 49: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	36,  // 50: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	37,  // 51: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	34,  // 52: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	21,  // 53: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	16,  // 54: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	38,  // 55: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	42,  // 56: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	43,  // 57: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	44,  // 58: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	45,  // 59: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	16,  // 60: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	16,  // 61: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	16,  // 62: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	16,  // 63: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	39,  // 64: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	19,  // 65: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	40,  // 66: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	18,  // 67: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	41,  // 68: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	46,  // 69: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,   // 70: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	30,  // 71: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	11,  // 72: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	64,  // 73: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	16,  // 74: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	16,  // 75: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	16,  // 76: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 77: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11,  // 78: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10,  // 79: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	26,  // 80: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	65,  // 81: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	66,  // 82: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	52,  // 83: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	57,  // 84: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	47,  // 85: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	16,  // 86: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	16,  // 87: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	67,  // 88: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	55,  // 89: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12,  // 90: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	59,  // 91: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	16,  // 92: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	16,  // 93: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	16,  // 94: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	68,  // 95: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	16,  // 96: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	16,  // 97: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	16,  // 98: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	16,  // 99: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	69,  // 100: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	56,  // 20: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
+	2,   // 21: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	57,  // 22: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	58,  // 23: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	53,  // 24: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	59,  // 25: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12,  // 26: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	60,  // 27: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	61,  // 28: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	62,  // 29: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	63,  // 30: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	59,  // 31: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	64,  // 32: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14,  // 33: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,   // 34: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	20,  // 35: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15,  // 36: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	17,  // 37: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	65,  // 38: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	45,  // 39: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	23,  // 40: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	22,  // 41: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	24,  // 42: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	25,  // 43: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	27,  // 44: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	28,  // 45: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	29,  // 46: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	32,  // 47: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	33,  // 48: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	34,  // 49: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	36,  // 50: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	37,  // 51: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	38,  // 52: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	35,  // 53: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	21,  // 54: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	16,  // 55: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	39,  // 56: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	43,  // 57: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	44,  // 58: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	45,  // 59: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	46,  // 60: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	16,  // 61: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	16,  // 62: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	16,  // 63: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	16,  // 64: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	40,  // 65: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	19,  // 66: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	41,  // 67: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	18,  // 68: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	42,  // 69: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	47,  // 70: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,   // 71: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	30,  // 72: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	31,  // 73: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	11,  // 74: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	66,  // 75: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	16,  // 76: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	16,  // 77: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	16,  // 78: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 79: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11,  // 80: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10,  // 81: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	26,  // 82: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	67,  // 83: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	68,  // 84: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	53,  // 85: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	59,  // 86: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	48,  // 87: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	16,  // 88: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	56,  // 89: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	16,  // 90: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	69,  // 91: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	57,  // 92: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12,  // 93: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	61,  // 94: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	16,  // 95: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	16,  // 96: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	16,  // 97: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	70,  // 98: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	16,  // 99: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	16,  // 100: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	16,  // 101: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	16,  // 102: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	71,  // 103: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }
@@ -5347,6 +5469,7 @@ func file_internal_pb_catalog_proto_init() {
 		(*Command_BeginTracing)(nil),
 		(*Command_TraceBefore)(nil),
 		(*Command_ReportTables)(nil),
+		(*Command_BeginSwaps)(nil),
 		(*Command_OpenBackup)(nil),
 		(*Command_StepBackup)(nil),
 		(*Command_RequireVersion)(nil),
@@ -5358,7 +5481,7 @@ func file_internal_pb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_catalog_proto_rawDesc), len(file_internal_pb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,7 @@ func NewPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, error) {
 	var names, notRestored []string
 	for t := range layout.TablesIn(allTables) {
 		switch {
+		case t.Staged: // the table that it is to replace is backed up
 		case t.State == pb.TableRecord_RENAMING && (match(t.Name) || match(t.NewName)):
 			return nil, fmt.Errorf("table %q is being renamed", t.Name)
 		case t.Shown() == pb.TableRecord_READY && match(t.Name):
@@ -152,9 +153,9 @@ func (p *Plan) Stands(layout *catalog.Catalog) error {
 	}
 	for t := range layout.TablesIn(allTables) {
 		was := p.layout.Table(t.Id) // one that was still being restored is already in NotRestored
-		isNew := was.GetName() != t.Name || was.GetState() == pb.TableRecord_CREATING
+		isNew := was.GetName() != t.Name || was.GetState() == pb.TableRecord_CREATING || was.GetStaged()
 		exists := t.State == pb.TableRecord_READY || t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED
-		if isNew && exists && p.match(t.Name) {
+		if isNew && exists && !t.Staged && p.match(t.Name) {
 			return fmt.Errorf("table %q is new", t.Name)
 		}
 	}

@@ -5,7 +5,7 @@
 //
 // Invariants:
 //  1. Shards do not overlap, and a ready table lies wholly in published shards.
-//  2. A name belongs to at most one table.
+//  2. A name belongs to at most one table, and at most one other is staged to take it.
 //  3. Table, shard, replica and job ids are never reused.
 //  4. Table and shard records are never changed in place, so a reader may keep
 //     one. Node and job records are, and must be read under the owner's lock.
@@ -63,6 +63,7 @@ type Catalog struct {
 	// Indexes, rebuilt from the records above.
 	nodeList   []*pb.NodeRecord // by name
 	names      *btree.BTreeG[name]
+	reserved   map[string]uint64 // the job of each name that a staged table reserves
 	shardByID  map[uint64]*pb.Shard
 	jobByID    map[string]*pb.JobRecord
 	holdings   map[string]*Holding
@@ -103,6 +104,7 @@ func New() *Catalog {
 		shards:     btree.NewG(degree, func(a, b *pb.Shard) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
 		names:      btree.NewG(degree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
 		abandoned:  map[uint64][]*pb.TableRecord{},
+		reserved:   map[string]uint64{},
 		shardByID:  map[uint64]*pb.Shard{},
 		jobByID:    map[string]*pb.JobRecord{},
 		holdings:   map[string]*Holding{},
@@ -198,6 +200,9 @@ func (c *Catalog) apply(command *pb.Command) error {
 		return c.exclude(k.Exclude)
 	case *pb.Command_ReportTables:
 		c.report(k.ReportTables)
+		return nil
+	case *pb.Command_BeginSwaps:
+		c.beginSwaps(k.BeginSwaps)
 		return nil
 	case *pb.Command_Publish:
 		return c.publish(k.Publish)

@@ -117,7 +117,20 @@ func (c *Catalog) CheckUnclaimed(text string) error {
 	if job := c.claimant(text); job != nil {
 		return fmt.Errorf("job %s is restoring a table named %q; wait for the job or cancel it", job.Id, text)
 	}
+	if job := c.reserver(text); job != nil {
+		return fmt.Errorf("job %s is replacing tables, and needs the name %q; wait for the job or cancel it", job.Id, text)
+	}
 	return nil
+}
+
+// reserver returns the job that needs a name for a staged table or for an old one that it keeps, or nil.
+func (c *Catalog) reserver(text string) *pb.JobRecord {
+	for _, job := range c.unfinished {
+		if old, kept := strings.CutPrefix(text, job.Request.GetKeepOld()); kept && old != text && c.claimant(old) == job {
+			return job
+		}
+	}
+	return c.jobs[c.reserved[text]]
 }
 
 // unwritten describes a job that has yet to write its tables.

@@ -216,7 +216,11 @@ func (c *Catalog) cancel(job *pb.JobRecord) {
 			c.abandoned[t.Job] = append(c.abandoned[t.Job], t)
 		}
 	}
-	c.keepUnreported(job)
+	if Replaces(job) {
+		c.cancelSwaps(job)
+	} else {
+		c.keepUnreported(job)
+	}
 	job.Claims = nil
 	for _, s := range shards {
 		c.unseal(job, s)

@@ -51,6 +51,9 @@ func (c *Catalog) addTables(cmd *pb.AddTables) error {
 	}
 	for _, t := range cmd.Tables {
 		t.Id, t.Job = job.FirstTable+uint64(job.TablesWritten), job.Number
+		if t.Staged = Replaces(job) && c.Named(t.Name) != nil; t.Staged && job.Request.KeepOld != "" {
+			t.KeepOldAs = job.Request.KeepOld + t.Name
+		}
 		c.addTable(t)
 		job.TablesWritten++
 	}

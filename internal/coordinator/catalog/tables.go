@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -79,6 +81,10 @@ func (c *Catalog) tableChanged(t *pb.TableRecord) {
 func (c *Catalog) addTable(t *pb.TableRecord) {
 	defer c.tableChanged(t)
 	c.tables.ReplaceOrInsert(t)
+	if t.Staged {
+		c.reserved[t.Name], c.reserved[cmp.Or(t.KeepOldAs, t.Name)] = t.Job, t.Job
+		return
+	}
 	c.names.ReplaceOrInsert(name{t.Name, t.Id})
 	if t.NewName != "" {
 		c.names.ReplaceOrInsert(name{t.NewName, t.Id})
@@ -99,6 +105,15 @@ func (c *Catalog) deleteTable(t *pb.TableRecord) {
 	}
 	c.tables.Delete(t)
 	c.tableChanged(t)
+	c.releaseNames(t)
+}
+
+func (c *Catalog) releaseNames(t *pb.TableRecord) {
+	if t.Staged {
+		delete(c.reserved, t.Name)
+		delete(c.reserved, t.KeepOldAs)
+		return
+	}
 	c.names.Delete(name{text: t.Name})
 	c.names.Delete(name{text: t.NewName})
 }
@@ -194,12 +209,8 @@ func (c *Catalog) dropOrRename(cmd *pb.ChangeTable) (uint64, error) {
 	case state != pb.TableRecord_READY:
 		return 0, fmt.Errorf("table %q is being changed: %w", r.Name, ErrBusy)
 	}
-	shards := slices.Collect(c.ShardsIn(keys.TableSpan(t.Id)))
-	if slices.ContainsFunc(shards, func(s *pb.Shard) bool { return s.Reshaping() && !s.Lost }) {
-		return 0, fmt.Errorf("a shard of table %q is splitting or merging: %w", r.Name, ErrBusy)
-	}
-	if slices.ContainsFunc(shards, func(s *pb.Shard) bool { return s.Unconfirmed != nil && !s.Lost }) {
-		return 0, fmt.Errorf("a shard of table %q has not been heard from since the catalog was rebuilt: %w", r.Name, ErrBusy)
+	if err := c.checkFenceable(t); err != nil {
+		return 0, err
 	}
 	t = proto.CloneOf(t)
 	if drop {
@@ -213,18 +224,60 @@ func (c *Catalog) dropOrRename(cmd *pb.ChangeTable) (uint64, error) {
 		raiseVersion(t, t.Version+1)
 		c.header.NamesRevision = c.header.Revision
 	}
-	t.Fences = 1 // released below, which finishes the change if no shard must answer
-	c.addTable(t)
-	for _, s := range shards {
-		c.fence(s, &pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost})
-		if s.Lost {
-			c.deleteIfUnused(s)
-		} else {
-			t.Fences++
+	c.beginChanges([]*pb.TableRecord{t})
+	return t.Id, nil
+}
+
+// checkFenceable fails while a shard of t can take no fence that a change waits for.
+func (c *Catalog) checkFenceable(t *pb.TableRecord) error {
+	for s := range c.ShardsIn(keys.TableSpan(t.Id)) {
+		switch {
+		case s.Lost:
+		case s.Reshaping():
+			return fmt.Errorf("a shard of table %q is splitting or merging: %w", t.Name, ErrBusy)
+		case s.Unconfirmed != nil:
+			return fmt.Errorf("a shard of table %q has not been heard from since the catalog was rebuilt: %w", t.Name, ErrBusy)
 		}
 	}
-	c.countFences([]*pb.Fence{{Table: t.Id}})
-	return t.Id, nil
+	return nil
+}
+
+// beginChanges stores copies of table records that have a new state and version, and fences each in its shards.
+func (c *Catalog) beginChanges(tables []*pb.TableRecord) {
+	own := make([]*pb.Fence, len(tables))
+	for i, t := range tables {
+		t.Fences, own[i] = 1, &pb.Fence{Table: t.Id} // counted below, which finishes the change if no shard must answer
+		c.addTable(t)
+	}
+	for s, held := range c.byShard(tables) {
+		fences := make([]*pb.Fence, len(held))
+		for i, t := range held {
+			if fences[i] = (&pb.Fence{Table: t.Id, Version: t.Version, Waived: s.Lost}); !s.Lost {
+				t.Fences++
+			}
+		}
+		if c.fence(s, fences...); s.Lost {
+			c.deleteIfUnused(s)
+		}
+	}
+	c.countFences(own)
+}
+
+// byShard yields, by id, the present record of each shard that holds any of tables, with those that it holds.
+func (c *Catalog) byShard(tables []*pb.TableRecord) iter.Seq2[*pb.Shard, []*pb.TableRecord] {
+	held := map[uint64][]*pb.TableRecord{}
+	for _, t := range tables {
+		for s := range c.ShardsIn(keys.TableSpan(t.Id)) {
+			held[s.Id] = append(held[s.Id], t)
+		}
+	}
+	return func(yield func(*pb.Shard, []*pb.TableRecord) bool) {
+		for _, id := range slices.Sorted(maps.Keys(held)) {
+			if !yield(c.shardByID[id], held[id]) {
+				return
+			}
+		}
+	}
 }
 
 // raiseVersion notes a rename in t, which still has its old name.
@@ -250,17 +303,21 @@ func (c *Catalog) fence(s *pb.Shard, fences ...*pb.Fence) {
 
 // countFences notes committed fences, and finishes each change that has all of its own.
 func (c *Catalog) countFences(fences []*pb.Fence) {
+	var swaps []*pb.GroupSpan
 	for _, f := range fences {
 		if f.Waived {
 			continue
 		}
-		t := c.Table(f.Table)
-		if t.Fences > 1 {
+		switch t := c.Table(f.Table); {
+		case t.Fences > 1:
 			c.editTable(t, func(t *pb.TableRecord) { t.Fences-- })
-			continue
+		case t.Swap == nil:
+			c.finishChange(t)
+		case c.noteFenced(t):
+			swaps = append(swaps, t.Swap)
 		}
-		c.finishChange(t)
 	}
+	c.finishSwaps(swaps)
 }
 
 // finishChange ends the drop or rename of t.
@@ -268,7 +325,7 @@ func (c *Catalog) finishChange(t *pb.TableRecord) {
 	c.deleteTable(t)
 	if t.State == pb.TableRecord_RENAMING {
 		t = proto.CloneOf(t)
-		t.State, t.Name, t.NewName, t.Fences = pb.TableRecord_READY, t.NewName, "", 0
+		t.State, t.Name, t.NewName, t.Fences, t.Swap = pb.TableRecord_READY, cmp.Or(t.NewName, t.Name), "", 0, nil
 		c.addTable(t)
 		c.header.Renames++
 	}

@@ -57,6 +57,9 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 		if s := v.AwaitedBy(u); s != nil {
 			return nil, fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), catalog.UnreportedNote))
 		}
+		if obstacle := swapObstacle(v, u); obstacle != "" {
+			return nil, obstacle
+		}
 	}
 	if v.Reporting(job) {
 		return nil, "its last tables are being reported"

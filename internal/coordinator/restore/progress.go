@@ -46,6 +46,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		KeysVerified: job.Verified.GetKeys(), Checksum: job.Verified.GetChecksum(), DoubledUp: job.Outcome.GetDoubledUp(),
 	}
 	p.Groups, p.GroupsDone, p.GroupsFailed = job.Groups, job.GroupsDone, job.GroupsFailed
+	p.TablesReplaced, p.KeepOld = job.TablesReplaced, job.Request.KeepOld
 	omitUnreported(v, job, p)
 	p.ReadyCopies, p.LateReplicas = uint32(job.ReadyCopies()), int64(flow.Late)
 	if p.TablesDone == p.Tables && job.LoadedMs != 0 {

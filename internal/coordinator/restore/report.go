@@ -4,17 +4,27 @@ import (
 	"fmt"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Report returns the command, if any, that reports the published units whose replicas have stored the publishing.
+// Report returns the commands that report, or swap in, the published units whose replicas have stored the publishing.
 func Report(v *health.View) []*pb.Command {
-	ready := v.Reportable()
-	if len(ready) == 0 {
-		return nil
+	var ready []uint64
+	var replacing []*pb.Unreported
+	for _, first := range v.Reportable() {
+		if u := v.UnreportedWith(first); catalog.Replaces(v.Job(u.Job)) {
+			replacing = append(replacing, u)
+		} else {
+			ready = append(ready, first)
+		}
 	}
-	return []*pb.Command{{Kind: &pb.Command_ReportTables{ReportTables: &pb.ReportTables{FirstTables: ready}}}}
+	commands := swap(v, replacing)
+	if len(ready) > 0 {
+		commands = append(commands, &pb.Command{Kind: &pb.Command_ReportTables{ReportTables: &pb.ReportTables{FirstTables: ready}}})
+	}
+	return commands
 }
 
 // lostReason names a lost shard that keeps some of a job's tables from being reported, and the ways out; or is empty.

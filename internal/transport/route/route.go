@@ -117,7 +117,7 @@ func RestoringAnother(err error, id uint64) bool {
 
 // ScannedTableGone is the error for a later page of a scan whose name now means another table.
 func ScannedTableGone(name string) error {
-	return api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table: %q was dropped or renamed during the scan", name)
+	return api.Errorf(api.Reason_REASON_NO_SUCH_TABLE, "no such table: %q was replaced, dropped or renamed during the scan", name)
 }
 
 // Boundaries says how a table is divided.

@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/units"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// checkNames refuses names that are taken, reserved or too long. Opening the job fails
+// if any name is claimed after the revision that it returns. It also counts the live tables that the job would replace.
+func (l *leader) checkNames(r *api.RestoreRequest, tables []backup.Table) (revision uint64, replaced int, err error) {
+	unlock := l.rlock()
+	revision = l.view.NamesRevision()
+	unlock()
+	names := make([]string, len(tables))
+	for i, t := range tables {
+		names[i] = r.Prefix + t.Name
+	}
+	taken, err := l.takenNames(names, "--prefix", r.Replace)
+	switch {
+	case err != nil:
+	case len(taken) > 0 && !r.Replace:
+		err = fmt.Errorf("these table names are already taken: %s; use --prefix, --exclude or --replace, or drop the tables", someNames(taken))
+	case r.KeepOld != "":
+		err = l.checkKeptNames(r.KeepOld, taken, names)
+	}
+	return revision, len(taken), err
+}
+
+// checkKeptNames refuses a prefix under which the old tables would collide with others, or with those that are restored.
+func (l *leader) checkKeptNames(prefix string, old, restored []string) error {
+	kept := make([]string, len(old))
+	for i, name := range old {
+		kept[i] = prefix + name
+	}
+	taken, err := l.takenNames(kept, "--keep-old", false)
+	if err != nil {
+		return err
+	}
+	slices.Sort(kept)
+	for _, name := range restored {
+		if _, found := slices.BinarySearch(kept, name); found {
+			taken = append(taken, name)
+		}
+	}
+	if len(taken) > 0 {
+		return fmt.Errorf("these names for the old tables are already taken: %s; choose another --keep-old, or drop the tables", someNames(taken))
+	}
+	return nil
+}
+
+// takenNames returns those of names that tables hold. It refuses one that flag has made invalid, and one that a job has reserved.
+// If the tables are to be replaced, it also refuses one that a job is restoring.
+func (l *leader) takenNames(names []string, flag string, replace bool) (taken []string, err error) {
+	for chunk := range slices.Chunk(names, listChunk) {
+		for _, name := range chunk {
+			if err := backup.CheckTableName(name); err != nil {
+				return nil, fmt.Errorf("with %s: %w", flag, err)
+			}
+		}
+		unlock := l.rlock()
+		for _, name := range chunk {
+			t := l.view.Named(name)
+			if t != nil {
+				taken = append(taken, name)
+			}
+			switch state := t.Shown(); {
+			case err != nil, t != nil && !replace:
+			case t != nil && (state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED):
+				err = fmt.Errorf("table %q is being restored; wait for job %s or cancel it", name, l.view.Job(t.Job).GetId())
+			default:
+				err = l.view.CheckUnclaimed(name)
+			}
+		}
+		unlock()
+		if err != nil {
+			return nil, errors.New(err.Error()) // final even if the catalog is only busy, as that can last
+		}
+	}
+	return taken, nil
+}
+
+func someNames(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = fmt.Sprintf("%q", name)
+	}
+	slices.Sort(quoted)
+	return units.Some(slices.Compact(quoted))
+}
+
+// describeReplacement tells a dry run what becomes of so many live tables.
+func describeReplacement(r *api.RestoreRequest, tables int) string {
+	if r.KeepOld == "" {
+		return fmt.Sprintf("live tables that would be replaced and deleted: %d", tables)
+	}
+	return fmt.Sprintf("live tables that would be replaced, and kept under %q: %d", r.KeepOld, tables)
+}
