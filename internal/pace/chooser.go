@@ -36,7 +36,7 @@ const (
 	fairTrial = 0.7
 	maxTrying = 10 * time.Second
 
-	// Trials come firstGap after a change, and ever further apart while they agree.
+	// Trials come firstGap after a change, and ever further apart while they agree. No verdict stands untried for more than maxGap.
 	firstGap = 3 * time.Second
 	maxGap   = time.Minute
 	// No trial is worth making with less than worthwhile left, nor while the store alone gives
@@ -56,6 +56,7 @@ type Chooser struct {
 	sharing bool // the last verdict
 	spent   time.Duration
 	gap     time.Duration
+	age     time.Duration // since a trial, or the store's refusals, last bore the verdict out
 
 	store, peers tally
 	// The bytes since the mode last changed.
@@ -92,14 +93,20 @@ func (c *Chooser) Sharing() bool { return c.sharing }
 func (c *Chooser) Tick(s Sample) {
 	switch {
 	case s.Throttled || s.Failing:
-		c.sharing, c.gap = true, firstGap
+		c.sharing, c.gap, c.age = true, firstGap, 0
 		c.enter(Shared)
 		return
 	case c.mode != Shared && c.sharing && !s.Reading:
-		c.enter(Shared) // there is nothing to measure the store with
+		// There is nothing to measure the store with. That lasts for ever once a node is behind its
+		// peers, since they then have every file. So an old verdict is dropped, and the store is read.
+		if c.sharing = c.age < maxGap; c.sharing {
+			c.enter(Shared)
+		} else {
+			c.enter(Measuring)
+		}
 		return
 	}
-	c.spent += s.Time
+	c.spent, c.age = c.spent+s.Time, c.age+s.Time
 	c.store.add(s.Store, s.Time)
 	c.peers.add(s.Peers, s.Time)
 	c.fromStore, c.received = c.fromStore+float64(s.Store), c.received+float64(s.Store+s.Peers)
@@ -130,12 +137,12 @@ func (c *Chooser) Tick(s Sample) {
 			c.try(store, peers, fair)
 		}
 	case Direct:
-		if c.spent >= c.gap && worth && !starved && !busy && (c.most == 0 || store < nearFull*c.most) {
+		if c.spent >= c.gap && worth && !starved && !busy && (c.spent >= maxGap || c.most == 0 || store < nearFull*c.most) {
 			c.enter(Measuring)
 		}
 	case Shared:
 		// Measuring stops the copies, which costs most where they bring nearly everything.
-		if c.spent >= c.gap && worth && s.Reading && (c.spent >= maxGap || c.fromStore > thinShare*c.received) {
+		if c.spent >= c.gap && worth && (c.spent >= maxGap || s.Reading && c.fromStore > thinShare*c.received) {
 			c.enter(Measuring)
 		}
 	}
@@ -177,6 +184,9 @@ func (c *Chooser) decide(share, sure bool) {
 	} else {
 		c.gap = firstGap
 	}
+	if sure {
+		c.age = 0
+	}
 	if c.sharing = share; share {
 		c.enter(Shared)
 	} else {
@@ -185,5 +195,5 @@ func (c *Chooser) decide(share, sure bool) {
 }
 
 func (c *Chooser) enter(mode Mode) {
-	*c = Chooser{mode: mode, sharing: c.sharing, gap: c.gap, most: c.most}
+	*c = Chooser{mode: mode, sharing: c.sharing, gap: c.gap, age: c.age, most: c.most}
 }

@@ -264,3 +264,33 @@ func TestChooserMakesNoUselessTrial(t *testing.T) {
 		}
 	}
 }
+
+func TestChooserLeavesPeersThatAreSlowerThanASoundStore(t *testing.T) {
+	var c Chooser
+	c.Tick(Sample{Time: tick, Throttled: true})
+	// The node has fallen behind, so its peers have every file, and it asks the store for nothing while it shares.
+	const store, peers = 500e6, 250e6
+	var received float64
+	const length = 30 * time.Minute
+	for range length / tick {
+		s := Sample{Time: tick, Left: 1e15}
+		if c.Mode().Copies() {
+			s.Peers, s.Backlog = int64(peers*tick.Seconds()), true
+		} else if !c.Sharing() {
+			s.Store, s.Hungry, s.Reading = int64(store*tick.Seconds()), true, true
+		}
+		received += float64(s.Store + s.Peers)
+		c.Tick(s)
+	}
+	if share := received / store / length.Seconds(); share < 0.96 {
+		t.Errorf("the node got %.2f of what the store would have sent", share)
+	}
+}
+
+func TestChooserTriesPeersAgainAfterTheyWereSlow(t *testing.T) {
+	var c Chooser
+	choose(&c, 2e6, 2e6, time.Minute)
+	if choose(&c, 20e6, 2e6, 2*maxGap); !c.Sharing() {
+		t.Error("still not sharing, though the link has had room for two minutes")
+	}
+}
