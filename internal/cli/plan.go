@@ -99,6 +99,6 @@ func expectFromHere(ctx context.Context, summary *api.Plan, order *pb.Probe) {
 		return
 	}
 	probe.Expect(summary, probe.Rates{Alone: rate, Together: rate * float64(summary.Nodes)}, nil)
-	summary.Notes = append(summary.Notes, "the time assumes that every node reads as fast as this machine did, and that the store keeps up; "+
-		"`restore --dry-run` measures both")
+	summary.Notes = append(summary.Notes, "the time assumes that every node reads as fast as this machine did, and that the store, disks and processors keep up; "+
+		"`restore --dry-run` measures them all")
 }

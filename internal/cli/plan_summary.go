@@ -38,7 +38,7 @@ func summarizePlan(plan *api.Plan) facts {
 		f.add("Disk", "%s needed on the fullest node", units.Size(plan.DiskNeeded))
 	}
 	if plan.ExpectedSeconds > 0 {
-		f.add("Time", "about %s if disks and processors keep up, as %s (from a short probe)", span(max(1, plan.ExpectedSeconds)), plan.ExpectedLimit)
+		f.add("Time", "about %s, as %s (from a short probe)", span(max(1, plan.ExpectedSeconds)), plan.ExpectedLimit)
 	}
 	if opensEarly(plan.ReadyCopies) {
 		f.add("Open", "after about %s; %s", span(max(1, plan.ExpectedReadySeconds)), keepBackup(plan.ReadyCopies))

@@ -53,13 +53,15 @@ func (l *leader) dryRun(ctx context.Context, r *api.RestoreRequest, m *manifest.
 // timeStore has one node read the sample alone, and then all together. The two rates tell the store's
 // limit from the nodes' own. In the other order, the crowd's abandoned requests slow the lone node.
 func (l *leader) timeStore(ctx context.Context, order *pb.Probe, nodes []plan.Node) (rates probe.Rates, err error) {
-	if rates.Alone, err = l.probeNodes(ctx, order, func(name string) bool { return name == nodes[0].Name }); err != nil {
+	alone, err := l.probeNodes(ctx, order, func(name string) bool { return name == nodes[0].Name })
+	if err != nil {
 		return rates, err
 	}
-	rates.Together, err = l.probeNodes(ctx, order, func(name string) bool {
+	order.Intake = true
+	together, err := l.probeNodes(ctx, order, func(name string) bool {
 		return slices.ContainsFunc(nodes, func(n plan.Node) bool { return n.Name == name })
 	})
-	if err == nil && rates.Together == 0 {
+	if rates = probe.Sum(alone, together); err == nil && rates.Together == 0 {
 		err = errors.New("the nodes went away during the probe")
 	}
 	return rates, err

@@ -33,7 +33,7 @@ type survey struct {
 	waiting  map[string]*session // that the order was sent on
 	answered map[string]bool
 	errors   map[string]string
-	rate     float64 // summed over the nodes that have answered
+	results  []*pb.ProbeResult
 	done     parallel.Signal
 }
 
@@ -63,7 +63,7 @@ func (p *survey) answer(node string, result *pb.ProbeResult) {
 		return
 	}
 	p.answered[node] = true
-	if p.rate += result.Rate; result.Error != "" {
+	if p.results = append(p.results, result); result.Error != "" {
 		p.errors[node] = result.Error
 	}
 	if delete(p.waiting, node); len(p.waiting) == 0 || p.passed() {
@@ -112,12 +112,12 @@ func (l *leader) tryStorePaths(url string) {
 }
 
 // probeNodes fails, naming the nodes, unless every chosen one that is live at the end has carried
-// out the probe. It returns the sum of their rates.
-func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(node string) bool) (rate float64, err error) {
+// out the probe.
+func (l *leader) probeNodes(ctx context.Context, order *pb.Probe, chosen func(node string) bool) (results []*pb.ProbeResult, err error) {
 	return l.runSurvey(ctx, newSurvey(proto.CloneOf(order), chosen))
 }
 
-func (l *leader) runSurvey(ctx context.Context, p *survey) (rate float64, err error) {
+func (l *leader) runSurvey(ctx context.Context, p *survey) (results []*pb.ProbeResult, err error) {
 	defer l.beginSurvey(p)()
 	return l.awaitSurvey(ctx, p)
 }
@@ -134,17 +134,17 @@ func (l *leader) beginSurvey(p *survey) (end func()) {
 	}
 }
 
-func (l *leader) awaitSurvey(ctx context.Context, p *survey) (rate float64, err error) {
+func (l *leader) awaitSurvey(ctx context.Context, p *survey) (results []*pb.ProbeResult, err error) {
 	for deadline := time.Now().Add(probeTimeout); ; {
 		select {
 		case <-p.done:
 		case <-time.After(tick):
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return nil, ctx.Err()
 		}
 		if over, err := l.checkProbe(p, time.Now().After(deadline)); over {
 			defer l.rlock()() // answers may still arrive
-			return p.rate, err
+			return p.results, err
 		}
 	}
 }

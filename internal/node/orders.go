@@ -111,11 +111,11 @@ func (n *node) Vitals() *pb.Report {
 
 // Probe implements session.Node.
 func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
-	var rate float64
+	result := &pb.ProbeResult{Id: order.Id}
 	var err error
 	switch {
 	case len(order.Sample) > 0:
-		rate, err = probe.Read(ctx, order, n.cfg.Dial)
+		result, err = probe.Node(ctx, order, n.cfg.Dial, n.engine)
 	case order.PatienceMs > 0:
 		err = probe.Reach(ctx, order, n.cfg.Dial)
 	default:
@@ -124,7 +124,7 @@ func (n *node) Probe(ctx context.Context, order *pb.Probe) *pb.ProbeResult {
 	if err != nil {
 		return &pb.ProbeResult{Id: order.Id, Error: err.Error()}
 	}
-	return &pb.ProbeResult{Id: order.Id, Rate: rate}
+	return result
 }
 
 // Follow implements session.Node.

@@ -2066,6 +2066,8 @@ type Probe struct {
 	MostBytes int64        `protobuf:"varint,5,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
 	// If set, the node only checks that the store answers within this time. Without a digest, no backup need be there.
 	PatienceMs int64 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// With a sample, the node also times its disk and its processors.
+	Intake bool `protobuf:"varint,7,opt,name=intake,proto3" json:"intake,omitempty"`
 	// As in JobOrder.
 	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2144,6 +2146,13 @@ func (x *Probe) GetPatienceMs() int64 {
 	return 0
 }
 
+func (x *Probe) GetIntake() bool {
+	if x != nil {
+		return x.Intake
+	}
+	return false
+}
+
 func (x *Probe) GetPoint() string {
 	if x != nil {
 		return x.Point
@@ -2216,7 +2225,10 @@ type ProbeResult struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Error string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Of reading the sample, in bytes a second.
-	Rate          float64 `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	Rate float64 `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The bytes a second that the node's disk, and its processors, could take in a restore. Zero if unknown.
+	DiskRate      float64 `protobuf:"fixed64,4,opt,name=disk_rate,json=diskRate,proto3" json:"disk_rate,omitempty"`
+	ProcessorRate float64 `protobuf:"fixed64,5,opt,name=processor_rate,json=processorRate,proto3" json:"processor_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2268,6 +2280,20 @@ func (x *ProbeResult) GetError() string {
 func (x *ProbeResult) GetRate() float64 {
 	if x != nil {
 		return x.Rate
+	}
+	return 0
+}
+
+func (x *ProbeResult) GetDiskRate() float64 {
+	if x != nil {
+		return x.DiskRate
+	}
+	return 0
+}
+
+func (x *ProbeResult) GetProcessorRate() float64 {
+	if x != nil {
+		return x.ProcessorRate
 	}
 	return 0
 }
@@ -3284,7 +3310,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06digest\x18\f \x01(\fR\x06digest\x120\n" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
 	"\temergency\x18\x1e \x01(\bR\temergency\x12\x15\n" +
-	"\x05point\x18\xea\x03 \x01(\tR\x05point\"\xcf\x01\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\"\xe7\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
@@ -3293,16 +3319,19 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"most_bytes\x18\x05 \x01(\x03R\tmostBytes\x12\x1f\n" +
 	"\vpatience_ms\x18\x06 \x01(\x03R\n" +
-	"patienceMs\x12\x15\n" +
+	"patienceMs\x12\x16\n" +
+	"\x06intake\x18\a \x01(\bR\x06intake\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\"O\n" +
 	"\tFileRange\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x03R\x06length\"G\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"\x8b\x01\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\x15\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\x12\x1b\n" +
+	"\tdisk_rate\x18\x04 \x01(\x01R\bdiskRate\x12%\n" +
+	"\x0eprocessor_rate\x18\x05 \x01(\x01R\rprocessorRate\"\x15\n" +
 	"\x13AvailabilityRequest\"7\n" +
 	"\x14AvailabilityResponse\x12\x1f\n" +
 	"\vall_serving\x18\x01 \x01(\bR\n" +
