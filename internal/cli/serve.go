@@ -34,7 +34,10 @@ func newServeCommand(env *environment) *cobra.Command {
   longshore serve node --cluster /etc/longshore --data /var/lib/longshore --advertise n1.example:7400 --zone a`,
 	}
 	command.AddCommand(
-		newServeRoleCommand(env, "node", "Run a node, which holds shards and serves clients", node.Run),
+		newServeRoleCommand(env, "node", "Run a node, which holds shards and serves clients", func(ctx context.Context, config process.Config) error {
+			limits.AddSpareThreads()
+			return node.Run(ctx, config)
+		}),
 		newServeRoleCommand(env, "coordinator", "Run a coordinator, which holds the catalog and runs jobs", coordinator.Run),
 	)
 	return command

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
@@ -80,7 +80,7 @@ type marks struct {
 }
 
 func newMarks(n *node) *marks {
-	return &marks{n: n, summing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
+	return &marks{n: n, summing: make(chan struct{}, max(limits.Cores()/2, 1))}
 }
 
 // Sum fails with the code DataLoss if the replica's data is damaged.

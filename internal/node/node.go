@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -68,8 +66,8 @@ type node struct {
 	backlog      putRoom                   // for missed commands. It is apart, so that a node's own puts cannot keep its followers from catching up
 	remnants     remnants
 	rechecks     *rechecks
-	repairLimit  *rate.Limiter
-	loads        sync.Mutex // keeps a stale Drop from following a newer Want to the loader
+	repairLimit  budget.Limit // the operator's, for all incoming snapshots together
+	loads        sync.Mutex   // keeps a stale Drop from following a newer Want to the loader
 
 	mu       sync.RWMutex
 	binding  binding
@@ -81,7 +79,7 @@ type node struct {
 func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n := &node{
 		cfg: cfg, log: cfg.Log, opened: make(chan struct{}), dismissals: make(chan error, 1), joining: make(chan *pb.Orders, 1), outbox: session.NewOutbox(),
-		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(), repairLimit: rate.NewLimiter(rate.Inf, copyChunk),
+		orders: newOrders(), replicas: map[uint64][]*replica{}, scales: newScales(),
 	}
 	n.rechecks, n.peersChanged = newRechecks(), parallel.NewSignal()
 	n.ctx, n.stop = context.WithCancel(ctx)

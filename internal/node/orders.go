@@ -193,7 +193,7 @@ func (n *node) Follow(batch *pb.Orders, first bool) error {
 	n.wantLoads(batch.Shards)
 	n.followJobs(batch, first)
 	n.followWitnesses(batch.Witnesses)
-	n.followRepairLimit(batch.RepairLimit)
+	n.repairLimit.Set(batch.RepairLimit, false)
 	n.uploads.Keep(batch.Revision, batch.Cuts)
 	if len(touched) > 0 {
 		n.work.kick(remnantsWork)

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pace/budget"
@@ -34,17 +33,19 @@ const (
 var scrubKey = []byte("nscrub")
 
 type scrubber struct {
-	engine  *engine.Engine
-	limiter *rate.Limiter
-	paced   int64 // bytes that the present pass has been charged
-	read    prometheus.Counter
-	passes  prometheus.Counter
+	engine *engine.Engine
+	limit  *budget.Limit
+	paced  int64 // bytes that the present pass has been charged
+	read   prometheus.Counter
+	passes prometheus.Counter
 }
 
 func newScrubber(n *node) *scrubber {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("longshore_node_scrub_", n.server.Metrics()))
+	limit := new(budget.Limit)
+	limit.Set(scrubRate, false)
 	return &scrubber{
-		engine: n.engine, limiter: rate.NewLimiter(scrubRate, 1<<20),
+		engine: n.engine, limit: limit,
 		read:   with.NewCounter(prometheus.CounterOpts{Name: "read_bytes_total", Help: "Bytes that the background check has read."}),
 		passes: with.NewCounter(prometheus.CounterOpts{Name: "passes_total", Help: "Completed background checks of all stored files."}),
 	}
@@ -93,10 +94,8 @@ func (s *scrubber) pass(ctx context.Context) error {
 func (s *scrubber) pace(ctx context.Context, bytes int) error {
 	s.read.Add(float64(bytes))
 	s.paced += int64(max(bytes, scrubLeastRead))
-	for left := max(bytes, scrubLeastRead); left > 0; left -= s.limiter.Burst() {
-		if err := s.limiter.WaitN(ctx, min(left, s.limiter.Burst())); err != nil {
-			return err
-		}
+	if err := s.limit.Wait(ctx, int64(max(bytes, scrubLeastRead))); err != nil {
+		return err
 	}
 	return s.engine.Budget().Wait(budget.WithClass(ctx, budget.Idle), int64(bytes))
 }

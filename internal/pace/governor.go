@@ -1,7 +1,7 @@
 package pace
 
 import (
-	"slices"
+	"math"
 	"time"
 )
 
@@ -9,32 +9,30 @@ const (
 	// GovernorStep is the shortest time that one Load should cover.
 	GovernorStep = 150 * time.Millisecond
 
-	// A step is congested if some operation was overdue for more than congestedShare of it.
-	congestedShare = 0.1
-	// The capacity is the median of what the resource delivers in measuredSteps congested steps that follow
-	// another. The first is left out because it includes any burst that the resource allows.
-	measuredSteps = 3
-
-	// The rate starts at startShare of the capacity, after one step at drainShare in which the queue empties.
-	startShare = 0.95
-	drainShare = 0.5
-	// Congestion that yields no measurement multiplies the rate by backoff. A queue needs more work than the
-	// resource can do, so delay below minShare of the capacity has some other cause.
-	backoff  = 0.95
-	minShare = 0.93
-
-	// Each second without congestion adds slowGrowth to the rate. Past provenShare of the capacity, that has
-	// evidently risen, and each second adds fastGrowth. So it does from the start if the capacity is doubtful.
-	slowGrowth  = 0.002
-	fastGrowth  = 0.4
-	provenShare = 1.05
-
-	// A capacity may have been measured during a passing stall, or during delay that has another cause. It is
-	// doubtful if its steps differ, or it falls short of the recent rate, by more than agreement.
-	agreement    = 0.75
-	recentMemory = 2 * time.Second
+	// A resource is saturated if it was idle for at most idleShare of the time, and some operation was
+	// overdue for congestedShare of it.
+	idleShare      = 0.05
+	congestedShare = 0.4
+	// The capacity is the mean rate of at least measuredSteps saturated steps, once no step strays from it by more than
+	// precision of all their bytes, or else after longestMeasurement. A busy processor thus only makes it take longer.
+	measuredSteps      = 3
+	precision          = 0.02
+	longestMeasurement = 3 * time.Second
 	// Work that is slower than minCapacity is not what makes clients wait.
 	minCapacity = 2 << 20
+
+	// The rate is evenShare of the capacity, after drainTime at half of that, in which the queue empties.
+	// Work that arrives in bursts queues well below the capacity, so it gets burstyShare.
+	evenShare, burstyShare = 0.96, 0.89
+	drainTime              = 300 * time.Millisecond
+
+	// The rate is lifted every longHold, to see whether the capacity is still the same to within sameShare. One step can
+	// show that. A capacity that has fallen, or whose steps never agreed, is checked after shortHold.
+	shortHold = 10 * time.Second
+	longHold  = time.Minute
+	sameShare = 0.04
+	// A fall below fallenShare of the capacity may be a passing stall, so it has to last for the longest measurement.
+	fallenShare = 0.85
 )
 
 // Load is what happened at a disk or a link in one step.
@@ -43,88 +41,96 @@ type Load struct {
 	Bytes int64 // of background work
 	// Overdue is the time during which some operation had waited longer than an idle resource takes.
 	Overdue time.Duration
-	// Backlog says that background work waited for the resource itself, and Held that it waited for the Governor's rate.
-	Backlog, Held bool
+	// Idle is the time during which the resource is known to have had no background work.
+	Idle time.Duration
+	// Backlog says that background work waited for the resource itself.
+	Backlog bool
+	// Even says that the work reaches the resource just when the rate lets it start, as a write does. An answer from
+	// a store comes when it will, and so does a read that fills a read-ahead buffer.
+	Even bool
 }
 
 // Governor finds the highest rate of background work at which no queue forms at a disk or a link.
 //
 // Cloud volumes and links are token buckets: they answer at once up to their rate, and make everything
 // wait above it. Bounding the work in flight therefore shortens the wait but does not remove it. So the
-// Governor measures the capacity once the resource is congested, holds the rate just under it, and
-// raises the rate slowly to notice when the capacity grows.
+// Governor measures what the resource delivers while it is saturated, and holds the rate just under that.
+//
+// Late operations alone never lower the rate, since a busy processor makes them late too. Nor is anything
+// measured while the rate holds work back: that would find the rate itself, and take a share of it again.
 type Governor struct {
-	capacity, rate float64 // bytes a second; zero until the resource has been congested
-	recent         float64 // what the resource delivered before the present congestion
-	doubtful       bool
-	draining       bool
-
-	congested int       // steps in a row
-	measured  []float64 // their rates
+	capacity  float64       // bytes a second; zero until the resource has been saturated
+	share     float64       // of the capacity that may be used
+	age, hold time.Duration // of the capacity, and how long it counts
+	steps     []Load        // the latest, all with a backlog and since the rate last changed
 }
 
 // Rate returns the bytes a second that background work may use, or zero for no limit.
 func (g *Governor) Rate() float64 {
-	if g.draining {
-		return drainShare * g.rate
+	switch {
+	case g.age >= g.hold:
+		return 0
+	case g.age < drainTime:
+		return g.share * g.capacity / 2
 	}
-	return g.rate
+	return g.share * g.capacity
 }
 
 // Spare returns the share of the capacity that the rate leaves unused.
 func (g *Governor) Spare() float64 {
-	if g.rate == 0 {
+	if g.Rate() == 0 {
 		return 0
 	}
-	return max(0, 1-g.rate/g.capacity)
+	return 1 - g.Rate()/g.capacity
 }
 
 // Tick advances by one step.
 func (g *Governor) Tick(s Load) {
-	delivered := float64(s.Bytes) / s.Time.Seconds()
-	switch {
-	case g.draining:
-		g.draining = false
-	case s.Overdue.Seconds() > congestedShare*s.Time.Seconds():
-		if g.congested++; g.congested > 1 && s.Backlog && delivered > 0 {
-			g.measure(delivered)
-		}
-	case g.congested > 0:
-		g.backOff()
-	default:
-		if g.recent = Smooth(g.recent, delivered, s.Time, recentMemory); s.Held {
-			g.grow(s.Time)
-		}
-	}
-}
-
-func (g *Governor) measure(delivered float64) {
-	if g.measured = append(g.measured, delivered); len(g.measured) < measuredSteps {
+	limited := g.Rate() > 0
+	if g.age += s.Time; !s.Backlog || limited && g.Rate() == 0 {
+		g.steps = nil
 		return
 	}
-	slices.Sort(g.measured)
-	delivered = g.measured[measuredSteps/2]
-	// A resource that delivers all that the rate allows has not shown its capacity.
-	if g.rate > 0 && delivered > startShare*g.rate || delivered < minCapacity {
-		g.backOff()
+	g.steps = append(g.steps[max(0, len(g.steps)-int(longestMeasurement/GovernorStep)):], s)
+	for i := range len(g.steps) - 1 {
+		found, precise, lasted := measure(g.steps[i:])
+		fell := found < fallenShare*g.capacity
+		switch {
+		case found < minCapacity, fell && !lasted, limited && !fell:
+			continue
+		case limited: // the work no longer reaches the rate
+			*g = Governor{capacity: g.capacity}
+		case math.Abs(found-g.capacity) < sameShare*g.capacity:
+			*g = Governor{capacity: g.capacity, hold: longHold}
+		case precise && !fell:
+			*g = Governor{capacity: found, hold: longHold}
+		case lasted:
+			*g = Governor{capacity: found, hold: shortHold}
+		default:
+			continue
+		}
+		if g.share = burstyShare; s.Even {
+			g.share = evenShare
+		}
 		return
 	}
-	doubtful := g.measured[0] < agreement*g.measured[measuredSteps-1] || delivered < agreement*g.recent
-	// A capacity that is found twice in a row is believed.
-	again := min(delivered, g.capacity) > startShare*startShare*max(delivered, g.capacity)
-	*g = Governor{capacity: delivered, rate: startShare * delivered, recent: g.recent, doubtful: doubtful && !again, draining: true}
 }
 
-// backOff ends a congestion that showed no capacity.
-func (g *Governor) backOff() {
-	g.rate = max(g.rate*backoff, minShare*g.capacity)
-	g.congested, g.measured = 0, nil
-}
-
-func (g *Governor) grow(dt time.Duration) {
-	growth := slowGrowth
-	if g.doubtful || g.rate > provenShare*g.capacity {
-		growth = fastGrowth
+// measure returns the rate in steps if the resource was saturated, whether they agree, and whether they cover the
+// longest measurement. The first is left out, because it includes any burst that the resource allows.
+func measure(steps []Load) (rate float64, precise, lasted bool) {
+	var all tally
+	idle, overdue := steps[0].Idle, time.Duration(0)
+	for _, s := range steps[1:] {
+		all.add(s.Bytes, s.Time)
+		idle, overdue = idle+s.Idle, overdue+s.Overdue
 	}
-	g.rate *= 1 + growth*dt.Seconds()
+	if steps[0].Overdue == 0 || idle.Seconds() > idleShare*all.time.Seconds() || overdue.Seconds() < congestedShare*all.time.Seconds() {
+		return 0, false, false
+	}
+	var stray float64
+	for _, s := range steps[1:] {
+		stray = max(stray, math.Abs(float64(s.Bytes)-all.rate()*s.Time.Seconds()))
+	}
+	return all.rate(), len(steps) > measuredSteps && stray <= precision*all.units, all.time >= longestMeasurement
 }

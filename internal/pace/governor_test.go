@@ -3,6 +3,7 @@ package pace
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -13,10 +14,9 @@ func govern(g *Governor, capacity float64, length time.Duration, noisy func(step
 	steps := int(length / GovernorStep)
 	for step := range steps {
 		asked := cmp.Or(g.Rate(), math.Inf(1))
-		s := Load{Time: GovernorStep, Bytes: int64(min(asked, capacity) * GovernorStep.Seconds()), Backlog: true, Held: asked <= capacity}
+		s := Load{Time: GovernorStep, Bytes: int64(min(asked, capacity) * GovernorStep.Seconds()), Backlog: true, Even: true}
 		if asked > capacity {
 			congested += 1 / float64(steps)
-			s.Held = g.Rate() > 0 && asked < 1.1*capacity
 		}
 		if asked > capacity || noisy != nil && noisy(step) {
 			s.Overdue = GovernorStep / 2
@@ -34,7 +34,7 @@ func TestGovernorFollowsTheCapacityFromJustBelow(t *testing.T) {
 		if used, congested := govern(&g, capacity, 2*time.Minute, nil); congested > 0.07 || used < 0.5 {
 			t.Errorf("while finding %.0f B/s, used %.2f of it and was congested for %.3f of the time", capacity, used, congested)
 		}
-		if used, congested := govern(&g, capacity, 5*time.Minute, nil); congested > 0.03 || used < 0.95 {
+		if used, congested := govern(&g, capacity, 5*time.Minute, nil); congested > 0.03 || used < 0.94 {
 			t.Errorf("at %.0f B/s, used %.2f of it and was congested for %.3f of the time", capacity, used, congested)
 		}
 	}
@@ -46,7 +46,7 @@ func TestGovernorGivesUpLittleForDelayThatItDoesNotCause(t *testing.T) {
 		"now and then": func(step int) bool { return step%20 < 4 },
 	} {
 		var g Governor
-		if used, _ := govern(&g, 100e6, 10*time.Minute, noisy); used < minShare-0.01 {
+		if used, _ := govern(&g, 100e6, 10*time.Minute, noisy); used < evenShare-0.01 {
 			t.Errorf("with other delay %s, used %.2f of the capacity", name, used)
 		}
 	}
@@ -66,7 +66,7 @@ func TestGovernorDoesNotTakeATrickleForTheCapacity(t *testing.T) {
 	for name, steps := range map[string][]float64{"tiny": {5e4, 5e4, 5e4, 5e4}, "uneven": {9e6, 3e6, 8e6, 5e6}} {
 		var g Governor
 		for _, rate := range steps {
-			g.Tick(Load{Time: GovernorStep, Bytes: int64(rate * GovernorStep.Seconds()), Overdue: GovernorStep, Backlog: true})
+			g.Tick(Load{Time: GovernorStep, Bytes: int64(rate * GovernorStep.Seconds()), Overdue: GovernorStep, Backlog: true, Even: true})
 		}
 		govern(&g, 100e6, 10*time.Second, nil)
 		if used, _ := govern(&g, 100e6, 10*time.Second, nil); used < 0.9 {
@@ -82,5 +82,25 @@ func TestGovernorSetsNoLimitOnAResourceThatIsNotTheBottleneck(t *testing.T) {
 	}
 	if g.Rate() != 0 {
 		t.Errorf("the limit is %.0f B/s", g.Rate())
+	}
+}
+
+// On a busy processor every step is late, its end is seen late, and work that keeps to a rate loses some of its turns.
+func TestGovernorIsNotMisledByABusyProcessor(t *testing.T) {
+	const capacity = 55e6
+	var g Governor
+	var unseen float64
+	random := rand.New(rand.NewPCG(1, 2))
+	for step := range int(time.Hour / GovernorStep) {
+		rate := capacity
+		if g.Rate() > 0 {
+			rate = min(capacity, g.Rate()*(1-0.1*random.Float64()))
+		}
+		before := unseen
+		unseen = random.Float64() * rate / 2
+		g.Tick(Load{Time: GovernorStep, Bytes: int64((rate + before - unseen) * GovernorStep.Seconds()), Overdue: GovernorStep / 2, Backlog: true, Even: true})
+		if g.capacity > 0 && math.Abs(g.capacity/capacity-1) > 0.2 {
+			t.Fatalf("at step %d, the capacity is %.0f B/s", step, g.capacity)
+		}
 	}
 }

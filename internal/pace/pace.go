@@ -26,7 +26,10 @@ type Meter struct{ due time.Time }
 func (m *Meter) Due() time.Time { return m.due }
 
 // Spend pays for units at rate a second; negative units are a refund. A rate of zero is no limit.
-func (m *Meter) Spend(now time.Time, units, rate float64) {
+func (m *Meter) Spend(now time.Time, units, rate float64) { m.CatchUp(now, units, rate, slack) }
+
+// CatchUp is Spend for a caller that says itself how much unused time may be made up for.
+func (m *Meter) CatchUp(now time.Time, units, rate float64, slack time.Duration) {
 	if rate <= 0 {
 		m.due = time.Time{}
 		return

@@ -57,7 +57,7 @@ func CheckDescriptors() error {
 }
 
 // FitRuntime keeps a process within Memory. Most buffers and worker pools are sized by
-// GOMAXPROCS, so it lowers that to the number of cores that the memory can feed. It also has the garbage
+// Cores, so it lowers that to the number of cores that the memory can feed. It also has the garbage
 // collector hold Go's heap to half of the memory, unless GOMEMLIMIT is set. The other half is for
 // Pebble's caches, which lie outside that heap, and for the page cache. Unless GOGC is set, it also keeps
 // large buffers from being matched by as much garbage.
@@ -84,3 +84,20 @@ func fitMemory() {
 }
 
 func usableCores(memory int64) int { return int(max(memory/memoryPerCore, 1)) }
+
+// spareThreads is how far AddSpareThreads has raised GOMAXPROCS.
+var spareThreads int
+
+// Cores returns how many cores the process should keep busy. Worker pools and buffers are sized by it.
+func Cores() int { return runtime.GOMAXPROCS(0) - spareThreads }
+
+// AddSpareThreads lets Go run on a few more threads than there are cores. A goroutine that waits for a disk keeps its
+// thread's place until the runtime notices, which can take milliseconds, and with no spare the core idles meanwhile.
+// It does nothing if a quota, the memory or GOMAXPROCS holds the process to fewer cores than it sees. Call it before anything is sized.
+func AddSpareThreads() {
+	const spare = 2
+	if cores := runtime.GOMAXPROCS(0); cores == runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
+		spareThreads = spare
+		runtime.GOMAXPROCS(cores + spare)
+	}
+}

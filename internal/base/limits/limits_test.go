@@ -70,3 +70,14 @@ func TestBuffersDoNotDoubleTheHeap(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareThreadsDoNotCountAsCores(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	cores := runtime.NumCPU()
+	before := runtime.GOMAXPROCS(cores)
+	defer func() { spareThreads = 0; runtime.GOMAXPROCS(before) }()
+	AddSpareThreads()
+	if threads := runtime.GOMAXPROCS(0); threads <= cores || Cores() != cores {
+		t.Errorf("%d cores give %d threads, and count as %d", cores, threads, Cores())
+	}
+}

@@ -150,7 +150,7 @@ func (l *Loader) judgeSources(j *job, now time.Time) {
 			}
 		}
 	}
-	starved := j.idle > l.grace && j.copySpeed*slowFactor < j.usualSpeed && !l.Engine.Budget().Backlogged()
+	starved := j.idle > l.grace && j.copySpeed*slowFactor < j.usualSpeed && !l.Engine.Budget().Backlogged(0)
 	for _, c := range j.copies {
 		if c.silence(now) > silent {
 			c.cancel(errPeerSilent)

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -177,6 +179,14 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 // write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
 // it wrote. It holds one buffer, so a slow disk slows the sender.
 func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64, error) {
+	ctx := budget.WithClass(d.ctx, d.job.class())
+	digest := func(b []byte) {
+		for slice := range slices.Chunk(b, budget.Slice) {
+			if l.Link.Compute(ctx, int64(len(slice))); h != nil {
+				h.Write(slice)
+			}
+		}
+	}
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
 	if d.cold.Load() && p.to-p.from == p.file.Size && p.file.Size >= engine.PartSize {
 		l.Log.Debug("writing a file past the page cache", "shard", d.replica.shardID, "file", p.file.Name)
@@ -185,14 +195,14 @@ func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64
 			return 0, err
 		}
 		defer buffer.Release()
-		return d.stream(p, h, body, buffer.Bytes, d.pack.file.WriteCold)
+		return d.stream(p, digest, body, buffer.Bytes, d.pack.file.WriteCold)
 	}
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
-	return d.stream(p, h, body, buffer[:], d.pack.file.WriteAt)
+	return d.stream(p, digest, body, buffer[:], d.pack.file.WriteAt)
 }
 
-func (d *download) stream(p piece, h hash.Hash, body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {
+func (d *download) stream(p piece, digest func([]byte), body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {
 	// Bytes count as they arrive: on a slow link, the buffers hold seconds of them.
 	counted := readerFunc(func(b []byte) (int, error) {
 		n, err := body.Read(b)
@@ -206,9 +216,7 @@ func (d *download) stream(p piece, h hash.Hash, body io.Reader, buffer []byte, w
 			d.fetched.Add(-int64(n))
 			return at - p.from, d.pack.failed(err)
 		}
-		if h != nil {
-			h.Write(buffer[:n])
-		}
+		digest(buffer[:n])
 		at += int64(n)
 		if readErr != nil {
 			return at - p.from, fmt.Errorf("read %s: %w", p.file.Name, readErr)

@@ -20,7 +20,7 @@ func TestBytesCountOnceTheyArriveUnlessTheirWriteFails(t *testing.T) {
 			return 10, nil
 		})
 		write := func(p []byte, _ int64) (int, error) { return len(p), failure }
-		n, err := d.stream(piece{&d.files[0], 0, 100}, nil, io.LimitReader(trickle, 100), make([]byte, bufferSize), write)
+		n, err := d.stream(piece{&d.files[0], 0, 100}, func([]byte) {}, io.LimitReader(trickle, 100), make([]byte, bufferSize), write)
 		if !errors.Is(err, failure) || n != want || d.fetched.Load() != want {
 			t.Errorf("wrote %d bytes and counted %d, want %d: %v", n, d.fetched.Load(), want, err)
 		}

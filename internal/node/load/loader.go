@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -94,7 +93,7 @@ func New(config Config) (*Loader, error) {
 	l := &Loader{
 		Config:   config,
 		wake:     parallel.NewSignal(),
-		reading:  make(slots, readers(runtime.GOMAXPROCS(0))),
+		reading:  make(slots, readers(limits.Cores())),
 		alarm:    time.NewTimer(0),
 		tidying:  make(slots, 16),
 		replicas: map[uint64]*replica{},
@@ -103,7 +102,7 @@ func New(config Config) (*Loader, error) {
 		late:     map[uint64][]*replica{},
 
 		maxConnections: max(limits.Descriptors()/descriptorShare, 1),
-		longReadBack:   longReadBack * int64(runtime.GOMAXPROCS(0)),
+		longReadBack:   longReadBack * int64(limits.Cores()),
 	}
 	if err := l.reclaim(); err != nil {
 		return nil, fmt.Errorf("find the loaded replicas: %w", err)

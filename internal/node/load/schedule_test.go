@@ -1,6 +1,10 @@
 package load
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/storage/engine"
+)
 
 func TestDownloadsWaitForLongReadBacks(t *testing.T) {
 	t.Parallel()
@@ -36,6 +40,7 @@ func TestStreamsGiveWayAsShortReadBacksPileUp(t *testing.T) {
 	const cores, many = 8, 64
 	for shards, want := range []int{many, many, 4, 2, 2} {
 		l := &Loader{reading: make(slots, readers(cores)), longReadBack: cores * longReadBack, unread: int64(shards) * 256 << 20}
+		l.Engine = &engine.Engine{Disk: new(engine.Disk)}
 		for l.window.InFlight() < many && !l.readingBack() {
 			l.window.Take(1)
 		}

@@ -25,8 +25,9 @@ func (j *job) class() budget.Class {
 // mayReceive reports whether the disk and the link have room for more of a job's bytes.
 func (l *Loader) mayReceive(j *job, now time.Time) bool {
 	// Small files need a backlog to cover the store's latency. Large ones that already keep the disk busy do
-	// not, and each further one would only make them all finish later.
-	if disk := l.Engine.Budget(); disk.Backlogged() || l.window.Streams()+len(j.copies) > 1 && disk.Busy() {
+	// not, and each further one would only make them all finish later. Counting the bytes on their way lets one
+	// request start for each write that ends, where otherwise a whole window of them would, and then none.
+	if disk := l.Engine.Budget(); disk.Backlogged(l.window.Surplus()) || l.window.Streams()+len(j.copies) > 1 && disk.Busy() {
 		l.pokeAt(now, now.Add(tickEvery/4))
 		return false
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -91,11 +92,11 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 	if c.hung.Load() > 0 && c.hungOn.Load() == remounts { // another would only take more memory, and keep its piece from a node that is well
 		return nil, errHung
 	}
-	pace := newPacer()
-	pace.set(first.Paused, first.RateLimit)
+	var limit budget.Limit
+	limit.Set(first.RateLimit, first.Paused)
 	go func() { // until the call returns
 		for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
-			pace.set(request.Paused, request.RateLimit)
+			limit.Set(request.RateLimit, request.Paused)
 		}
 	}()
 
@@ -104,7 +105,7 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 		order: first.Order, earlier: earlier, store: objstore.Patient(meter).Sharing(&c.uploadTimeout), window: newWindow(first.Order.FileSize, int(c.width.Load())),
 		kept: func(n int64) { meter.kept.Add(n) },
 		pace: func(ctx context.Context, n int) error {
-			return meter.pulse.during(func() error { return cmp.Or(pace.wait(ctx, n), s.config.Link.Wait(ctx, int64(n))) })
+			return meter.pulse.during(func() error { return cmp.Or(limit.Wait(ctx, int64(n)), s.config.Link.Wait(ctx, int64(n))) })
 		},
 	}
 	var tables []*pb.CopiedTable

@@ -149,26 +149,6 @@ func TestACutLastsUntilNewerOrdersLeaveItOut(t *testing.T) {
 	<-r.watching
 }
 
-func TestAPacerGivesNoMoreThanItsRate(t *testing.T) {
-	p := newPacer()
-	now := p.at
-	if p.take(1, now) <= 0 {
-		t.Error("a pacer with no orders lets bytes pass")
-	}
-	p.set(false, 1000)
-	now = now.Add(time.Hour) // idle time earns only the slack
-	start := now
-	for range 100 {
-		now = now.Add(max(0, p.take(100, now)))
-	}
-	if took := now.Sub(start); took < 10*time.Second-slack || took > 10*time.Second {
-		t.Errorf("10,000 bytes at 1,000 a second took %v", took)
-	}
-	if p.set(false, 0); p.take(1<<30, now) > 0 {
-		t.Error("a lifted limit still holds")
-	}
-}
-
 func TestAWindowWidensOnAQuickLinkAndNarrowsOnASlowOne(t *testing.T) {
 	w := newWindow(1000, 1)
 	round := func(size int64, took time.Duration) (count int) {

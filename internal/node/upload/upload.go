@@ -1,6 +1,6 @@
 // Package upload is a node's part in a backup. It pins its replicas' pairs at a
 // cut (steps.go), and writes pieces of them to the store as sorted files
-// (copy.go, files.go) at a pace that the job (pace.go), the node's budgets
+// (copy.go, files.go) at a pace that the job's limit, the node's budgets
 // for background work and its link (window.go) allow.
 //
 // Nothing here is durable. A node that restarts has lost its part of every cut,

@@ -1,10 +1,13 @@
-// Package budget shares a node's disk, or its link, between clients and all background work: restores,
-// repair, balancing, checks and backups. It has nothing to configure, and applies two limits:
+// Package budget shares a node's disk, link and processors between clients and all background work: restores,
+// repair, balancing, checks and backups. Such work pays a [Budget] for its bytes, which has nothing to configure, and applies:
 //
 //   - A window, always. At most queueTime of bulk writes is at the disk at once, which keeps the disk
 //     busy and bounds the wait of a log's sync.
-//   - A rate, while clients are using the node. A [pace.Governor] holds it just under the rate at which
-//     operations begin to wait.
+//   - A rate, while clients are using the node. A [pace.Governor] holds it just under what the resource
+//     delivers when it is saturated.
+//   - Turns on the processors, likewise. The work goes on in short slices, and only when nothing else is ready to run.
+//
+// A rate that is given, and not found, is a [Limit].
 package budget
 
 import (
@@ -25,6 +28,9 @@ const (
 
 	// An operation is overdue once it has taken overdueAfter longer than the quickest bulk write.
 	overdueAfter = 20 * time.Millisecond
+
+	// However busy clients keep a resource, background work gets one part in leastShare, so that no load can stop a repair.
+	leastShare = 4
 
 	// Clients count as present for clientMemory after a request.
 	clientMemory = 30 * time.Second
@@ -61,11 +67,16 @@ func classOf(ctx context.Context) Class {
 
 // Budget paces the background work at one resource. The zero Budget is ready, and is safe for concurrent use.
 type Budget struct {
+	// DeviceReads, if set before the first use, returns how many bytes have ever been read from the device itself.
+	// Wait then pays for those, since a reader's own count says little: it is of cached and decompressed bytes too.
+	DeviceReads func() int64
+
 	clientAt atomic.Int64 // the time of the last client request, counted from processStart
 
-	mu                sync.Mutex
-	governor          pace.Governor
-	meter, preempting pace.Meter
+	mu                  sync.Mutex
+	forWrites, forReads pace.Governor
+	reading             bool // which of them applies
+	meter, preempting   pace.Meter
 
 	inFlight     int64
 	waiting      []*waiter // for the window, oldest first
@@ -74,7 +85,10 @@ type Budget struct {
 	quickest     time.Duration // of all bulk writes
 
 	step         pace.Load
+	read         int64 // bytes of background reads, which are not yet in step
+	paidReads    int64 // of DeviceReads
 	stepBegan    time.Time
+	countedAt    time.Time // when work last ended
 	overdueUntil time.Time // the end of the last overdue operation
 	workedAt     time.Time // when work that is not Idle last ran
 	heldAt       time.Time // when the rate last held work back
@@ -129,7 +143,9 @@ func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 			b.quickest = took
 		}
 		b.observe(began, now)
-		b.step.Backlog = b.step.Backlog || len(b.waiting) > 0
+		if len(b.waiting) > 0 {
+			b.step.Backlog, b.step.Even = true, true
+		}
 		b.count(now, n)
 		b.inFlight -= n
 		for len(b.waiting) > 0 && b.fits(b.waiting[0].bytes) {
@@ -144,14 +160,28 @@ func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 // Wait pays for n bytes that background work has just read, and returns when it may read on. Such a reader
 // has one operation in flight, so it needs no window.
 func (b *Budget) Wait(ctx context.Context, n int64) error {
+	b.Compute(ctx, n)
 	b.mu.Lock()
-	if classOf(ctx) != Idle { // a trickle would teach the governor nothing, and keep it from forgetting
-		b.step.Backlog = true
-		b.count(time.Now(), n)
+	if n = b.cost(n); classOf(ctx) != Idle { // a trickle would teach the governor nothing, and keep it from forgetting
+		b.count(time.Now(), 0)
+		b.read += n
 	}
 	b.mu.Unlock()
 	b.pace(ctx, n)
 	return ctx.Err()
+}
+
+// cost returns what a read of n bytes pays. That includes what clients have read from the device, who thus go
+// first, but no more than leaves background work its least share.
+func (b *Budget) cost(n int64) int64 {
+	if b.DeviceReads == nil {
+		return n
+	}
+	total, window := b.DeviceReads(), b.window()
+	owed := min(total-b.paidReads, leastShare*window)
+	cost := owed * min(n, window) / window // were it paid at once, the readers behind would start together
+	b.paidReads = total - owed + cost
+	return cost
 }
 
 // Preempt pays for n bytes that go ahead of background work, such as those of a flush. While such work is held to a
@@ -162,7 +192,7 @@ func (b *Budget) Preempt(n int64) {
 	var wait time.Duration
 	if now.Sub(b.workedAt) < idleGap {
 		b.count(now, n)
-		b.meter.Spend(now, float64(n), b.limit())
+		b.meter.CatchUp(now, float64(n), b.limit(), queueTime)
 		b.preempting.Spend(now, float64(n), b.limit())
 		wait = b.preempting.Due().Sub(now)
 	}
@@ -185,7 +215,7 @@ func (b *Budget) Due(class Class) time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now := time.Now(); class != Urgent && b.meter.Due().After(now) {
-		b.step.Held, b.heldAt = true, now
+		b.heldAt = now
 		return b.meter.Due()
 	}
 	return time.Time{}
@@ -201,11 +231,11 @@ func (b *Budget) Count(n int64, backlog bool) {
 	b.count(time.Now(), 0)
 }
 
-// Backlogged reports whether so many writes wait for their turn that more would only wait too.
-func (b *Budget) Backlogged() bool {
+// Backlogged reports whether so many writes wait for their turn, with the bytes that are coming, that more would only wait too.
+func (b *Budget) Backlogged(coming int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.waitingBytes > backlogWindows*b.window() || time.Until(b.meter.Due()) > backlogWindows*queueTime
+	return len(b.waiting) > 0 && b.waitingBytes+coming > backlogWindows*b.window() || time.Until(b.meter.Due()) > backlogWindows*queueTime
 }
 
 // Busy reports whether writes are waiting for their turn.
@@ -222,7 +252,7 @@ func (b *Budget) Yielded() float64 {
 	if time.Since(b.heldAt) > idleGap {
 		return 0
 	}
-	return b.governor.Spare()
+	return b.governor().Spare()
 }
 
 // Limit returns the bytes a second to which Normal work is held, or zero if there is no limit.
@@ -236,7 +266,14 @@ func (b *Budget) limit() float64 {
 	if !b.HasClients() {
 		return 0
 	}
-	return b.governor.Rate()
+	return b.governor().Rate()
+}
+
+func (b *Budget) governor() *pace.Governor {
+	if b.reading {
+		return &b.forReads
+	}
+	return &b.forWrites
 }
 
 func (b *Budget) window() int64 {
@@ -248,6 +285,9 @@ func (b *Budget) fits(n int64) bool { return b.inFlight == 0 || b.inFlight+n <= 
 // enter takes n bytes of the window. The wait ends with a write that is in flight, so it needs no context.
 func (b *Budget) enter(n int64) {
 	b.mu.Lock()
+	if b.inFlight == 0 {
+		b.step.Idle += min(time.Since(b.countedAt), idleGap)
+	}
 	if len(b.waiting) == 0 && b.fits(n) {
 		b.inFlight += n
 		b.mu.Unlock()
@@ -265,14 +305,14 @@ func (b *Budget) pace(ctx context.Context, n int64) {
 	b.mu.Lock()
 	now := time.Now()
 	wait := b.meter.Due().Sub(now)
-	b.meter.Spend(now, float64(n), b.limit())
+	b.meter.CatchUp(now, float64(n), b.limit(), queueTime)
 	switch {
 	case class == Idle && now.Sub(b.workedAt) < idleGap:
 		wait = maxIdleWait
 	case class == Urgent:
 		b.meter, wait = pace.Meter{}, 0 // a debt would otherwise grow without end
 	case wait > 0:
-		b.step.Held, b.heldAt = true, now
+		b.heldAt = now
 	}
 	if class != Idle {
 		b.workedAt = now
@@ -288,13 +328,19 @@ func (b *Budget) pace(ctx context.Context, n int64) {
 func (b *Budget) count(now time.Time, n int64) {
 	if b.step.Time = now.Sub(b.stepBegan); b.step.Time > idleGap+b.step.Overdue { // there was no work
 		if b.step.Time > forgetAfter {
-			b.governor = pace.Governor{}
+			b.forWrites, b.forReads = pace.Governor{}, pace.Governor{}
 		}
-		b.step, b.stepBegan = pace.Load{}, now
+		b.step, b.read, b.stepBegan = pace.Load{}, 0, now
 	} else if b.step.Time >= pace.GovernorStep {
+		// Reads may have come from the page cache, or have a cap of their own, so they say nothing about why writes wait.
+		if b.step.Backlog {
+			b.reading = false
+		} else if b.read > 0 {
+			b.step.Bytes, b.step.Backlog, b.reading = b.step.Bytes+b.read, true, true
+		}
 		b.rate = pace.Smooth(b.rate, float64(b.step.Bytes)/b.step.Time.Seconds(), b.step.Time, pace.GovernorStep)
-		b.governor.Tick(b.step)
-		b.step, b.stepBegan = pace.Load{}, now
+		b.governor().Tick(b.step)
+		b.step, b.read, b.stepBegan = pace.Load{}, 0, now
 	}
-	b.step.Bytes += n
+	b.step.Bytes, b.countedAt = b.step.Bytes+n, now
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +102,46 @@ func TestIdleWorkStandsBackForOtherWork(t *testing.T) {
 		b.Begin(t.Context(), chunk)()
 		if beside, alone := waits(), waits(); beside == 0 || alone != 0 {
 			t.Errorf("idle work waits %v beside a write, and %v alone", beside, alone)
+		}
+	})
+}
+
+func TestReadersPayForWhatTheDeviceReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length, piece = 50 * time.Second, 128 << 10
+		var d disk
+		var read atomic.Int64
+		b := Budget{DeviceReads: read.Load}
+		fromDisk := func(n int64) time.Duration {
+			began := time.Now()
+			read.Add(n)
+			d.do(n)
+			b.Observe(began)
+			return time.Since(began)
+		}
+		var readers sync.WaitGroup
+		start := time.Now()
+		for range 32 {
+			readers.Go(func() {
+				for time.Since(start) < length {
+					fromDisk(piece)
+					walked := int64(piece)
+					if time.Since(start)%(4*time.Second) < 2*time.Second { // these tables compress well
+						walked *= 3
+					}
+					_ = b.Wait(t.Context(), walked)
+				}
+			})
+		}
+		var waits []time.Duration
+		for ; time.Since(start) < length; time.Sleep(37 * time.Millisecond) {
+			b.NoteClient()
+			waits = append(waits, fromDisk(16<<10))
+		}
+		readers.Wait()
+		slices.Sort(waits)
+		if used, wait := float64(read.Load())/capacity/length.Seconds(), waits[len(waits)*9/10]; used < 0.85 || wait > 10*time.Millisecond {
+			t.Errorf("readers used %.2f of the disk, and a client's reads waited %v", used, wait)
 		}
 	})
 }

@@ -104,11 +104,11 @@ func (r *blockReader) find(ctx context.Context, start []byte) (index int, err er
 }
 
 // sum adds up the pairs from the block with the given index on whose keys lie from start up to
-// end. interrupted is called between blocks.
-func (r *blockReader) sum(ctx context.Context, index int, start, end []byte, interrupted func() error) (backup.Totals, error) {
+// end. before is called with the stored size of each block, and may end the walk.
+func (r *blockReader) sum(ctx context.Context, index int, start, end []byte, before func(int64) error) (backup.Totals, error) {
 	var pairs backup.Summer
 	for ; index < len(r.handles); index++ {
-		if err := cmp.Or(interrupted(), r.load(ctx, index)); err != nil {
+		if err := cmp.Or(before(int64(r.handles[index].Length)), r.load(ctx, index)); err != nil {
 			return backup.Totals{}, err
 		}
 		last := r.iter.Last()

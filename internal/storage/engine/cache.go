@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"runtime"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,7 +32,7 @@ type blockCache struct {
 
 // newBlockCache returns a cache of the given size, or one that follows the data if that is 0.
 func newBlockCache(size int64) *blockCache {
-	cores := int64(runtime.GOMAXPROCS(0))
+	cores := int64(limits.Cores())
 	c := &blockCache{least: size, most: size, release: func() {}}
 	if size == 0 {
 		c.most = limits.Memory() / memoryPerCacheByte

@@ -104,7 +104,7 @@ func OpenDisk(cfg Config) (*Disk, error) {
 }
 
 func newDisk(cfg Config) *Disk {
-	d := &Disk{dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
+	d := &Disk{budget: budget.Budget{DeviceReads: deviceReads}, dir: cfg.Dir, log: cfg.Log, broken: make(chan struct{}), closing: make(chan struct{})}
 	d.fs = countingFS{cfg.FS, d}
 	d.dataVolume = &volume{dir: d.dir, bulk: true}
 	d.logVolume, d.volumes = d.dataVolume, []*volume{d.dataVolume}

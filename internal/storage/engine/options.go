@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 const (
@@ -43,7 +43,7 @@ func (d *Disk) baseOptions(v *volume, noted bool) *pebble.Options {
 			fs.logCreated()
 		}
 	}
-	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 4)
+	options.Experimental.FileCacheShards = min(limits.Cores(), 4)
 	return options
 }
 
@@ -73,7 +73,7 @@ func (e *Engine) dataOptions(packs *packStore) *pebble.Options {
 	options := e.baseOptions(e.dataVolume, true)
 	options.MemTableSize = e.memTableSize(dataMemTableSize)
 	options.MaxOpenFiles, _, _ = openFiles()
-	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) }
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(limits.Cores()/2, 1) }
 	options.Levels[0].FilterPolicy = ownFilter{bloom.FilterPolicy(10)} // lower levels inherit it
 	// Compactions and snapshots write what a backup does, so that rewriting restored data does not
 	// make it larger. Flushes are soon rewritten, and keep the faster default compression.

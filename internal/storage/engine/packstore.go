@@ -243,7 +243,8 @@ func (s *packStore) startRead(id uint64) (*packFile, vfs.File, error) {
 	case file == nil:
 		return nil, nil, &fs.PathError{Op: "open", Path: s.path(id), Err: fs.ErrNotExist}
 	case file.reader == nil:
-		reader, err := s.fs.Open(s.path(id))
+		// Readers read ahead for themselves. The kernel would do so by megabytes, which a client's read then waits behind.
+		reader, err := s.fs.Open(s.path(id), vfs.RandomReadsOption)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -137,7 +137,10 @@ func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span ke
 			return err
 		}
 	}
-	totals, err := blocks.sum(ctx, first, start, end, func() error { return e.interrupted(ctx) })
+	totals, err := blocks.sum(ctx, first, start, end, func(stored int64) error {
+		e.budget.Compute(ctx, stored)
+		return e.interrupted(ctx)
+	})
 	tables.addTotals(table, totals)
 	return err
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +17,14 @@ const chunkSize = 512 << 10
 
 // Budget returns the budget that paces background work at the disk. Packs, staged tables and walks over a View use it by themselves.
 func (d *Disk) Budget() *budget.Budget { return &d.budget }
+
+// deviceReads returns how many bytes the process has read from disks, and not from the page cache.
+func deviceReads() int64 {
+	const sector = 512
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return usage.Inblock * sector
+}
 
 // chunks counts the bytes written to each chunk of a pack's part, in whatever order they come. Only whole
 // chunks are written back, so that small files and interleaved ranges still reach the disk as large writes.
@@ -78,6 +87,7 @@ type stagedFile struct {
 func (f *stagedFile) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
 	for f.written += int64(n); err == nil && f.written-f.flushed >= chunkSize; f.flushed += chunkSize {
+		f.engine.budget.Compute(f.engine.ctx, chunkSize)
 		end := f.engine.budget.Begin(f.engine.ctx, chunkSize)
 		err = flushRange(f.File, f.flushed, chunkSize)
 		end()

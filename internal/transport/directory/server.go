@@ -3,13 +3,13 @@ package directory
 import (
 	"context"
 	"math"
-	"runtime"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/limits"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -60,7 +60,7 @@ func ForNode(leader pb.TableFeedClient) *Server {
 func newServer(full, brief *source, listedRate float64) *Server {
 	s := &Server{full: full, brief: brief, calls: map[trust.Role]*budget{}, listed: map[trust.Role]*budget{}, wide: make(chan struct{}, 1)}
 	for role, listed := range map[trust.Role]float64{trust.Client: listedRate, trust.Operator: listedRate, trust.Node: copiedRate} {
-		s.calls[role] = &budget{rate: float64(callsPerCore * runtime.GOMAXPROCS(0))}
+		s.calls[role] = &budget{rate: float64(callsPerCore * limits.Cores())}
 		s.listed[role] = &budget{rate: listed}
 	}
 	return s

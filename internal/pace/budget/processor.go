@@ -1,0 +1,76 @@
+package budget
+
+import (
+	"context"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Slice is how many bytes background work may hash, copy or decode before it gives way: about 0.2 ms of a core.
+const Slice = 128 << 10
+
+// Compute pays for n bytes that background work has just put through a processor. While the node has clients,
+// it returns once everything else that is ready to run has had its turn. Wait includes it.
+func (b *Budget) Compute(ctx context.Context, n int64) {
+	if b.HasClients() && classOf(ctx) != Urgent {
+		processor.pay(n)
+	}
+}
+
+// processor is the queue of the process's background work. There is one, as there is one Go scheduler.
+var processor turns
+
+// turns gives background work the lowest priority on the processors.
+//
+// Go has no priorities. It runs goroutines in turn for up to 10 ms each, and while any is ready it looks at the network
+// only as often, so a request would wait for all the downloads at every hop. runtime.Gosched does not make it look.
+// So background work waits for the network poller itself, on a pipe that is already readable. The scheduler asks the
+// poller when a core has nothing else to run, and then finds the requests that have arrived too. One goroutine
+// waits there at a time, so each idle core starts one slice, and no core idles while any is waiting.
+type turns struct {
+	paid atomic.Int64 // bytes, ever
+
+	mu        sync.Mutex // held by the goroutine that waits for the poller
+	in        *os.File
+	out       syscall.RawConn
+	freeUntil time.Time // nothing waits before then, which gives background work its least share
+}
+
+func (t *turns) pay(n int64) {
+	if t.paid.Add(n)%Slice >= n {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if began := time.Now(); !began.Before(t.freeUntil) {
+		_ = t.awaitPoller() // with no descriptors to spare, the work just goes on
+		t.freeUntil = time.Now().Add(time.Since(began) / (leastShare - 1))
+	}
+}
+
+func (t *turns) awaitPoller() (err error) {
+	if t.out == nil {
+		var out *os.File
+		if out, t.in, err = os.Pipe(); err != nil {
+			return err
+		}
+		if t.out, err = out.SyscallConn(); err != nil {
+			return err
+		}
+	}
+	var token [1]byte
+	sent := false
+	// Read calls this, and if it returns false, again once the poller has seen the token.
+	return t.out.Read(func(fd uintptr) (done bool) {
+		if sent {
+			_, _ = syscall.Read(int(fd), token[:]) // it is there
+			return true
+		}
+		_, err := t.in.Write(token[:])
+		sent = true
+		return err != nil
+	})
+}
