@@ -110,6 +110,9 @@ func checkLayout(table *sstable.Reader, format sstable.TableFormat) error {
 	if layout.RangeDel.Length > 0 || layout.RangeKey.Length > 0 || table.Attributes.Intersects(notPairs) {
 		return errors.New("it holds range deletions, range keys or blob references, and not only pairs")
 	}
+	if format.BlockColumnar() && len(layout.Filter)+len(layout.ValueBlock) == 0 {
+		return nil // reading the pairs checks every block that is left
+	}
 	return table.ValidateBlockChecksums()
 }
 

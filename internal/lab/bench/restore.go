@@ -225,7 +225,7 @@ func (r *run) kill(name string) error {
 
 func (r *run) recordTraffic(before, after counters, job *api.Job) {
 	throttled := after.store.Throttled - before.store.Throttled
-	r.set("store_copies", float64(after.store.Bytes-before.store.Bytes)/float64(r.Bytes))
+	r.set(storeCopies, float64(after.store.Bytes-before.store.Bytes)/float64(r.Bytes))
 	r.set("store_requests_per_file", float64(after.store.Requests-before.store.Requests-throttled)/float64(r.Files))
 	r.set("store_throttled", float64(throttled))
 	if received := float64(after.received - before.received); received > 0 {

@@ -147,6 +147,13 @@ func (r *run) start() (err error) {
 	if s.Data.Thin {
 		config.ThinDisks, config.Launch = s.thinDiskSize(), r.denseNode
 	}
+	if s.Encrypted {
+		remove, err := giveKey(&config)
+		defer remove()
+		if err != nil {
+			return err
+		}
+	}
 	if r.Rig, err = rig.Start(r.ctx, config); err != nil {
 		return err
 	}
@@ -186,7 +193,9 @@ func (r *run) slowDisk(p local.Process, command *exec.Cmd) {
 // measure does the timed restore, what the scenario adds to it, and the checks.
 func (r *run) measure(request *api.RestoreRequest) error {
 	s := r.scenario
-	request.Url = r.backup.URL
+	if request.Url = r.backup.URL; s.script != nil {
+		return s.script(r, request)
+	}
 	if s.WatchDisk {
 		r.stopWatchingDisk = r.watchDisk()
 		defer r.stopWatchingDisk()

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/lab/emulator"
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/volume"
@@ -52,6 +53,9 @@ type Scenario struct {
 	steer steering         // what an operator does to the job
 	after func(*run) error // measures more, as soon as the restore has succeeded
 	rival func(*run) error // times another program on the same files, after the checks
+
+	Encrypted bool                                  // the coordinators have a backup key
+	script    func(*run, *api.RestoreRequest) error // prepares, times and checks in its own way
 }
 
 // Event is a fault in the course of a restore. Each one hits a process that no earlier one did.

@@ -92,6 +92,7 @@ func Scenarios() (all []Scenario) {
 	addWeakMachines(add)
 	addDense(add)
 	addRealData(add)
+	addPoints(add, even, storeBound)
 
 	steered := func(name, about string, steer steering, goal Goal) {
 		s := even

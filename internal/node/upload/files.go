@@ -45,34 +45,32 @@ type fileMaker struct {
 func (m *fileMaker) writeFiles(ctx context.Context, from *engine.View, p *pb.Piece) (tables []*pb.CopiedTable, err error) {
 	uploads, ctx := errgroup.WithContext(ctx)
 	w := &increment.Writer{
-		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point, Earlier: backup.DataReader{Source: m.store, Key: m.order.Key},
+		ID: m.order.Id, FileSize: m.order.FileSize, Point: m.order.Point, Reader: backup.DataReader{Source: m.store, Key: m.order.Key},
 		Kept:  m.kept,
 		Pace:  func(n int) error { return m.pace(ctx, n) },
 		Store: func(name string, data []byte) error { return m.upload(ctx, uploads, name, data) },
 	}
 	unchanged := sync.OnceValue(func() []engine.UnchangedFile { return from.UnchangedFiles(ctx) })
-	uploads.Go(func() error {
-		for _, t := range p.Tables {
-			span := keys.TableSpan(t.Id).Intersect(keys.Span{Start: p.Start, End: p.End})
-			files, totals, err := w.Table(ctx, tableSource{ctx, from, t.Id, span, unchanged}, m.earlier[t.Id])
-			if err != nil {
-				return err
-			}
-			table := &pb.CopiedTable{Id: t.Id, Totals: pb.TotalsOf(totals)}
-			for _, f := range files {
-				table.Files = append(table.Files, repository.Message(&f))
-			}
-			if totals.Keys > 0 {
-				tables = append(tables, table)
-			}
-		}
-		return w.Flush()
-	})
+	work := make([]increment.Table, len(p.Tables))
+	for i, t := range p.Tables {
+		span := keys.TableSpan(t.Id).Intersect(keys.Span{Start: p.Start, End: p.End})
+		work[i] = increment.Table{Source: tableSource{ctx, from, t.Id, span, unchanged}, Earlier: m.earlier[t.Id]}
+	}
+	uploads.Go(func() error { return w.Write(ctx, work) })
 	if err = uploads.Wait(); err != nil {
 		m.undo(ctx, w.Names)
 	}
 	if errors.Is(err, increment.ErrPair) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
+	}
+	for i, t := range work {
+		table := &pb.CopiedTable{Id: p.Tables[i].Id, Totals: pb.TotalsOf(t.Totals)}
+		for _, f := range t.Files {
+			table.Files = append(table.Files, repository.Message(&f))
+		}
+		if t.Totals.Keys > 0 {
+			tables = append(tables, table)
+		}
 	}
 	return tables, err
 }

@@ -90,19 +90,19 @@ func (w *world) point() {
 	w.sorted, w.store.written = slices.Sorted(maps.Keys(w.values)), 0
 	w.store.read.Store(0)
 	writer := &Writer{
-		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Earlier: w.store.reader(), Pace: func(int) error { return nil },
+		ID: backup.NewID(), FileSize: w.fileSize, Point: true, Reader: w.store.reader(), Pace: func(int) error { return nil },
 		Store: func(name string, data []byte) error {
 			w.store.key.Apply(name, 0, data)
 			w.store.objects[name], w.store.written = data, w.store.written+len(data)
 			return nil
 		},
 	}
-	files, totals, err := writer.Table(w.Context(), &w.pairs, w.files)
-	if err != nil || writer.Flush() != nil {
+	tables := []Table{{Source: &w.pairs, Earlier: w.files}}
+	if err := writer.Write(w.Context(), tables); err != nil {
 		w.Fatal(err)
 	}
 	defer w.store.read.Store(w.store.read.Load())
-	got := map[string]string{}
+	files, totals, got := tables[0].Files, tables[0].Totals, map[string]string{}
 	var sum backup.Totals
 	for i, f := range files {
 		if err := w.store.reader().ReadFile(w.Context(), f, func(key, value []byte) { got[string(key)] = string(value) }); err != nil {

@@ -26,45 +26,56 @@ const (
 // errEnough ends a walk that has passed its limit.
 var errEnough = errors.New("the limit is reached")
 
-// updateAll divides the source's keys among the earlier entries and new files.
-func (t *table) updateAll(ctx context.Context, earlier []backup.File) error {
-	if len(earlier) == 0 {
-		return t.write(ctx, nil, nil, t.FileSize)
+// A step is the work on one range of a table's keys.
+type step struct {
+	*table
+	start, end []byte
+	// old is nil for a range that gets new files. Otherwise the range covers it and no other entry, and has the totals now.
+	old *backup.File
+	now backup.Totals
+}
+
+// plan divides the source's keys among the earlier entries and new files.
+func (t *table) plan() (steps []step, err error) {
+	if len(t.Earlier) == 0 {
+		return []step{{table: t}}, nil
 	}
+	// gap adds a step for the keys between two entries, if they are many, and otherwise leaves them to a neighbour.
+	gap := func(start, end []byte) (large bool) {
+		if err == nil {
+			large, err = t.large(start, end)
+		}
+		if large {
+			steps = append(steps, step{table: t, start: start, end: end})
+		}
+		return large
+	}
+	entries := t.Earlier
 	var start []byte
-	if large, err := t.large(nil, earlier[0].FirstKey); err != nil {
-		return err
-	} else if large {
-		start = earlier[0].FirstKey
-		if err := t.write(ctx, nil, start, t.FileSize); err != nil {
-			return err
-		}
+	if gap(nil, entries[0].FirstKey) {
+		start = entries[0].FirstKey
 	}
-	for i, old := range earlier {
+	for i := 0; i < len(entries) && err == nil; i++ {
 		var next []byte
-		if i+1 < len(earlier) {
-			next = earlier[i+1].FirstKey
+		if i+1 < len(entries) {
+			next = entries[i+1].FirstKey
 		}
-		gap := after(old.LastKey)
-		large, err := t.large(gap, next)
-		if err == nil && !large {
-			err = t.update(ctx, old, start, next)
-		} else if err == nil {
-			if err = t.update(ctx, old, start, gap); err == nil {
-				err = t.write(ctx, gap, next, t.FileSize)
-			}
+		own := len(steps)
+		steps = append(steps, step{table: t, start: start, end: next, old: &entries[i]})
+		if end := after(entries[i].LastKey); gap(end, next) {
+			steps[own].end = end
 		}
-		if start = next; err != nil {
-			return err
+		if start = next; err == nil {
+			err = steps[own].count()
 		}
 	}
-	return nil
+	return steps, err
 }
 
 // large reports whether the pairs in a gap between files deserve a file of their own.
 func (t *table) large(start, end []byte) (bool, error) {
 	left := t.FileSize / gapShare
-	err := t.source.Each(start, end, func(key, value []byte) error {
+	err := t.Source.Each(start, end, func(key, value []byte) error {
 		if left -= int64(len(key) + len(value)); left <= 0 {
 			return errEnough
 		}
@@ -76,81 +87,110 @@ func (t *table) large(start, end []byte) (bool, error) {
 	return false, err
 }
 
-// update stores the pairs in a range that covers old, and no other earlier entry.
-func (t *table) update(ctx context.Context, old backup.File, start, end []byte) error {
-	var now backup.Totals
-	err := t.source.Each(start, end, func(key, value []byte) error {
-		now.AddPair(key, value)
+func (s *step) count() error {
+	err := s.Source.Each(s.start, s.end, func(key, value []byte) error {
+		s.now.AddPair(key, value)
 		return nil
 	})
-	if err := errors.Join(err, t.Pace(0)); err != nil || now.Keys == 0 {
-		return err
+	if err == nil && s.Kept != nil && (s.now == s.old.Totals || s.worthComparing()) {
+		s.Kept(s.old.Size)
 	}
-	updated := &old
-	if now != old.Totals {
-		// Writing the range anew also mends a point whose parent is damaged there.
-		if updated, err = t.patch(ctx, old, start, end, now); err != nil && !errors.Is(err, errEnough) && !errors.Is(err, backup.ErrDamaged) {
+	return errors.Join(err, s.Pace(0))
+}
+
+// worthComparing reports whether the step's file has changed, and may well cost less to patch than to write anew.
+func (s *step) worthComparing() bool {
+	if s.old == nil || s.now == s.old.Totals {
+		return false
+	}
+	base := s.old.Base()
+	return base.Size >= comparedFile && s.now.Bytes >= base.Bytes-base.Bytes/changeShare
+}
+
+// readBytes returns how much the step reads from the store.
+func (s *step) readBytes() int64 {
+	switch {
+	case !s.worthComparing():
+		return 0
+	case s.old.Hashes == nil:
+		return s.old.StoredBytes()
+	}
+	return s.old.StoredBytes() - s.old.Size + s.old.Hashes.Size
+}
+
+// take stores the step's range. e is nil unless the pairs are to be compared with it.
+func (s *step) take(ctx context.Context, e *earlier) (err error) {
+	var updated *backup.File
+	switch {
+	case s.old == nil:
+		return s.write(ctx, s.start, s.end, s.FileSize)
+	case s.now == s.old.Totals:
+		updated = s.old
+	case e != nil:
+		if updated, err = s.patch(e); err != nil && !errors.Is(err, errEnough) && !errors.Is(err, backup.ErrDamaged) {
 			return err
 		}
 	}
 	if updated == nil {
 		// A file that has grown a little should not end in a sliver.
-		return t.write(ctx, start, end, min(max(t.FileSize, old.Size*3/2), 2*t.FileSize))
+		return s.write(ctx, s.start, s.end, min(max(s.FileSize, s.old.Size*3/2), 2*s.FileSize))
 	}
-	if t.totals.Add(now); t.Kept != nil {
-		t.Kept(old.Size)
-	}
-	t.entries = append(t.entries, *updated)
+	s.Totals.Add(s.now)
+	s.Files = append(s.Files, *updated)
 	return nil
 }
 
-// patch returns old with the change list that leads to the pairs in a range, which have the totals now.
-// It fails with errEnough if new files would be better.
-func (t *table) patch(ctx context.Context, old backup.File, start, end []byte, now backup.Totals) (*backup.File, error) {
-	base := old.Base()
-	if base.Size < comparedFile || now.Bytes < base.Bytes-base.Bytes/changeShare {
-		return nil, errEnough
-	}
-	hashes, lists, err := t.readEarlier(ctx, old)
-	if err != nil {
-		return nil, err
-	}
-	d := &differ{before: backup.Merge(hashes, hashesOf(lists)), first: old.FirstKey, last: old.LastKey}
+// patch returns the step's entry with one more change list. It fails with errEnough if new files would be better.
+func (s *step) patch(e *earlier) (*backup.File, error) {
+	old, base := *s.old, s.old.Base()
+	d := &differ{before: backup.Merge(e.hashes, hashesOf(e.changes)), first: old.FirstKey, last: old.LastKey}
 	d.advance()
-	if err := t.source.Each(start, end, d.add); err != nil {
+	if err := s.Source.Each(s.start, s.end, d.add); err != nil {
 		return nil, err
 	}
 	if d.finish(); d.keysBefore != old.Keys || d.checksumBefore != old.Checksum || d.changes.Empty() {
 		return nil, backup.ErrDamaged // the lists do not describe the pairs that the entry counts
 	}
-	kept, stored, size := mergeNewest(old.ChangeLists(), append(lists, &d.changes))
+	kept, stored, size := mergeNewest(old.ChangeLists(), append(e.changes, &d.changes))
 	f := old
-	f.FirstKey, f.LastKey, f.Totals = d.first, d.last, now
+	f.FirstKey, f.LastKey, f.Totals = d.first, d.last, s.now
 	f.Changes = &backup.Changes{Lists: kept, BaseFirstKey: base.FirstKey, BaseLastKey: base.LastKey, BaseTotals: base.Totals}
 	if size > backup.MaxListBytes || f.StoredBytes()+int64(len(stored)) > base.Size+base.Size/changeShare {
 		return nil, errEnough
 	}
-	added, err := t.addList(&t.changes, stored)
+	added, err := s.addList(&s.changes, stored)
 	f.Changes.Lists = append(slices.Clip(kept), added)
 	return &f, err
 }
 
-// readEarlier returns the hashes of a data file's pairs, and its change lists.
-func (t *table) readEarlier(ctx context.Context, old backup.File) (hashes *backup.List, lists []*backup.List, err error) {
+// earlier describes an entry's pairs: the hashes of its data file's, and its change lists.
+type earlier struct {
+	hashes  *backup.List
+	changes []*backup.List
+}
+
+// readEarlier returns nil if the step's file is not worth comparing, or is damaged. Writing its range anew then
+// keeps the damage out of the new point.
+func (s *step) readEarlier(ctx context.Context) (_ *earlier, err error) {
+	if !s.worthComparing() {
+		return nil, nil
+	}
+	e := &earlier{hashes: new(backup.List)}
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
-		lists, err = t.Earlier.ReadLists(ctx, old.ChangeLists()...)
+		e.changes, err = s.Reader.ReadLists(ctx, s.old.ChangeLists()...)
 		return err
 	})
-	hashes = new(backup.List)
 	var stored []*backup.List
-	if old.Hashes == nil {
-		err = t.Earlier.ReadFile(ctx, old.Base(), func(key, value []byte) { hashes.PutHash(key, backup.PairHash(key, value)) })
-	} else if stored, err = t.Earlier.ReadLists(ctx, *old.Hashes); err == nil {
-		hashes = stored[0]
+	if s.old.Hashes == nil {
+		err = s.Reader.ReadFile(ctx, s.old.Base(), func(key, value []byte) { e.hashes.PutHash(key, backup.PairHash(key, value)) })
+	} else if stored, err = s.Reader.ReadLists(ctx, *s.old.Hashes); err == nil {
+		e.hashes = stored[0]
 	}
-	err = errors.Join(err, reading.Wait())
-	return hashes, lists, err
+	if err = errors.Join(err, reading.Wait()); errors.Is(err, backup.ErrDamaged) {
+		return nil, nil
+	}
+	return e, err
 }
 
 // hashesOf merges change lists into one that applies to a hash list.

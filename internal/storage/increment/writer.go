@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 	// Otherwise the next point reads the file itself.
 	hashedFile = 8 << 10
 	hashShare  = 3
+	// The lists of up to readAhead files are read at once, or of fewer if they would take over readAheadBytes.
+	readAhead      = 32
+	readAheadBytes = 32 << 20
 )
 
 // ErrPair marks a pair that no backup can hold.
@@ -50,7 +54,7 @@ type LocalFile struct {
 	Read              func() ([]byte, error)
 }
 
-// A Writer stores tables, one after another. End it with [Writer.Flush]. After an error it is of no more use.
+// A Writer stores some tables, which share its bundles. It is for one call of [Writer.Write].
 type Writer struct {
 	// ID goes into the objects' names: see [backup.DataName].
 	ID string
@@ -58,11 +62,11 @@ type Writer struct {
 	FileSize int64
 	// Point allows bundles and lists, which only a recovery point may have.
 	Point bool
-	// Earlier reads what the earlier point's entries name.
-	Earlier backup.DataReader
+	// Reader reads what the earlier point's entries name.
+	Reader backup.DataReader
 	// Pace is told of bytes as they are made, and at least once for each file. It may block.
 	Pace func(n int) error
-	// Kept, if set, is told the size of each earlier file that is used again.
+	// Kept, if set, is told the size of each earlier file that it expects to use again.
 	Kept func(n int64)
 	// Store takes a finished object, and may keep or change data.
 	Store func(name string, data []byte) error
@@ -73,17 +77,38 @@ type Writer struct {
 	files, changes bundle
 }
 
-// Table stores the source's pairs, and returns their entries and their totals as they left the source.
-// earlier holds entries of an earlier point, in key order, that lie within the source's part of the table.
-func (w *Writer) Table(ctx context.Context, source Source, earlier []backup.File) ([]backup.File, backup.Totals, error) {
-	t := &table{Writer: w, source: source}
-	defer t.abort()
-	err := t.updateAll(ctx, earlier)
-	return t.entries, t.totals, err
+// A Table is the work on one table, or on part of one.
+type Table struct {
+	Source Source
+	// Earlier holds entries of an earlier point, in key order, that lie within the source's part of the table.
+	Earlier []backup.File
+
+	// [Writer.Write] sets the table's entries, and the totals of its pairs as they left the source.
+	Files  []backup.File
+	Totals backup.Totals
 }
 
-// Flush stores the bundles that are still open.
-func (w *Writer) Flush() error { return errors.Join(w.flush(&w.files), w.flush(&w.changes)) }
+// Write stores tables. It first finds the files that have changed, so that it can read ahead what it needs of them.
+func (w *Writer) Write(ctx context.Context, tables []Table) error {
+	var steps []step
+	for i := range tables {
+		more, err := (&table{Writer: w, Table: &tables[i]}).plan()
+		if steps = append(steps, more...); err != nil {
+			return err
+		}
+	}
+	window := int64(readAhead)
+	for _, s := range steps {
+		window = min(window, readAheadBytes/(s.readBytes()+1))
+	}
+	err := parallel.Ordered(ctx, len(steps), int(max(window, 1)),
+		func(ctx context.Context, i int) (*earlier, error) { return steps[i].readEarlier(ctx) },
+		func(i int, e *earlier) error { return steps[i].take(ctx, e) })
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.flush(&w.files), w.flush(&w.changes))
+}
 
 type bundle struct {
 	name string
@@ -122,12 +147,10 @@ func (w *Writer) flush(b *bundle) error {
 	return w.Store(b.name, data)
 }
 
-// table is the state of one call of [Writer.Table].
+// table is a Table with the file that is being made of it.
 type table struct {
 	*Writer
-	source  Source
-	entries []backup.File
-	totals  backup.Totals
+	*Table
 
 	file   *backup.FileWriter // nil between files
 	buffer []byte             // filled by a goroutine of the file's, until that is finished
@@ -136,7 +159,8 @@ type table struct {
 
 // write stores the pairs in a range as new files.
 func (t *table) write(ctx context.Context, start, end []byte, fileSize int64) error {
-	for _, local := range t.source.Files(start, end) {
+	defer t.abort()
+	for _, local := range t.Source.Files(start, end) {
 		if err := t.writePairs(start, local.FirstKey, fileSize); err != nil {
 			return err
 		}
@@ -167,22 +191,22 @@ func (t *table) copyFile(ctx context.Context, local LocalFile) (copied bool, _ e
 		}
 	}
 	f.Size, f.SHA256 = int64(len(data)), sha256.Sum256(data)
-	t.totals.Add(f.Totals)
+	t.Totals.Add(f.Totals)
 	return true, t.storeFile(f, data)
 }
 
 func (t *table) noteHash(key, value []byte) {
-	if t.Point {
+	if t.Point && t.hashes.Size() <= backup.MaxListBytes {
 		t.hashes.PutHash(key, backup.PairHash(key, value))
 	}
 }
 
 func (t *table) writePairs(start, end []byte, fileSize int64) error {
-	err := t.source.Each(start, end, func(key, value []byte) error {
+	err := t.Source.Each(start, end, func(key, value []byte) error {
 		if err := checkPair(key, value); err != nil {
 			return err
 		}
-		t.totals.AddPair(key, value)
+		t.Totals.AddPair(key, value)
 		if t.noteHash(key, value); t.file == nil {
 			t.file = backup.NewFileWriter(t)
 		}
@@ -239,7 +263,7 @@ func (t *table) storeFile(f backup.File, data []byte) (err error) {
 			*f.Hashes, err = t.addList(&t.files, stored)
 		}
 	}
-	t.entries, t.hashes = append(t.entries, f), backup.List{}
+	t.Files, t.hashes = append(t.Files, f), backup.List{}
 	return err
 }
 

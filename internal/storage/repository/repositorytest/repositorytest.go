@@ -41,20 +41,22 @@ func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Ta
 	}
 	defer manifest.Abort()
 	data := &increment.Writer{
-		ID: id, FileSize: fileSize, Point: true, Earlier: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
+		ID: id, FileSize: fileSize, Point: true, Reader: backup.DataReader{Source: store, Key: key.ObjectKey()}, Pace: func(int) error { return nil },
 		Store: func(name string, data []byte) error {
 			key.ObjectKey().Apply(name, 0, data)
 			return store.Put(ctx, name, bytes.NewReader(data))
 		},
 	}
-	for _, name := range slices.Sorted(maps.Keys(tables)) {
-		files, totals, err := data.Table(ctx, source{tables[name], slices.Sorted(maps.Keys(tables[name]))}, earlier[name])
-		if err := errors.Join(err, manifest.AddTable(name, totals, files)); err != nil {
-			return "", err
-		}
+	names := slices.Sorted(maps.Keys(tables))
+	var work []increment.Table
+	for _, name := range names {
+		work = append(work, increment.Table{Source: source{tables[name], slices.Sorted(maps.Keys(tables[name]))}, Earlier: earlier[name]})
 	}
-	if err := data.Flush(); err != nil {
+	if err := data.Write(ctx, work); err != nil {
 		return "", err
+	}
+	for i, t := range work {
+		_ = manifest.AddTable(names[i], t.Totals, t.Files) // Commit returns any error
 	}
 	if _, err := manifest.Commit(ctx); err != nil {
 		return "", err

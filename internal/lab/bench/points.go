@@ -1,0 +1,269 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/lab/rig"
+	"github.com/longshore-db/longshore/internal/process/local"
+	"github.com/longshore-db/longshore/internal/transport/rpc"
+)
+
+// The figures of the scenarios on recovery points and encryption.
+const (
+	cpuOverPlain      = "cpu_over_plain"
+	secondsOverPlain  = "seconds_over_plain"
+	readP99OverPlain  = "read_p99_over_plain"
+	rewrittenShare    = "rewritten_share"
+	addedOverChanged  = "added_over_changed"
+	fullPointCPUPerGB = "full_point_cpu_seconds_per_gb"
+	storeCopies       = "store_copies"
+)
+
+const (
+	repositoryName = "repository"
+	readingTime    = 10 * time.Second
+	parallelWrites = 256
+)
+
+// addPoints adds the scenarios on recovery points and encryption.
+func addPoints(add adder, even, storeBound Scenario) {
+	uncapped := Scenario{Nodes: 3, Cores: 8, ShareCores: true, Data: gen.FixedFiles(12, 2*gb, 32*mb, 0)}
+	with := func(s Scenario, script func(*run, *api.RestoreRequest) error) Scenario {
+		s.script = script
+		return s
+	}
+	add("layers/restore/even", "even, as the last of 100 points that change a tenth of the keys", with(even, (*run).restoreLayers), atMost(floorRatio, 1.10))
+	add("layers/restore/store-bound", "store-bound, likewise", with(storeBound, (*run).restoreLayers), atMost(floorRatio, 1.10))
+	add("layers/restore/uncapped", "large files with no caps, likewise", with(uncapped, (*run).restoreLayers), atMost(cpuOverPlain, 1.3))
+	add("layers/after", "uneven reads after that restore", with(uncapped, (*run).restoreLayers), atMost(readP99OverPlain, 1.5), atMost(rewrittenShare, 0.01))
+	s := with(Scenario{Nodes: 3, Cores: 8, ShareCores: true, Data: even.Data, Store: even.Store, Work: Backup}, (*run).addLayer)
+	add("layers/backup", "a point after 1% of the keys of even have changed", s,
+		atMost(addedOverChanged, 1.2), atMost(storeCopies, 0.1), atMost(fullPointCPUPerGB, 3))
+	s = with(uncapped, (*run).restoreEncrypted)
+	s.Encrypted = true
+	add("encrypted", "large files with no caps, encrypted and plain in turn", s, atMost(secondsOverPlain, 1.05), atMost(cpuOverPlain, 1.05))
+}
+
+// giveKey has a rig's coordinators start with a new backup key, whose file is gone after remove.
+func giveKey(config *rig.Config) (remove func(), _ error) {
+	file, err := os.CreateTemp("", "longshore-key-")
+	if err != nil {
+		return func() {}, err
+	}
+	launch := config.Launch
+	config.Launch = func(p local.Process, command *exec.Cmd) {
+		launch(p, command)
+		command.Env = append(command.Env, "LONGSHORE_BACKUP_KEY="+file.Name())
+	}
+	_, err = file.Write(backup.NewKey().FileText())
+	return func() { _ = os.Remove(file.Name()) }, errors.Join(err, file.Close())
+}
+
+// cpuOf returns the CPU seconds that the cluster spends while do runs.
+func (r *run) cpuOf(do func() error) (float64, error) {
+	before := r.readUsage()
+	err := do()
+	return between(before, r.readUsage(), r.Cluster.Processes()).cpu, err
+}
+
+func (r *run) submitPoint(ctx context.Context) (*api.Job, error) {
+	return r.Admin.Backup(ctx, &api.BackupRequest{Url: r.UploadURL(repositoryName), Repository: true})
+}
+
+func (r *run) addPoint() (*api.Job, error) { return r.follow(r.ctx, r.submitPoint, func(*api.Job) {}) }
+
+// beginRepository restores the scenario's data with no caps, and adds a first point. It returns that restore's CPU seconds a GB.
+func (r *run) beginRepository() (plainCPU float64, _ error) {
+	r.options.Logf("Restoring the tables and adding a full point, untimed.")
+	r.Store.SetCaps(0, 0)
+	restoring, err := r.cpuOf(func() error { return r.restoreUntimed(&api.RestoreRequest{Url: r.backup.URL}) })
+	if err != nil {
+		return 0, err
+	}
+	copying, err := r.cpuOf(func() error { _, err := r.addPoint(); return err })
+	r.set(fullPointCPUPerGB, copying*gb/float64(r.Bytes))
+	return restoring * gb / float64(replicas*r.Bytes), err
+}
+
+// pairAt returns a function that finds a pair's table and number from its position among all, and their count.
+func pairAt(d *gen.Dataset) (func(position int64) (table int, n int64), int64) {
+	starts := []int64{0}
+	for t := range d.Tables {
+		starts = append(starts, starts[t]+d.Keys(t))
+	}
+	return func(position int64) (int, int64) {
+		next, _ := slices.BinarySearch(starts, position+1)
+		return next - 1, position - starts[next-1]
+	}, starts[d.Tables]
+}
+
+// change writes to a share of the keys, chosen uniformly: eight in ten are updates, one is an insert and one a deletion.
+func (r *run) change(share float64, random *rand.Rand) error {
+	d := r.backup.Dataset
+	locate, pairs := pairAt(d)
+	writes, ctx := errgroup.WithContext(r.ctx)
+	writes.SetLimit(parallelWrites)
+	for range int(share * float64(pairs)) {
+		t, n := locate(random.Int64N(pairs))
+		key, _ := d.Pair(t, n)
+		_, value := d.Pair(t, random.Int64())
+		switch random.IntN(10) {
+		case 0:
+			writes.Go(func() error { return r.Client.Delete(ctx, d.TableName(t), key) })
+		case 1:
+			writes.Go(func() error { return r.Client.Put(ctx, d.TableName(t), append(key, '+'), value) })
+		default:
+			writes.Go(func() error { return r.Client.Put(ctx, d.TableName(t), key, value) })
+		}
+	}
+	return writes.Wait()
+}
+
+// addLayer times one point after 1% of the keys have changed.
+func (r *run) addLayer(*api.RestoreRequest) error {
+	const share = 0.01
+	_, err := r.beginRepository()
+	if err := cmp.Or(err, r.change(share, rand.New(rand.NewPCG(r.Seed, 2)))); err != nil {
+		return err
+	}
+	err = r.timeJob(func(ctx context.Context, each func(*api.Job)) (*api.Job, error) {
+		job, err := r.follow(ctx, r.submitPoint, each)
+		r.set(addedOverChanged, float64(job.GetAddedBytes())/(share*float64(r.Bytes)))
+		return job, err
+	})
+	if err == nil {
+		r.note(cmp.Or(r.restoreUntimed(&api.RestoreRequest{Url: r.UploadURL(repositoryName), Prefix: copyPrefix}), r.compareCopy()))
+	}
+	return err
+}
+
+// restoreLayers times a restore of the last of 100 points, and compares it and reads after it with a plain restore.
+func (r *run) restoreLayers(request *api.RestoreRequest) error {
+	const points, share = 100, 0.1
+	plainCPU, err := r.beginRepository()
+	if err != nil {
+		return err
+	}
+	plainP99, err := r.readUnevenly("")
+	r.options.Logf("Changing the tables and adding %d points, untimed.", points)
+	var last *api.Job
+	var added int64
+	for n, random := 0, rand.New(rand.NewPCG(r.Seed, 2)); n < points && err == nil; n++ {
+		if err = r.change(share/points, random); err == nil {
+			last, err = r.addPoint()
+			added += last.GetAddedBytes()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.set(addedOverChanged, float64(added)/(share*float64(r.Bytes)))
+	r.set("last_point_seconds", last.Seconds)
+	if r.Bytes = last.Bytes; r.FloorSeconds != nil {
+		*r.FloorSeconds = r.scenario.Floor(r.Bytes).Seconds()
+	}
+	r.Store.SetCaps(r.scenario.Store.Bandwidth, r.scenario.Store.Requests)
+	request.Url, request.Prefix = r.UploadURL(repositoryName), copyPrefix
+	if err := r.timeJob(r.task(request)); err != nil || len(r.Problems) > 0 {
+		return err
+	}
+	r.set(cpuOverPlain, r.CPUSecondsPerGB/plainCPU)
+	if err := r.liftCaps(); err != nil {
+		return err
+	}
+	before := r.readUsage()
+	p99, err := r.readUnevenly(copyPrefix)
+	r.set(readP99OverPlain, p99/plainP99)
+	r.set(rewrittenShare, between(before, r.readUsage(), r.Cluster.Nodes()).written/float64(replicas*r.Bytes))
+	r.note(r.compareCopy())
+	return err
+}
+
+// readUnevenly gets keys by Zipf's law from the tables with a prefix, one at a time, and returns the p99 in seconds.
+func (r *run) readUnevenly(prefix string) (float64, error) {
+	d := r.backup.Dataset
+	locate, pairs := pairAt(d)
+	ranks := rand.NewZipf(rand.New(rand.NewPCG(r.Seed, 3)), 1.01, 1, uint64(pairs-1))
+	var took []float64
+	for start := time.Now(); time.Since(start) < readingTime; {
+		t, n := locate(rand.New(rand.NewPCG(ranks.Uint64(), 0)).Int64N(pairs))
+		key, _ := d.Pair(t, n)
+		began := time.Now()
+		if _, err := r.Client.Get(r.ctx, prefix+d.TableName(t), key); err != nil && !errors.Is(err, client.ErrNoSuchKey) {
+			return 0, err
+		}
+		took = append(took, time.Since(began).Seconds())
+	}
+	slices.Sort(took)
+	return took[len(took)*99/100], nil
+}
+
+// compareCopy fails unless each table and its copy have the same totals, on every replica.
+func (r *run) compareCopy() error {
+	r.options.Logf("Comparing the restored tables with the live ones.")
+	totals := map[bool]map[string]backup.Totals{false: {}, true: {}}
+	var problems error
+	stream, err := r.Admin.Verify(r.ctx, &api.VerifyRequest{})
+	if err == nil {
+		err = rpc.Receive(stream, func(page *api.VerifyResponse) {
+			for _, t := range page.Tables {
+				name, copied := strings.CutPrefix(t.Name, copyPrefix)
+				if totals[copied][name] = (backup.Totals{Keys: t.Keys, Bytes: t.Bytes, Checksum: t.Checksum}); t.Problem != "" {
+					problems = fmt.Errorf("table %s: %s", t.Name, t.Problem)
+				}
+			}
+		})
+	}
+	if err = cmp.Or(err, problems); err == nil && (int64(len(totals[true])) != r.Tables || !maps.Equal(totals[true], totals[false])) {
+		return errors.New("the restored tables differ from those that were backed up")
+	}
+	return err
+}
+
+// restoreEncrypted backs the data up with and without the key, and compares the medians of five restores of each.
+func (r *run) restoreEncrypted(*api.RestoreRequest) error {
+	const rounds = 5
+	err := r.restoreUntimed(&api.RestoreRequest{Url: r.backup.URL, Plaintext: true})
+	seconds, cpu := map[bool][]float64{}, map[bool][]float64{}
+	for n := 0; n < 2*rounds && err == nil && len(r.Problems) == 0; n++ {
+		plain := n%2 == 0
+		url := r.UploadURL(fmt.Sprint("plain-", plain))
+		if n < 2 {
+			_, err = r.follow(r.ctx, func(ctx context.Context) (*api.Job, error) {
+				return r.Admin.Backup(ctx, &api.BackupRequest{Url: url, Tables: []string{"table-*"}, Plaintext: plain})
+			}, func(*api.Job) {})
+		}
+		for t := 0; n > 0 && t < int(r.Tables) && err == nil; t++ {
+			_, err = r.Admin.ChangeTable(r.ctx, &api.ChangeTableRequest{Action: api.ChangeTableRequest_ACTION_DROP, Name: copyPrefix + r.backup.Dataset.TableName(t)})
+		}
+		if err == nil {
+			time.Sleep(2 * time.Second) // for the nodes to delete the last copy
+			err = r.timeJob(r.task(&api.RestoreRequest{Url: url, Prefix: copyPrefix, Plaintext: plain}))
+			seconds[plain], cpu[plain] = append(seconds[plain], r.Seconds), append(cpu[plain], r.CPUSecondsPerGB)
+		}
+	}
+	if err != nil || len(r.Problems) > 0 {
+		return err
+	}
+	median := func(all []float64) float64 { return slices.Sorted(slices.Values(all))[rounds/2] }
+	r.set(secondsOverPlain, median(seconds[false])/median(seconds[true]))
+	r.set(cpuOverPlain, median(cpu[false])/median(cpu[true]))
+	r.note(r.compareCopy())
+	return nil
+}
