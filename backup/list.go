@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -56,9 +57,7 @@ func (l *List) addKey(key []byte, kind int) {
 func (l *List) Empty() bool { return len(l.keys) == 0 }
 
 // Size returns the list's decompressed size.
-func (l *List) Size() int { return len(l.header()) + len(l.keys) + len(l.values) }
-
-func (l *List) header() []byte { return binary.AppendUvarint(make([]byte, 0, 10), uint64(len(l.keys))) }
+func (l *List) Size() int { return (bits.Len(uint(len(l.keys)|1))+6)/7 + len(l.keys) + len(l.values) }
 
 var listEncoders = sync.Pool{New: func() any {
 	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true)))
@@ -73,7 +72,7 @@ func (l *List) Encode() []byte {
 	encoder := listEncoders.Get().(*zstd.Encoder)
 	defer listEncoders.Put(encoder)
 	// Keys and values compress better in frames of their own.
-	stored := encoder.EncodeAll(slices.Concat(l.header(), l.keys), nil)
+	stored := encoder.EncodeAll(append(binary.AppendUvarint(nil, uint64(len(l.keys))), l.keys...), nil)
 	if len(l.values) == 0 {
 		return stored
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 // blockReader reads the data blocks of a backup's file in turn, with Pebble's checksums and block
@@ -104,8 +105,9 @@ func (r *blockReader) find(ctx context.Context, start []byte) (index int, err er
 }
 
 // sum adds up the pairs from the block with the given index on whose keys lie from start up to
-// end. before is called with the stored size of each block, and may end the walk.
-func (r *blockReader) sum(ctx context.Context, index int, start, end []byte, before func(int64) error) (backup.Totals, error) {
+// end, and are not among the hidden cluster keys of the file's table.
+// before is called with the stored size of each block, and may end the walk.
+func (r *blockReader) sum(ctx context.Context, index int, start, end []byte, hidden [][]byte, before func(int64) error) (backup.Totals, error) {
 	var pairs backup.Summer
 	for ; index < len(r.handles); index++ {
 		if err := cmp.Or(before(int64(r.handles[index].Length)), r.load(ctx, index)); err != nil {
@@ -122,6 +124,15 @@ func (r *blockReader) sum(ctx context.Context, index int, start, end []byte, bef
 				return pairs.Totals, nil
 			}
 			key, value := kv.K.UserKey, kv.InPlaceValue()
+			order := 1
+			for ; len(hidden) > 0; hidden = hidden[1:] {
+				if order = bytes.Compare(hidden[0][keys.PrefixLen:], key); order >= 0 {
+					break
+				}
+			}
+			if order == 0 {
+				continue
+			}
 			if kv.Kind() != sstable.InternalKeyKindSet || backup.CheckPair(key, value) != nil || !pairs.AddNext(key, value) {
 				return backup.Totals{}, errNeedsMerging
 			}

@@ -1,13 +1,19 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/rangekey"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 )
 
 // Overlay durably applies puts and deletions on top of the lease's contents, as one run of tables, and leaves the
@@ -85,4 +91,52 @@ func (e *Engine) sumStaged(path string, sums *recordSums) error {
 		sums.add(&r)
 	}
 	return errors.Join(err, iter.Error(), iter.Close(), reader.Close())
+}
+
+// sumOverlaid sums a span of attached files with puts and deletions above them. It fails with errNeedsMerging on any other.
+func (e *Engine) sumOverlaid(ctx context.Context, span keys.Span) (tableSums, error) {
+	const maxHiddenBytes = 32 << 20
+	if isEmpty(span) || e.enter() != nil {
+		return nil, errNeedsMerging
+	}
+	defer e.leave()
+	var (
+		files        []*pebble.ExternalFile
+		hidden       [][]byte
+		hiddenBytes  []byte
+		above, below tableSums
+	)
+	failures, last := e.readFailures.Load()+e.packs.readFailures.Load(), span.Start
+	err := e.data.ScanInternal(e.ctx, block.CategoryUnknown, span.Start, span.End,
+		func(key *pebble.InternalKey, lazy pebble.LazyValue, _ pebble.IteratorLevel) error {
+			value, _, err := lazy.Value(nil)
+			put := key.Kind() == sstable.InternalKeyKindSet
+			if err != nil || len(files) == 0 || len(hiddenBytes) > maxHiddenBytes || !put && key.Kind() != sstable.InternalKeyKindDelete {
+				return errNeedsMerging
+			}
+			hiddenBytes = append(hiddenBytes, key.UserKey...)
+			last = hiddenBytes[len(hiddenBytes)-len(key.UserKey):]
+			if hidden = append(hidden, last); put {
+				above.add(key.UserKey, value)
+			}
+			return backup.CheckPair(key.UserKey[keys.PrefixLen:], value)
+		},
+		func(_, _ []byte, _ pebble.SeqNum) error { return errNeedsMerging },
+		func(_, _ []byte, _ []rangekey.Key) error { return errNeedsMerging },
+		nil,
+		func(file *pebble.ExternalFile) error { files = append(files, file); return nil }) // all before any key
+	// As in unchangedFiles, a read error ends the scan silently.
+	if err != nil || !e.canPass(keys.Span{Start: last, End: span.End}) || failures != e.readFailures.Load()+e.packs.readFailures.Load() {
+		return nil, errNeedsMerging
+	}
+	for _, file := range files {
+		if err := e.sumFile(ctx, file, span, hidden, &below); err != nil {
+			return nil, err
+		}
+	}
+	var sums tableSums
+	for _, t := range slices.SortedFunc(slices.Values(append(above, below...)), func(a, b TableTotals) int { return cmp.Compare(a.Table, b.Table) }) {
+		sums.addTotals(t.Table, t.Totals)
+	}
+	return sums, nil
 }

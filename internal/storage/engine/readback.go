@@ -25,13 +25,15 @@ var errNeedsMerging = errors.New("only the database's iterator can tell what the
 // The database's iterator puts every block in the cache, which costs more than reading it. So
 // Pebble is asked what makes up the span. If that is attached files and nothing else, they are read
 // as that iterator would read them, with the place, prefix and bounds that Pebble has on record, but
-// into buffers that are used again.
+// into buffers that are used again. So are files under an overlay, but for the keys that it hides.
 type ReadBack struct {
 	view  *View                  // keeps the files on disk
 	files []*pebble.ExternalFile // in key order; none unless they are all that the view holds
+	mixed bool                   // the view is large, and holds other records too
 }
 
 // ReadBack captures the lease's contents. Stored is about how many bytes they take, and affects only speed.
+// The lease must not change until the result is closed.
 func (l *Lease) ReadBack(stored int64) (r *ReadBack, err error) {
 	err = l.exclusively(func() error {
 		view, err := l.engine.newView(l.Span())
@@ -40,6 +42,7 @@ func (l *Lease) ReadBack(stored int64) (r *ReadBack, err error) {
 		}
 		if r = (&ReadBack{view: view}); stored >= worthAsking {
 			r.files = l.engine.onlyAttached(l.Span())
+			r.mixed = r.files == nil
 		}
 		return nil
 	})
@@ -84,6 +87,9 @@ func (r *ReadBack) Totals(ctx context.Context, span keys.Span) ([]TableTotals, e
 }
 
 func (r *ReadBack) sumFiles(ctx context.Context, span keys.Span) (tables tableSums, err error) {
+	if r.mixed {
+		return r.view.engine.sumOverlaid(ctx, span)
+	}
 	if len(r.files) == 0 {
 		return nil, errNeedsMerging
 	}
@@ -97,15 +103,15 @@ func (r *ReadBack) sumFiles(ctx context.Context, span keys.Span) (tables tableSu
 		if bytes.Compare(file.StartKey, span.End) >= 0 {
 			break
 		}
-		if err := e.sumFile(ctx, file, span, &tables); err != nil {
+		if err := e.sumFile(ctx, file, span, nil, &tables); err != nil {
 			return nil, err
 		}
 	}
 	return tables, nil
 }
 
-// sumFile adds the pairs that file shows in span.
-func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span keys.Span, tables *tableSums) (err error) {
+// sumFile adds the pairs that file shows in span, but for those with the hidden cluster keys, which are sorted.
+func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span keys.Span, hidden [][]byte, tables *tableSums) (err error) {
 	bounds := keys.Span{Start: file.StartKey, End: file.EndKey}
 	if file.EndKeyIsInclusive {
 		bounds.End = successor(file.EndKey)
@@ -137,7 +143,9 @@ func (e *Engine) sumFile(ctx context.Context, file *pebble.ExternalFile, span ke
 			return err
 		}
 	}
-	totals, err := blocks.sum(ctx, first, start, end, func(stored int64) error {
+	from, _ := slices.BinarySearchFunc(hidden, span.Start, bytes.Compare)
+	to, _ := slices.BinarySearchFunc(hidden, span.End, bytes.Compare)
+	totals, err := blocks.sum(ctx, first, start, end, hidden[from:to], func(stored int64) error {
 		e.budget.Compute(ctx, stored)
 		return e.interrupted(ctx)
 	})

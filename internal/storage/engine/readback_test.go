@@ -55,11 +55,11 @@ func TestReadBackSeesWhatAClientWould(t *testing.T) {
 		"a dropped table":     {func(l *Lease) error { return l.DropTable(1) }, true},
 		"a hole":              {func(l *Lease) error { return l.engine.excise(keys.Span{Start: key(300), End: key(1200)}) }, true},
 		"split at a last key": {func(l *Lease) error { _, err := l.Split(key(999)); return err }, true},
-		"a stray pair":        {func(l *Lease) error { return l.Put(keys.Encode(3, userKey(0)), nil) }, false},
-		"a deleted pair":      {func(l *Lease) error { return l.Delete(key(5)) }, false},
+		"a stray pair":        {func(l *Lease) error { return l.Put(keys.Encode(3, userKey(0)), nil) }, true},
+		"a deleted pair":      {func(l *Lease) error { return l.Delete(key(5)) }, true},
 		"a deleted range":     {func(l *Lease) error { return l.engine.data.DeleteRange(key(5), key(9), nil) }, false},
-		"a flushed write":     {func(l *Lease) error { return errors.Join(l.Put(key(5), nil), l.engine.data.Flush()) }, false},
-		"a rewritten part":    {func(l *Lease) error { return l.rewrite(keys.TableSpan(1)) }, false},
+		"a flushed write":     {func(l *Lease) error { return errors.Join(l.Put(key(5), nil), l.engine.data.Flush()) }, true},
+		"a rewritten part":    {func(l *Lease) error { return l.rewrite(keys.TableSpan(1)) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

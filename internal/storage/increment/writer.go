@@ -126,6 +126,9 @@ func (w *Writer) add(b *bundle, data []byte, digest [32]byte) (backup.Extent, er
 		b.name = w.nextName(backup.BundleName)
 	}
 	e := backup.Extent{Name: b.name, Offset: int64(len(b.data)), Size: int64(len(data)), SHA256: digest}
+	if len(b.data) > bundleSize/16 { // it will probably fill, and growing in steps would copy it five times
+		b.data = slices.Grow(b.data, bundleSize+bundledFile-len(b.data))
+	}
 	if b.data = append(b.data, data...); len(b.data) < bundleSize {
 		return e, nil
 	}

@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
+)
+
+// overlay applies changes, of which an empty value deletes its key.
+func overlay(lease *Lease, changes contents) error {
+	return lease.Overlay(func(add func(*backup.Record) error) (err error) {
+		for _, key := range slices.Sorted(maps.Keys(changes)) {
+			err = errors.Join(err, add(&backup.Record{Key: []byte(key), Value: []byte(changes[key]), Deleted: changes[key] == ""}))
+		}
+		return err
+	})
+}
+
+func TestAnOverlayOutlastsAPowerCutAndACompaction(t *testing.T) {
+	for seed := range uint64(5) {
+		fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
+		span, want, changes := keys.TablesSpan(1, 3), randomTables(seed, 1, 2, 1500, 100), contents{}
+		lease := load(t, openSwept(t, fs), span, want)
+		for range 1 << (3 * seed) {
+			key := string(keys.Encode(1+random.Uint64N(3), userKey(random.IntN(1600))))
+			if changes[key] = fmt.Sprint(random.Int()); random.IntN(2) == 0 {
+				changes[key] = ""
+			}
+		}
+		maps.Copy(want, changes)
+		maps.DeleteFunc(want, func(_, value string) bool { return value == "" })
+		if err := overlay(lease, contents{string(keys.Encode(3, userKey(0))): "x", string(keys.Encode(4, userKey(0))): "x"}); !errors.Is(err, ErrOutside) {
+			t.Errorf("a change outside the lease gave %v", err)
+		}
+		check(t, overlay(lease, changes))
+		expect(t, lease, want)
+		readBackAgrees(t, lease, everything, keys.Span{Start: keys.Encode(1, userKey(700)), End: keys.Encode(2, userKey(9))})
+
+		e := open(t, testConfig(fs.CrashClone(vfs.CrashCloneCfg{})))
+		lease = must(e.Claim(span))
+		check(t, e.Sweep())
+		expect(t, lease, want)
+		check(t, e.data.Compact(t.Context(), span.Start, span.End, false))
+		expect(t, lease, want)
+	}
+}
