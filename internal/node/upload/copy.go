@@ -16,6 +16,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/storage/increment"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
@@ -102,8 +103,9 @@ func (s *Server) copy(c *cut, p *piece, first *pb.CopyRequest, earlier map[uint6
 
 	meter := &meter{pulse: &pulse{}, cut: c}
 	maker := &fileMaker{
-		order: first.Order, earlier: earlier, store: objstore.Patient(meter).Sharing(&c.uploadTimeout), window: newWindow(first.Order.FileSize, int(c.width.Load())),
-		kept: func(n int64) { meter.kept.Add(n) },
+		order: first.Order, earlier: earlier, store: objstore.Patient(meter).Sharing(&c.uploadTimeout),
+		window: newWindow(max(first.Order.FileSize, increment.BundleSize), int(c.width.Load())),
+		kept:   func(n int64) { meter.kept.Add(n) },
 		pace: func(ctx context.Context, n int) error {
 			return meter.pulse.during(func() error { return cmp.Or(limit.Wait(ctx, int64(n)), s.config.Link.Wait(ctx, int64(n))) })
 		},

@@ -22,8 +22,8 @@ const (
 
 // A window bounds a copy's uploads, in number and in bytes. Only one goroutine enters it.
 type window struct {
-	fileSize, memory int64
-	left             parallel.Signal // sent when an upload ends
+	room int64
+	left parallel.Signal // sent when an upload ends
 
 	mu           sync.Mutex
 	width, count int
@@ -32,7 +32,8 @@ type window struct {
 
 // newWindow returns a window that begins at the width which an earlier copy reached, if that is not zero.
 func newWindow(fileSize int64, width int) *window {
-	return &window{fileSize: fileSize, memory: limits.Memory() / memoryPerUploadByte, width: cmp.Or(width, 2), left: parallel.NewSignal()}
+	room := min(fullUploads*fileSize, limits.Memory()/memoryPerUploadByte)
+	return &window{room: room, width: cmp.Or(width, 2), left: parallel.NewSignal()}
 }
 
 // enter waits until an upload may start. A file of any size may go alone.
@@ -50,8 +51,7 @@ func (w *window) enter(ctx context.Context, size int64) error {
 func (w *window) admit(size int64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	room := min(fullUploads*max(w.fileSize, size), w.memory) // bundles and untouched files may be larger than those that are made
-	if w.count > 0 && (w.count >= w.width || w.bytes >= room) {
+	if w.count > 0 && (w.count >= w.width || w.bytes >= w.room) {
 		return false
 	}
 	w.count, w.bytes = w.count+1, w.bytes+size

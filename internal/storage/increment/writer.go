@@ -24,9 +24,9 @@ import (
 )
 
 const (
-	// A recovery point's files of under bundledFile share bundles, each of about bundleSize at most.
+	// BundleSize is the size at which a bundle ends. A recovery point's files of under bundledFile go into bundles.
+	BundleSize  = 4 << 20
 	bundledFile = 1 << 20
-	bundleSize  = 4 << 20
 	// A file of hashedFile or more gets a hash list, if that is at most 1/hashShare of its size.
 	// Otherwise the next point reads the file itself.
 	hashedFile = 8 << 10
@@ -126,10 +126,10 @@ func (w *Writer) add(b *bundle, data []byte, digest [32]byte) (backup.Extent, er
 		b.name = w.nextName(backup.BundleName)
 	}
 	e := backup.Extent{Name: b.name, Offset: int64(len(b.data)), Size: int64(len(data)), SHA256: digest}
-	if len(b.data) > bundleSize/16 { // it will probably fill, and growing in steps would copy it five times
-		b.data = slices.Grow(b.data, bundleSize+bundledFile-len(b.data))
+	if len(b.data) > BundleSize/16 { // it will probably fill, and growing in steps would copy it five times
+		b.data = slices.Grow(b.data, BundleSize+bundledFile-len(b.data))
 	}
-	if b.data = append(b.data, data...); len(b.data) < bundleSize {
+	if b.data = append(b.data, data...); len(b.data) < BundleSize {
 		return e, nil
 	}
 	return e, w.flush(b)
