@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -102,7 +103,9 @@ func (r DataReader) ReadObject(ctx context.Context, extents []Extent) ([]byte, e
 		return data, err
 	}
 	data, err := readObject(ctx, r.Source, name, 0, MaxBundleSize)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, damaged(name, errors.New("it is missing"))
+	} else if err != nil {
 		return nil, fmt.Errorf("read data file %s: %w", name, err)
 	}
 	r.Key.Apply(name, 0, data)

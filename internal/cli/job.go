@@ -142,6 +142,11 @@ func (env *environment) controlsJob(request *api.ControlJobRequest, command *cob
 		if job.RateLimit > 0 && !job.Ended() {
 			limit = ", with a limit of " + units.Rate(job.RateLimit)
 		}
+		if request.From != "" {
+			for _, warning := range job.Warnings {
+				env.logf("Warning: %s.", printable(warning))
+			}
+		}
 		if request.Action == api.ControlJobRequest_ACTION_PREFER {
 			limit += ", preferring " + preferenceNames[job.Prefer]
 		}

@@ -66,6 +66,9 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 	} else if job != nil {
 		return job, l.checkKept(ctx, job, r)
 	}
+	if err := l.checkKeysAgree(ctx, r); err != nil {
+		return nil, err
+	}
 	key := l.backupKey(r.Plaintext)
 	job := &pb.JobRecord{
 		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
@@ -157,7 +160,8 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 		}
 	}
 	for _, job := range l.view.RunningBackups() {
-		if r.Id == "" && same(job) {
+		// A repository's URL is the same for every backup, and a point must hold all writes from before its command.
+		if r.Id == "" && same(job) && (!r.Repository || job.Backup.Phase == pb.BackupRecord_IDLE) {
 			return job, nil
 		}
 	}

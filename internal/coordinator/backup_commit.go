@@ -46,11 +46,7 @@ func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (er
 
 // writeManifest stores the pages of a copied cut, and records its root in the catalog.
 func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) error {
-	options, err := r.manifestOptions(ctx, store)
-	if err != nil {
-		return err
-	}
-	step, err := writePages(ctx, store, r.job.Backup, r.work, options)
+	step, err := writePages(ctx, store, r.job.Backup, r.work, r.manifestOptions(store))
 	if err != nil {
 		return err
 	}
@@ -89,8 +85,10 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 	if err != nil {
 		return err
 	}
-	if err = tidy(ctx, store, record, result.Strays); err == nil {
+	if record.Request.Repository {
 		err = r.releaseAttempts(ctx, store)
+	} else {
+		err = tidy(ctx, store, record, result.Strays)
 	}
 	if objstore.Lasting(err) && !errors.Is(err, objstore.ErrNoBucket) {
 		r.Log.Warn("cannot delete a backup's unused objects", "job", r.job.Id, "error", err)

@@ -1,14 +1,17 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -21,6 +24,9 @@ import (
 
 // earlierBytes is about the size of one message with a parent point's entries.
 const earlierBytes = 64 << 10
+
+// keyCheckTimeout is how long a new backup waits for a silent coordinator to name its key.
+const keyCheckTimeout = 2 * time.Second
 
 // key returns the job's key, or nil. Each step first checks that it is the one that the job began with.
 func (r *backupRun) key() *backup.Key { return r.backupKey(r.job.Backup.KeyId == "") }
@@ -46,7 +52,7 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.PatientSt
 	if !b.Request.Repository {
 		return "", fatalIf(backup.CheckAbsent(ctx, store), backup.ErrExists)
 	}
-	parent, err = r.addition(store, b.Attempt+1).Begin(ctx, b.Request.Full)
+	parent, err = r.addition(store, b.Attempt+1).Begin(ctx, time.Now(), b.Request.Full)
 	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) {
 		return "", fatal{err}
 	}
@@ -148,13 +154,14 @@ func (w *copying) sendEarlier(piece int64, send func(*pb.CopyRequest) error) err
 }
 
 // manifestOptions describes the backup that the job writes.
-func (r *backupRun) manifestOptions(ctx context.Context, store objstore.PatientStore) (backup.Options, error) {
+func (r *backupRun) manifestOptions(store objstore.PatientStore) backup.Options {
 	b, o := r.job.Backup, backup.Options{Key: r.key(), Parent: r.work.parent}
 	if !b.Request.Repository {
-		return o, nil
+		return o
 	}
 	o.Point = &backup.Point{Time: time.UnixMilli(r.job.PlannedMs), Cluster: r.clusterID(), Include: b.Request.Tables, Parent: b.Parent}
-	return o, r.addition(store, b.Attempt).Stamp(ctx, o.Point)
+	r.addition(store, b.Attempt).Stamp(o.Point)
+	return o
 }
 
 // storeRoot makes the backup whole.
@@ -183,13 +190,24 @@ func (r *backupRun) releaseAttempts(ctx context.Context, store objstore.PatientS
 	return r.addition(store, last).Release(ctx)
 }
 
-// ownRoot returns the stored backup that names the job's objects. It returns nil only on proof that there is none.
-func (r *backupRun) ownRoot(ctx context.Context, store objstore.PatientStore) (_ *backup.Backup, err error) {
-	b, id := r.job.Backup, ""
-	if b.Request.Repository {
-		if id, err = repository.AddedBy(ctx, store, b.Folder); id == "" || err != nil {
-			return nil, err
-		}
+// checkKeysAgree refuses a backup while another coordinator is known to have another key. Otherwise one that was
+// started without the key would write plain text whenever it leads.
+func (l *leader) checkKeysAgree(ctx context.Context, r *api.BackupRequest) error {
+	if r.Plaintext {
+		return nil
 	}
-	return finalize.Naming(ctx, repository.At(store, id), r.key(), backupjob.PageFolder(b))
+	members := l.quorum.Members(ctx)
+	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
+	defer cancel()
+	var asking errgroup.Group
+	for _, m := range members {
+		asking.Go(func() error {
+			if other, err := l.pool.Identify(ctx, m.Address); err == nil && other.Coordinator && other.BackupKey != l.BackupKey.ID() {
+				return fmt.Errorf("%w: the key of coordinator %s is %s, and that of %s is %s; start them all with the same --backup-key",
+					backup.ErrKey, l.Name, cmp.Or(l.BackupKey.ID(), "missing"), other.Name, cmp.Or(other.BackupKey, "missing"))
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
 }

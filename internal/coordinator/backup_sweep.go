@@ -51,6 +51,9 @@ func (r *backupRun) sweep(ctx context.Context, store objstore.PatientStore) erro
 
 // deleteObjects stops the nodes' copies, and then empties the job's folders of all but later attempts.
 func (r *backupRun) deleteObjects(ctx context.Context, store objstore.PatientStore) error {
+	if r.job.Backup.Request.Repository { // only a prune can tell which objects no point needs
+		return r.releaseAttempts(ctx, store)
+	}
 	b := r.job.Backup
 	silent, err := r.askNodes(ctx, func(ctx context.Context, _ string, node pb.BackupsClient) error {
 		ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
@@ -92,7 +95,7 @@ func (r *backupRun) sweepUnnamed(ctx context.Context, store objstore.PatientStor
 
 // checkUnnamed returns nil only on proof that no root names the job's objects.
 func (r *backupRun) checkUnnamed(ctx context.Context, store objstore.PatientStore) error {
-	stored, err := r.ownRoot(ctx, store)
+	stored, err := finalize.Naming(ctx, store, r.key(), backupjob.PageFolder(r.job.Backup))
 	if stored == nil {
 		return err
 	}

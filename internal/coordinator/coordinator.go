@@ -64,7 +64,7 @@ func serve(ctx context.Context, config process.Config) (err error) {
 	c.tables, c.readers = directory.ForLeader(c.fetchListing), make(chan struct{}, maxReaders)
 	defer c.pool.Close()
 	server := rpc.NewServer(config.Folder, config.Log)
-	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true}, c.pool)
+	server.Introduce(rpc.Member{Name: config.Name, Address: config.Advertise, Coordinator: true, BackupKey: config.BackupKey.ID()}, c.pool)
 	state := keptlog.NewState(c)
 	if c.quorum, err = raftgroup.Open(config, server, c.pool, state); err != nil {
 		return err

@@ -158,8 +158,9 @@ func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) 
 	r.Token = tokenOrNew(r.Token)
 	return once(ctx, l, r, func() (*api.Job, error) {
 		job, err := l.jobNamed(r.Id)
+		var warnings []string
 		if err == nil {
-			err = l.checkResumeFrom(ctx, job, r)
+			warnings, err = l.checkResumeFrom(ctx, job, r)
 		}
 		if err != nil {
 			return nil, err
@@ -167,7 +168,11 @@ func (c *coordinator) ControlJob(ctx context.Context, r *api.ControlJobRequest) 
 		if job.Backup != nil {
 			return l.controlBackup(ctx, job, r)
 		}
-		return l.controlRestore(ctx, job, r)
+		described, err := l.controlRestore(ctx, job, r)
+		if err == nil {
+			described.Warnings = append(described.Warnings, warnings...)
+		}
+		return described, err
 	})
 }
 

@@ -66,7 +66,7 @@ func checkRestore(r *api.RestoreRequest) error {
 
 func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted time.Time) (*api.RestoreResponse, error) {
 	locate := sync.OnceValues(func() (located, error) { return l.locateBackup(ctx, r) })
-	if response, err := l.attach(r, locate); response != nil || err != nil {
+	if response, err := l.attach(ctx, r, locate); response != nil || err != nil {
 		return response, err
 	}
 	found, err := locate()
@@ -98,7 +98,7 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 
 	l.planning.Lock()
 	defer l.planning.Unlock()
-	if response, err := l.attach(r, locate); response != nil || err != nil {
+	if response, err := l.attach(ctx, r, locate); response != nil || err != nil {
 		return response, err
 	}
 	if err := ctx.Err(); err != nil {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +16,7 @@ import (
 // stands for this request only if its success would mean what this request asks for: it restores the
 // backup that is now at the request's URLs, which locate finds, and its tables are still there. That job then
 // reads those URLs first.
-func (l *leader) attach(r *api.RestoreRequest, locate func() (located, error)) (*api.RestoreResponse, error) {
+func (l *leader) attach(ctx context.Context, r *api.RestoreRequest, locate func() (located, error)) (*api.RestoreResponse, error) {
 	unlock := l.rlock()
 	job, err := l.findJob(r, nil)
 	unlock()
@@ -39,6 +40,7 @@ func (l *leader) attach(r *api.RestoreRequest, locate func() (located, error)) (
 	unlock = l.rlock()
 	known := slices.Contains(job.URLs(), r.Url)
 	commands, tooMany := readFirst(job, found.urls...)
+	added := slices.DeleteFunc(slices.Clone(found.urls), func(url string) bool { return slices.Contains(job.URLs(), url) || cannotGoOn(job) })
 	unlock()
 	switch {
 	case known && errors.Is(err, fs.ErrNotExist): // the store says that no other backup has taken its place
@@ -53,6 +55,10 @@ func (l *leader) attach(r *api.RestoreRequest, locate func() (located, error)) (
 	if err := l.checkStillRestored(job); err != nil {
 		return nil, err
 	}
+	warnings, err := l.holdPoint(ctx, job.Request, found.root, added)
+	if err != nil {
+		return nil, err
+	}
 	if r.Emergency {
 		commands = append(commands, &pb.Command{Kind: &pb.Command_AllowEmergency{AllowEmergency: job.Number}})
 	}
@@ -64,7 +70,7 @@ func (l *leader) attach(r *api.RestoreRequest, locate func() (located, error)) (
 	defer l.rlock()()
 	described := l.describe(job)
 	described.Repeated = described.Ended()
-	return &api.RestoreResponse{Job: described, Attached: true}, nil
+	return &api.RestoreResponse{Job: described, Attached: true, Warnings: warnings}, nil
 }
 
 // checkStillRestored refuses to repeat a job whose tables no longer have the names that it gave them.

@@ -71,15 +71,15 @@ func (l *leader) locateBackup(ctx context.Context, r *api.RestoreRequest) (found
 }
 
 // checkResumeFrom normalizes the URL that a request to resume names, if any, and fails unless the nodes can read the job's backup there.
-func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) (err error) {
+func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.ControlJobRequest) (warnings []string, err error) {
 	switch {
 	case r.From == "" || l.answer(r.Token) != nil:
-		return nil
+		return nil, nil
 	case r.Action != api.ControlJobRequest_ACTION_RESUME || job.Backup != nil:
-		return invalid(fmt.Errorf("--from is only for resuming a restore; job %s is unchanged", job.Id))
+		return nil, invalid(fmt.Errorf("--from is only for resuming a restore; job %s is unchanged", job.Id))
 	}
 	if r.From, err = normalizeURL(r.From); err != nil {
-		return invalid(err)
+		return nil, invalid(err)
 	}
 	unlock := l.rlock()
 	request, urls := job.Request, []string{r.From}
@@ -87,22 +87,18 @@ func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.
 	at := manifest.Identify(ctx, urls, objstore.Options{Dial: l.Dial}, l.backupKey(request.Plaintext), repository.Choice{ID: job.Point})[0]
 	switch {
 	case at.Err != nil:
-		return fmt.Errorf("cannot read the backup at %s, so job %s is unchanged: %w", objstore.Typed(r.From), job.Id, at.Err)
+		return nil, fmt.Errorf("cannot read the backup at %s, so job %s is unchanged: %w", objstore.Typed(r.From), job.Id, at.Err)
 	case !bytes.Equal(at.Backup.Digest[:], job.Digest):
-		return fmt.Errorf("%s holds a different backup than job %s restores: its digest is %x, not %x; the job is unchanged",
+		return nil, fmt.Errorf("%s holds a different backup than job %s restores: its digest is %x, not %x; the job is unchanged",
 			objstore.Typed(r.From), job.Id, at.Backup.Digest, job.Digest)
 	}
 	if err := l.informed(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if err := l.checkAccess(ctx, request, located{urls: urls, digest: job.Digest, point: job.Point}); err != nil {
-		return err
+		return nil, err
 	}
-	warnings, err := l.holdPoint(ctx, request, at.Backup, urls)
-	for _, warning := range warnings {
-		l.Log.Warn(warning, "job", job.Id)
-	}
-	return err
+	return l.holdPoint(ctx, request, at.Backup, urls)
 }
 
 // resume returns the commands that let a restore go on, from another location unless that is empty. The caller holds the lock.

@@ -67,7 +67,7 @@ func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Con
 
 // holdPoint holds b at each of urls, if it is a recovery point. It fails only if the point has been pruned at all of them.
 func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
-	if b.Point == nil {
+	if len(urls) == 0 || b.Point == nil {
 		return nil, nil
 	}
 	pruned := 0
@@ -125,7 +125,7 @@ func (l *leader) releaseWhenDone(job *pb.JobRecord) {
 	l.tasks.Go(func() {
 		var urls []string
 		err := l.await(l.ctx, func() bool {
-			done := job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED
+			done := cannotGoOn(job)
 			if done {
 				urls = job.URLs()
 			}
@@ -135,4 +135,8 @@ func (l *leader) releaseWhenDone(job *pb.JobRecord) {
 			tries++
 		}
 	})
+}
+
+func cannotGoOn(job *pb.JobRecord) bool {
+	return job.State == pb.JobRecord_SUCCEEDED || job.State == pb.JobRecord_CANCELLED
 }

@@ -271,13 +271,19 @@ func TestJobsHoldTheirPointsAgainstPruningUntilTheyEnd(t *testing.T) {
 	h.addPoint(nil)
 	h.writeUnevenly()
 	wanted := h.addPoint(nil)
-	flags := []string{"--prefix", "old/", "--id", "j", "--rate-limit", "1kB/s"}
-	h.run(append([]string{"restore", h.repo.url, "--detach"}, flags...)...)
-	h.addPoint(nil, "--full", "--allow-partial")
-	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("leaving 2 points", "restore-")
+	newest, copied := h.addPoint(nil, "--full"), filepath.Join(h.work, "copy")
+	h.run("backups", "copy", h.repo.url, copied)
+	for _, url := range []string{h.repo.url, copied} {
+		h.run("restore", url, "--point", wanted.ID, "--prefix", "old/", "--id", "j", "--rate-limit", "1kB/s", "--detach")
+		h.run("backups", "prune", url, "--keep-last", "1").shows("leaving 2 points", "restore-")
+	}
+	repeated := []string{"restore", h.repo.url, "--prefix", "new/", "--id", "k", "--rate-limit", "1kB/s", "--detach"}
+	h.run(repeated...)
+	h.addPoint(nil, "--allow-partial")
 	h.kill(h.leadingCoordinator())
 	h.up(3)
-	h.run(append([]string{"restore", h.repo.url, "--detach"}, flags...)...).says("Attached", wanted.ID)
+	h.run(repeated...).says("Attached", newest.ID)
+	h.run("job", "cancel", "k")
 	h.run("job", "limit", "j", "0")
 	h.wait("j")
 	h.checkExport(contents{}.add("old/", h.points[wanted.ID]), "--tables", "old/*")
@@ -285,6 +291,7 @@ func TestJobsHoldTheirPointsAgainstPruningUntilTheyEnd(t *testing.T) {
 	h.fail("restore", h.repo.url, "--point", wanted.ID).says("already taken")
 	h.run("backup", "--repo", h.repo.url, "--full", "--id", "b", "--rate-limit", "100kB/s", "--detach")
 	h.awaitJob("b", func(j job) bool { return j.Bytes > 0 })
+	h.fail("backup", "--repo", h.repo.url, "--full").says("job wait b") // its point would lack the latest writes
 	h.run("job", "cancel", "b")
 	h.eventually(func() error {
 		holds, _ := os.ReadDir(h.repo.path("holds"))
@@ -294,7 +301,37 @@ func TestJobsHoldTheirPointsAgainstPruningUntilTheyEnd(t *testing.T) {
 	h.store.SetFaults(emulator.Faults{ReadOnly: true})
 	h.run("restore", h.repo.url, "--point", wanted.ID, "--prefix", "read-only/").says("prune nothing")
 	h.store.SetFaults(emulator.Faults{})
+	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("leaving 2 points") // the partial one, and the last whole one
+}
+
+func TestAClusterThatReturnsLeavesTheFilesThatLaterPointsShare(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.store.SetFaults(emulator.Faults{Match: "/points/2", Flips: 1}) // the root arrives, but cannot be read back
+	h.run("backup", "--repo", h.repo.url, "--id", "j", "--detach")
+	h.eventually(func() error {
+		roots, _ := filepath.Glob(h.repo.path("points/*.json"))
+		return unless(len(roots) == 1, "there is no root")
+	})
+	h.kill()
+	h.store.SetFaults(emulator.Faults{})
+
+	first, second := h.operator, h.with()
+	second.dir += "-new"
+	t.Cleanup(second.stopCluster)
+	h.operator = second
+	h.up(3)
+	h.restore(h.repo.url)
+	h.addPoint(nil)
 	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("leaving 1 point")
+
+	first.up(3)
+	first.fail("job", "wait", "j")
+	first.eventually(func() error {
+		return unless(!strings.Contains(first.job("j").Reason, "being deleted"), "the job is deleting")
+	})
+	first.fail("job", "resume", "j").says("may have added its point")
+	first.run("job", "cancel", "j")
+	h.run("inspect", h.repo.url, "--check")
 }
 
 func TestEncryptedBackupsNeedTheirKeyAndNeverStoreIt(t *testing.T) {
@@ -327,6 +364,15 @@ func TestEncryptedBackupsNeedTheirKeyAndNeverStoreIt(t *testing.T) {
 	h.must(err)
 	h.edit(files[0], flipABit)
 	h.fail("restore", at("imported"), "--prefix", "altered/").says("1 of 5 tables failed", "SHA-256")
+
+	h.kill("coordinator-1")
+	h.must(h.processes().Start("coordinator-1")) // with no key
+	h.eventually(func() error {
+		c := h.start("backup", "--to", at("single")) // which is taken, so that it cannot succeed
+		return unless(c.status() == 1 && strings.Contains(c.stderr.String(), "the same --backup-key"), "%v", c)
+	})
+	h.kill("coordinator-1")
+	h.up(3)
 
 	// Coordinators with another key refuse new jobs, and pause those that run.
 	h.run("restore", at("single"), "--prefix", "slow/", "--id", "slow", "--rate-limit", "1kB/s", "--detach")

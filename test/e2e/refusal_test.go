@@ -44,7 +44,7 @@ func TestBadBackupsAreRefused(t *testing.T) {
 		"no root":            {root, remove, backup.RootName},
 		"an empty root":      {root, leaveEmpty, backup.RootName},
 		"a cut root":         {root, cutInHalf, backup.RootName},
-		"a newer version":    {root, replace(`"version": *1`, `"version":2`), "version"},
+		"a newer version":    {root, replace(`"version": *1`, `"version":3`), "version"},
 		"an unknown field":   {root, replace(`^\{`, `{"encryption":"x",`), "encryption"},
 		"wrong totals":       {root, replace(`"keys": *2`, `"keys":3`), "invalid"},
 		"a name that climbs": {root, replace(`"pages/`, `"../b/pages/`), "../b/pages"},

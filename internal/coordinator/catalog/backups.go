@@ -28,7 +28,9 @@ func (c *Catalog) RunningBackups() []*pb.JobRecord {
 func (c *Catalog) AdmitBackup(url string) error {
 	running := c.RunningBackups()
 	for _, job := range running {
-		if job.Backup.Request.Url == url {
+		if r := job.Backup.Request; r.Url == url && r.Repository {
+			return fmt.Errorf("job %s is adding a point there, which may lack the latest writes; add another once `longshore job wait %[1]s` has returned", job.Id)
+		} else if r.Url == url {
 			return fmt.Errorf("job %s is writing a backup there; choose another URL, or cancel it", job.Id)
 		}
 	}
@@ -152,7 +154,15 @@ func (c *Catalog) dropCut(job *pb.JobRecord) {
 }
 
 // mayHaveObjects reports whether a backup that ends now leaves anything to delete. In a repository, its hold comes before its cut.
-func mayHaveObjects(b *pb.BackupRecord) bool { return b.Written || b.Request.GetRepository() }
+func mayHaveObjects(b *pb.BackupRecord) bool {
+	return b.Written || b.Request.GetRepository() && b.Left == ""
+}
+
+// MayHaveAddedPoint reports whether a backup's root may have reached its repository. A prune then takes
+// the job's holds to be leftovers, so it must not start again.
+func MayHaveAddedPoint(job *pb.JobRecord) bool {
+	return job.Backup.Request.GetRepository() && (job.Point != "" || job.Backup.Left != "")
+}
 
 func (c *Catalog) cancelBackup(job *pb.JobRecord) {
 	job.Backup.Written = mayHaveObjects(job.Backup)

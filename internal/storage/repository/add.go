@@ -23,11 +23,17 @@ func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, A
 
 // Begin holds the job's folders and the newest point, and returns that point's id. It returns no
 // id, and holds no point, if there is none or full is set. It releases the holds of earlier attempts.
-func (a Addition) Begin(ctx context.Context, full bool) (parent string, _ error) {
+//
+// It fails until now is past the newest point's time, so that points are in the order of their data with no time made up.
+func (a Addition) Begin(ctx context.Context, now time.Time, full bool) (parent string, _ error) {
 	if err := Check(ctx, a.Store, a.Key); err != nil {
 		return "", err
 	}
 	ids, err := IDs(ctx, a.Store)
+	if len(ids) > 0 && !now.Truncate(time.Millisecond).After(TimeOf(ids[len(ids)-1])) {
+		return "", fmt.Errorf("the repository's newest point is dated after this clock's %s; set the clocks right, and if that point's was far ahead, delete %s",
+			now.UTC().Format(TimeLayout), rootName(ids[len(ids)-1]))
+	}
 	var b *backup.Backup
 	if err == nil && !full && len(ids) > 0 {
 		parent = ids[len(ids)-1]
@@ -42,14 +48,10 @@ func (a Addition) Begin(ctx context.Context, full bool) (parent string, _ error)
 	return parent, err
 }
 
-// Stamp gives a point its id. It first moves the point's time past that of every other, in case a clock has gone back.
-func (a Addition) Stamp(ctx context.Context, p *backup.Point) error {
-	ids, err := IDs(ctx, a.Store)
-	if p.Time = p.Time.UTC().Truncate(time.Millisecond); len(ids) > 0 && !p.Time.After(TimeOf(ids[len(ids)-1])) {
-		p.Time = TimeOf(ids[len(ids)-1]).Add(time.Millisecond)
-	}
+// Stamp gives a point its id, from its time.
+func (a Addition) Stamp(p *backup.Point) {
+	p.Time = p.Time.UTC().Truncate(time.Millisecond)
 	p.ID = PointID(p.Time, a.Folder)
-	return err
 }
 
 // Commit is [finalize.Root] for the point with the given id and parent. It also fails with [finalize.ErrIncomplete]

@@ -101,27 +101,15 @@ func (c *copier) copyPoints(ctx context.Context, own Hold) error {
 	if err := cmp.Or(err, listErr); err != nil {
 		return err
 	}
-	checkHold := func() error {
-		if stands, err := own.Stands(ctx, c.to); err != nil || stands {
-			return err
-		}
-		return errHoldLost
-	}
+	var damage []error // one bad point must not hold up the others
 	err = Each(ctx, c.from, c.key, func(b *backup.Backup, err error) error {
-		if err != nil {
-			return err
+		if err == nil {
+			err = c.copyPoint(ctx, b, own, slices.Contains(present, b.Point.ID))
 		}
-		if err := c.copyObjects(ctx, b); err != nil {
-			if _, gone := c.from.Size(ctx, rootName(b.Point.ID)); absent(gone) { // it was pruned meanwhile
-				clear(c.seen)
-				return nil
-			}
-			return err
+		if slices.ContainsFunc([]error{backup.ErrDamaged, backup.ErrInvalid, backup.ErrKey, objstore.ErrArchived}, func(kind error) bool { return errors.Is(err, kind) }) {
+			damage, err = append(damage, err), nil
 		}
-		if slices.Contains(present, b.Point.ID) {
-			return nil
-		}
-		return c.commitPoint(ctx, b, own, checkHold)
+		return err
 	})
 	// Copies that were killed have left holds, which would stop every prune. One that still runs starts again.
 	for _, h := range holds {
@@ -129,16 +117,37 @@ func (c *copier) copyPoints(ctx context.Context, own Hold) error {
 			err = c.to.Delete(ctx, h.object())
 		}
 	}
+	if err == nil && len(damage) > 0 {
+		return fmt.Errorf("%d of the points cannot be read, and the others are copied; the newest of those: %w", len(damage), damage[len(damage)-1])
+	}
 	return err
+}
+
+// copyPoint copies a point's objects, and then its root unless that is present.
+func (c *copier) copyPoint(ctx context.Context, b *backup.Backup, own Hold, present bool) error {
+	if err := c.copyObjects(ctx, b); err != nil {
+		clear(c.seen)
+		if _, gone := c.from.Size(ctx, rootName(b.Point.ID)); absent(gone) { // it was pruned meanwhile
+			return nil
+		}
+		return fmt.Errorf("point %s: %w", b.Point.ID, err)
+	}
+	if present {
+		return nil
+	}
+	return c.commitPoint(ctx, b, own)
 }
 
 // commitPoint stores the root of a point whose objects are all there. A second hold, which no other copy releases,
 // covers them from the check of the copy's own hold until the root is stored.
-func (c *copier) commitPoint(ctx context.Context, b *backup.Backup, own Hold, checkHold func() error) error {
+func (c *copier) commitPoint(ctx context.Context, b *backup.Backup, own Hold) error {
 	h := Hold{Kind: commitHold, Owner: own.Owner, Point: b.Point.ID}
 	err := c.to.Put(ctx, h.object(), bytes.NewReader(b.Root()))
 	if err == nil {
-		err = checkHold()
+		var stands bool
+		if stands, err = own.Stands(ctx, c.to); err == nil && !stands {
+			err = errHoldLost
+		}
 	}
 	if err == nil {
 		if err := c.copyRoot(ctx, b, At(c.to, b.Point.ID)); err != nil {

@@ -76,9 +76,10 @@ func Prune(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (r
 // choosePruned decides which points go, and also returns the names of their roots and of the holds to release.
 func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOptions) (result Pruned, gone map[string]bool, _ error) {
 	var points []*backup.Point
+	partial := map[string]bool{}
 	err := Each(ctx, store, key, func(b *backup.Backup, err error) error {
 		if err == nil {
-			points = append(points, b.Point)
+			points, partial[b.Point.ID] = append(points, b.Point), b.Missing.Count > 0
 		}
 		return err
 	})
@@ -107,7 +108,7 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 		}
 	}
 	result.Holds = slices.DeleteFunc(result.Holds, func(h Hold) bool { return gone[h.object()] })
-	for _, id := range o.expired(points) {
+	for _, id := range o.expired(points, partial) {
 		if !slices.ContainsFunc(result.Holds, func(h Hold) bool { return h.Point == id && h.Kind != commitHold }) {
 			result.Points, gone[rootName(id)] = append(result.Points, id), true
 		}
@@ -191,7 +192,7 @@ func (m *marker) markRoot(ctx context.Context, name string, isHold bool) error {
 		}
 	}
 	if m.read[name] = err == nil; err != nil {
-		return fmt.Errorf("cannot tell what %s needs, so no data was deleted: %w", name, err)
+		return fmt.Errorf("cannot tell what %s needs, so no data was deleted (if it is damaged for good, delete it): %w", name, err)
 	}
 	return nil
 }

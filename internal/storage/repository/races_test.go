@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +15,9 @@ import (
 )
 
 var errKilled = errors.New("the process was killed")
+
+// harmless matches the errors of a process that has died, or that another has kept from starting.
+var harmless = regexp.MustCompile(errKilled.Error() + "|--release|is dated after")
 
 // unsteady returns a process's view of s, whose requests stall now and then. It may die at any of them.
 func unsteady(s store, seed uint64) store {
@@ -61,7 +64,7 @@ func race(t *testing.T, seed uint64) {
 		actors.Go(func() {
 			for range 30 {
 				err := act(unsteady(s, random.Uint64()), random)
-				if err != nil && !errors.Is(err, repository.ErrNoPoint) && !strings.Contains(err.Error(), errKilled.Error()) && !strings.Contains(err.Error(), "--release") {
+				if err != nil && !errors.Is(err, repository.ErrNoPoint) && !harmless.MatchString(err.Error()) {
 					t.Error(err)
 				}
 			}

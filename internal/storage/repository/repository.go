@@ -11,8 +11,8 @@
 //  1. A point names only objects of its own folder and objects that its parent names. Its root is stored last.
 //  2. A job stores a hold, with a copy of the root that it needs, and then checks that the point is still there.
 //     A backup does so before it stores any object, and its hold also covers its folder.
-//  3. A prune deletes roots first. It then deletes only objects that it listed before it read the remaining roots and
-//     holds. So either the job sees that the point is gone, or the prune sees the hold.
+//  3. Only a prune deletes what a root may name. It deletes roots first, and then only objects that it listed before it read
+//     the remaining roots and holds. So either the job sees that the point is gone, or the prune sees the hold.
 //  4. Only a copy stores an object under a name that may have been deleted. A prune announces its deletions in a hold
 //     and then looks for copies, and a copy stores its hold and then looks for such announcements.
 package repository
@@ -160,15 +160,6 @@ func IDs(ctx context.Context, store Store) (ids []string, _ error) {
 	})
 	slices.Sort(ids)
 	return ids, err
-}
-
-// AddedBy returns the id of the point that the backup with the given folder has added, or "".
-func AddedBy(ctx context.Context, store Store, folder string) (string, error) {
-	ids, err := IDs(ctx, store)
-	if i := slices.IndexFunc(ids, func(id string) bool { return strings.HasSuffix(id, idSuffix(folder)) }); i >= 0 {
-		return ids[i], err
-	}
-	return "", err
 }
 
 // Open opens a point, or with no id a single backup.

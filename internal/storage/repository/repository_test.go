@@ -209,3 +209,29 @@ func TestAnEncryptedRepositoryHidesItsDataAndShowsAnyChange(t *testing.T) {
 		t.Errorf("an old root under a newer point's name gave %v", err)
 	}
 }
+
+func TestADamagedPointHoldsUpNoOthersCopy(t *testing.T) {
+	from, ids := filled(t, nil, 8)
+	must(0, must(repository.Open(t.Context(), from, nil, ids[0])).Extents(t.Context(), map[string]bool{}, func(e backup.Extent) {
+		if backup.IsBundle(e.Name) { // every point but the last shares it
+			from.memory.Remove(e.Name)
+		}
+	}))
+	from.memory.Objects()["points/"+ids[3]+".json"][0]++
+	to := newStore()
+	if _, err := repository.Copy(t.Context(), from, to, nil); !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), ids[6]) || !slices.Equal(versions(t, to, nil), []int{7}) {
+		t.Errorf("the copy gave %v, and has the versions %v", err, versions(t, to, nil))
+	}
+}
+
+func TestPointsAreInTheOrderOfTheirData(t *testing.T) {
+	s, ids := filled(t, nil, 1)
+	must(add(t.Context(), before(s, "get", "pages/", func() { must(add(t.Context(), s, nil, 2)) }), nil, 1))
+	if got := versions(t, s, nil); !slices.Equal(got, []int{0, 1, 2}) {
+		t.Errorf("after a backup that was overtaken, the versions are %v", got)
+	}
+	late := repository.Addition{Store: s, Folder: backup.NewID(), Attempt: 1}
+	if _, err := late.Begin(t.Context(), repository.TimeOf(ids[0]), false); err == nil {
+		t.Error("a backup began with a clock that is behind the newest point")
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 // Retention says which points to keep: those that any of its rules keeps, and always the newest. Points that were
 // made with different patterns for their tables cannot stand in for each other, so each such series is counted apart.
+// Nor can a partial point stand in for a whole one, so the rules also apply to the whole points alone.
 type Retention struct {
 	// Last keeps so many of the newest points.
 	Last int
@@ -20,7 +21,20 @@ type Retention struct {
 }
 
 // expired returns the ids of the points that are not kept. Both lists go from the oldest.
-func (r Retention) expired(points []*backup.Point) (ids []string) {
+func (r Retention) expired(points []*backup.Point, partial map[string]bool) (ids []string) {
+	kept := map[string]bool{}
+	r.keep(points, kept)
+	r.keep(slices.DeleteFunc(slices.Clone(points), func(p *backup.Point) bool { return partial[p.ID] }), kept)
+	for _, p := range points {
+		if !kept[p.ID] {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// keep adds to kept the ids of the points that a rule keeps.
+func (r Retention) keep(points []*backup.Point, kept map[string]bool) {
 	type series struct {
 		newest       time.Time
 		points, days int
@@ -39,10 +53,6 @@ func (r Retention) expired(points []*backup.Point) (ids []string) {
 			s.day, s.days = day, s.days+1
 			keep = keep || s.days <= r.Daily
 		}
-		if !keep {
-			ids = append(ids, p.ID)
-		}
+		kept[p.ID] = kept[p.ID] || keep
 	}
-	slices.Reverse(ids)
-	return ids
 }

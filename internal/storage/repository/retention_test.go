@@ -17,8 +17,11 @@ func TestRetention(t *testing.T) {
 	for rules, want := range map[Retention]string{
 		{}: "0123456", {Last: 3}: "01234", {Last: 99}: "", {Daily: 2}: "012346", {Within: 16 * time.Hour}: "01234", {Last: 2, Daily: 9}: "0134",
 	} {
-		if got := strings.Join(rules.expired(points), ""); got != want {
+		if got := strings.Join(rules.expired(points, nil), ""); got != want {
 			t.Errorf("with %+v, the points %s expire, want %s", rules, got, want)
 		}
+	}
+	if got := strings.Join(Retention{Daily: 1}.expired(points, map[string]bool{"5": true, "6": true, "7": true}), ""); got != "012356" {
+		t.Errorf("with the last three partial, the points %s expire", got)
 	}
 }

@@ -174,7 +174,8 @@ func (s *Server) answerOpening(ctx context.Context, conn *tls.Conn, refusal erro
 	}
 	welcome := &rpcpb.Welcome{
 		Name: s.self.Name, Address: s.self.Address, Coordinator: s.self.Coordinator, Incarnation: s.self.Incarnation, Padding: opening.Padding,
-		Versions: statedBy(s.gate),
+		BackupKey: s.self.BackupKey,
+		Versions:  statedBy(s.gate),
 	}
 	if refusal != nil {
 		welcome.Refusal = refusal.Error()

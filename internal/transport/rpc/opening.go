@@ -28,6 +28,7 @@ type Member struct {
 	Address     string // the one that it advertises
 	Coordinator bool
 	Incarnation uint64 // random for each run of a node
+	BackupKey   string // the id of a coordinator's backup key, if it has one
 	// Branch names the history of the catalog that a node follows. A node takes no call from a node of another
 	// branch, though it lets one test the path. Only Introduce uses it.
 	Branch uint64
@@ -91,7 +92,10 @@ func (p *Pool) open(ctx context.Context, raw net.Conn, opening *rpcpb.Opening) (
 	if err := p.checkServer(welcome.Versions); err != nil {
 		return nil, Member{}, err
 	}
-	return conn, Member{Name: welcome.Name, Address: welcome.Address, Coordinator: welcome.Coordinator, Incarnation: welcome.Incarnation, Versions: welcome.Versions}, sent
+	return conn, Member{
+		Name: welcome.Name, Address: welcome.Address, Coordinator: welcome.Coordinator, Incarnation: welcome.Incarnation,
+		BackupKey: welcome.BackupKey, Versions: welcome.Versions,
+	}, sent
 }
 
 // checkMember fails if the member that answered at addr is not the one that addr stands for. All

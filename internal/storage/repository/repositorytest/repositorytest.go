@@ -25,13 +25,14 @@ func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Ta
 	if err := repository.Create(ctx, store, key); err != nil {
 		return "", err
 	}
-	parentID, err := a.Begin(ctx, false)
+	time.Sleep(time.Millisecond) // since the last point
+	parentID, err := a.Begin(ctx, time.Now(), false)
 	if err != nil {
 		return "", errors.Join(err, a.Release(ctx))
 	}
 	point := &backup.Point{Time: time.Now(), Parent: parentID}
 	parent, earlier, err := readParent(ctx, a, parentID)
-	if err := errors.Join(err, a.Stamp(ctx, point)); err != nil {
+	if a.Stamp(point); err != nil {
 		return "", err
 	}
 	id := fmt.Sprintf("%s/1/%s", a.Folder, backup.NewID())

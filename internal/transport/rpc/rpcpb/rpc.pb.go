@@ -303,7 +303,9 @@ type Welcome struct {
 	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Padding []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
 	// Set from cluster version 4 on.
-	Versions      *api.Versions `protobuf:"bytes,7,opt,name=versions,proto3" json:"versions,omitempty"`
+	Versions *api.Versions `protobuf:"bytes,7,opt,name=versions,proto3" json:"versions,omitempty"`
+	// The id of a coordinator's backup key, if it has one.
+	BackupKey     string `protobuf:"bytes,490,opt,name=backup_key,json=backupKey,proto3" json:"backup_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *Welcome) GetVersions() *api.Versions {
 	return nil
 }
 
+func (x *Welcome) GetBackupKey() string {
+	if x != nil {
+		return x.BackupKey
+	}
+	return ""
+}
+
 var File_internal_transport_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
@@ -409,7 +418,7 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\x04GRPC\x10\x01\x12\b\n" +
 	"\x04HTTP\x10\x02\x12\t\n" +
 	"\x05RELAY\x10\x03B\t\n" +
-	"\a_branch\"\xe3\x01\n" +
+	"\a_branch\"\x83\x02\n" +
 	"\aWelcome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -417,7 +426,9 @@ const file_internal_transport_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x122\n" +
-	"\bversions\x18\a \x01(\v2\x16.longshore.v1.VersionsR\bversions2\xe2\x01\n" +
+	"\bversions\x18\a \x01(\v2\x16.longshore.v1.VersionsR\bversions\x12\x1e\n" +
+	"\n" +
+	"backup_key\x18\xea\x03 \x01(\tR\tbackupKey2\xe2\x01\n" +
 	"\x05Paths\x12N\n" +
 	"\x05Reach\x12!.longshore.transport.ReachRequest\x1a\".longshore.transport.ReachResponse\x12B\n" +
 	"\x04Echo\x12\x1c.longshore.transport.Padding\x1a\x1c.longshore.transport.Padding\x12E\n" +
