@@ -59,7 +59,7 @@ func (r *backupRun) takeCut(ctx context.Context) (*backupjob.Plan, []*backupjob.
 		return nil, nil, err
 	}
 	unlock := r.rlock()
-	held, err := plan.Place(r.view)
+	held, err := plan.Place(r.view, r.ryield)
 	unlock()
 	if err != nil {
 		return nil, nil, err

@@ -38,7 +38,20 @@ func (c *coordinator) Locate(ctx context.Context, r *api.LocateRequest) (*api.Lo
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
+	response, err := l.locate(r)
+	unlock()
+	if api.ReasonOf(err) != api.Reason_REASON_BEING_RESTORED {
+		return response, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, forecastWait)
+	defer cancel()
+	if !l.renewForecast(ctx) {
+		return nil, err
+	}
+	defer l.rlock()()
+	if l.ctx.Err() != nil {
+		return nil, errDeposed
+	}
 	return l.locate(r)
 }
 

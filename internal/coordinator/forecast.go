@@ -1,7 +1,10 @@
 package coordinator
 
 import (
-	"maps"
+	"bytes"
+	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -11,43 +14,83 @@ import (
 	"github.com/longshore-db/longshore/internal/transport/directory"
 )
 
-// A forecast takes a look at every unpublished shard, so it is made only when a client asks. It is
-// then used for forecastLife, or for forecastRest times as long as it took to make.
+// A forecast takes a look at every unpublished shard, so it is made only when a client asks, and on a snapshot without
+// the lock. It is then used for forecastLife, or for forecastRest times as long as it took to make.
 const (
 	forecastLife = 250 * time.Millisecond
 	forecastRest = 30
+	// forecastWait is how long a look-up waits for a new forecast before it answers from the last.
+	forecastWait = 50 * time.Millisecond
 )
 
 // forecastCache holds when the unpublished shards of all running jobs are expected to open.
 type forecastCache struct {
 	mu       sync.Mutex
-	openings map[uint64]restore.Opening // by shard; replaced, never changed
+	openings []restore.Opening // in key order; replaced, never changed
 	expires  time.Time
+	making   chan struct{} // closed when the one under way is done; nil if none is
 }
 
-// forecast returns the shards' expected openings, which the caller may keep. The caller holds the lock.
-func (l *leader) forecast() map[uint64]restore.Opening {
+func (f *forecastCache) latest() []restore.Opening {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.openings
+}
+
+// renewForecast replaces a forecast that has expired, and waits for that until ctx ends. The caller does not hold the lock.
+func (l *leader) renewForecast(ctx context.Context) (renewed bool) {
+	f := &l.forecasts
+	f.mu.Lock()
+	if f.making == nil && time.Now().After(f.expires) {
+		f.making = make(chan struct{})
+		go l.makeForecast()
+	}
+	making := f.making
+	f.mu.Unlock()
+	if making == nil {
+		return false
+	}
+	select {
+	case <-making:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (l *leader) makeForecast() {
+	var forecasts []*restore.Forecast
+	unlock := l.lock()
+	if l.ctx.Err() == nil {
+		for _, job := range l.view.Running() {
+			if forecast := restore.NewForecast(l.view, job); forecast != nil {
+				forecasts = append(forecasts, forecast)
+			}
+		}
+	}
+	unlock()
+	began := time.Now()
+	var openings []restore.Opening
+	for _, forecast := range forecasts {
+		openings = append(openings, forecast.Openings()...)
+	}
+	slices.SortFunc(openings, func(a, b restore.Opening) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
+
 	f := &l.forecasts
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if began := time.Now(); began.After(f.expires) {
-		f.openings = map[uint64]restore.Opening{}
-		for _, job := range l.view.Running() {
-			maps.Copy(f.openings, restore.Forecast(l.view, job))
-		}
-		f.expires = time.Now().Add(max(forecastLife, forecastRest*time.Since(began)))
-	}
-	return f.openings
+	close(f.making)
+	f.openings, f.making, f.expires = openings, nil, time.Now().Add(max(forecastLife, forecastRest*time.Since(began)))
 }
 
 // beingRestored returns the error for a table that its job has yet to open. The caller holds the lock.
 func (l *leader) beingRestored(t *pb.TableRecord) error {
 	var seconds float64
-	for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
-		if opening, known := l.forecast()[s.Id]; known && t.State == pb.TableRecord_RESTORING && !t.Deferred {
-			seconds = directory.SecondsLeft(time.Until(opening.At))
-		}
-		break // all its shards open together
+	openings, span := l.forecasts.latest(), keys.TableSpan(t.Id)
+	// All its shards open together, so the first will do.
+	i := sort.Search(len(openings), func(i int) bool { return bytes.Compare(openings[i].Span.End, span.Start) > 0 })
+	if i < len(openings) && openings[i].Span.Overlaps(span) && t.State == pb.TableRecord_RESTORING && !t.Deferred {
+		seconds = directory.SecondsLeft(time.Until(openings[i].At))
 	}
 	return directory.BeingRestored(t.Id, t.Name, l.view.Job(t.Job).Id, seconds)
 }

@@ -160,10 +160,13 @@ func (l *leader) refresh() {
 	}
 }
 
-// ryield is yield for a caller that holds the lock for reading.
-func (l *leader) ryield() {
+// ryield is yield for a caller that holds the lock for reading. After an error, the caller must not use the view.
+func (l *leader) ryield() error {
 	l.mu.RUnlock()
-	l.rlock()
+	if l.rlock(); l.ctx.Err() != nil {
+		return errDeposed
+	}
+	return nil
 }
 
 // rlock takes the lock for reading, and returns the function that releases it.

@@ -14,7 +14,6 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
-	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/transport/directory"
 )
@@ -54,13 +53,13 @@ func (l *leader) findOutages() map[uint64]outage {
 	l.refresh()
 	defer l.rlock()()
 	v, outages := l.view, map[uint64]outage{}
+	if l.ctx.Err() != nil {
+		return outages
+	}
 	for s := range v.In(health.IsUnreadable) {
-		if l.ctx.Err() != nil {
-			break
-		}
 		outages[s.Id] = outage{s.Span(), fmt.Sprintf("shard %d: %s", s.Id, cmp.Or(v.Note(s), "it has no leader"))}
-		if len(outages)%listChunk == 0 {
-			l.ryield()
+		if len(outages)%listChunk == 0 && l.ryield() != nil {
+			break
 		}
 	}
 	return outages
@@ -68,11 +67,9 @@ func (l *leader) findOutages() map[uint64]outage {
 
 // openings returns the forecast by range of tables.
 func (l *leader) openings(now time.Time) *pb.Openings {
-	unlock := l.rlock()
-	forecast := l.forecast()
-	unlock()
+	l.renewForecast(l.ctx)
 	o := &pb.Openings{MadeUnixMs: now.UnixMilli()}
-	for _, shard := range slices.SortedFunc(maps.Values(forecast), func(a, b restore.Opening) int { return bytes.Compare(a.Span.Start, b.Span.Start) }) {
+	for _, shard := range l.forecasts.latest() {
 		first, last := shard.Span.Tables()
 		after := shard.At.Sub(now).Milliseconds()
 		if i := len(o.AfterMs) - 1; i >= 0 && first <= o.LastTables[i] { // another piece of one table

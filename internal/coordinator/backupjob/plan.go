@@ -170,10 +170,16 @@ type Held struct {
 	CopiedBy string
 }
 
-// Place returns who is to pin each piece, or why no cut can be taken now.
-func (p *Plan) Place(v *health.View) ([]*Held, error) {
+// Place returns who is to pin each piece, or why no cut can be taken now. It calls yield now and then, and
+// the view may change during that call: it may anyway before the pieces are pinned.
+func (p *Plan) Place(v *health.View, yield func() error) ([]*Held, error) {
 	held := make([]*Held, len(p.Pieces))
 	for i, piece := range p.Pieces {
+		if (i+1)%health.PieceShards == 0 {
+			if err := yield(); err != nil {
+				return nil, err
+			}
+		}
 		s := v.Shard(piece.Shard)
 		if s == nil || s.Reshaping() {
 			return nil, fmt.Errorf("shard %d is splitting or merging", piece.Shard)

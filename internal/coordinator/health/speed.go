@@ -141,6 +141,12 @@ func (n *Status) QueueBackward(job uint64) iter.Seq[schedule.Task] {
 	}
 }
 
+// QueueSnapshot is Queue as it is now, and may be read while the view changes. It copies nothing, but counts as a change.
+func (n *Status) QueueSnapshot(job uint64) iter.Seq[schedule.Task] {
+	queue := n.load(job).queue.Clone()
+	return func(yield func(schedule.Task) bool) { queue.Ascend(yield) }
+}
+
 // Speeds returns the speed of each usable node over the last span, for one job, and their median. The median
 // stands in for a node that has not been measured. All are zero if none has been.
 func (v *View) Speeds(job uint64, span time.Duration) (speeds map[string]float64, median float64) {

@@ -1,12 +1,14 @@
 package restore
 
 import (
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -20,42 +22,66 @@ type Opening struct {
 	At   time.Time
 }
 
-// Forecast returns when the tables of each of a job's unpublished shards are expected to open, by shard
-// id. It is nil while the job is paused or its rate is not known. It costs time in the job's shards.
-//
-// Each node works through its replicas in load order, and the time left of the first pass is that of the mean
-// node's bytes. A shard therefore ends when its node with the most bytes ahead of it gets through those,
-// and its tables open when the last shard that they are published with ends.
-func Forecast(v *health.View, job *pb.JobRecord) map[uint64]Opening {
+// A Forecast is a snapshot of a job's loading, from which to work out when its tables will open.
+type Forecast struct {
+	job         uint64
+	start       []byte // of its keys
+	now         time.Time
+	secondsLeft float64 // of the first pass
+	layout      *catalog.Catalog
+	queues      []iter.Seq[schedule.Task]
+}
+
+// NewForecast returns nil while the job is paused or its rate is not known. It costs time in nodes, and counts as a change to the view.
+func NewForecast(v *health.View, job *pb.JobRecord) *Forecast {
 	progress := Progress(v, job, Notes{})
 	if progress.State != api.JobRunning || progress.SecondsLeft < 0 {
 		return nil
 	}
-	shards := slices.Collect(v.UnpublishedShards(job))
-	slices.SortFunc(shards, func(a, b *pb.Shard) int { return a.LoadOrder().Compare(b.LoadOrder()) })
+	f := &Forecast{job: job.Number, start: catalog.JobSpan(job).Start, now: v.Now, secondsLeft: progress.ReadySecondsLeft, layout: v.Layout()}
+	for _, n := range v.Nodes() {
+		f.queues = append(f.queues, v.Status(n.Name).QueueSnapshot(job.Number))
+	}
+	return f
+}
 
-	queued := map[string]int64{} // by node: the bytes that it needs for the shards so far
-	ahead := map[uint64]int64{}  // by the first table of a unit: the most that any of its nodes needs
-	var total int64
-	for _, s := range shards {
-		if s.State != pb.Shard_LOADING {
-			continue
-		}
-		unit := s.UnitID()
-		for _, r := range s.Replicas {
-			if left := v.Left(s, r); left > 0 && !v.LoadOrder(s, r).SecondPass() {
-				queued[r.Node] += left
-				total += left
-				ahead[unit] = max(ahead[unit], queued[r.Node])
+// Openings returns, in key order, when the tables of each unpublished shard are expected to open.
+// It costs time in the job's shards, and may run while the view changes.
+//
+// Each node works through its replicas in load order, and the time left of the first pass is that of the mean
+// node's bytes. A shard therefore ends when its node with the most bytes ahead of it gets through those,
+// and its tables open when the last shard that they are published with ends.
+func (f *Forecast) Openings() []Opening {
+	needed := map[uint64]float64{} // by shard: the most bytes that any of its nodes needs until it has loaded
+	var total, nodes float64
+	for _, queue := range f.queues {
+		var queued float64
+		for task := range queue {
+			if !task.Order.SecondPass() {
+				queued += task.Left
+				needed[task.Order.Shard] = max(needed[task.Order.Shard], queued)
 			}
 		}
+		if total += queued; queued > 0 {
+			nodes++
+		}
 	}
-	mean := float64(max(total, 1)) / float64(max(len(queued), 1))
-	times := make(map[uint64]Opening, len(shards))
-	for _, s := range shards {
-		unit := s.UnitID()
-		seconds := progress.ReadySecondsLeft * min(1, float64(ahead[unit])/mean)
-		times[s.Id] = Opening{s.Span(), v.Now.Add(openDelay + time.Duration(seconds*float64(time.Second)))}
+	var shards []*pb.Shard
+	ahead := map[uint64]float64{} // the same, by the first table of a unit
+	for s := range f.layout.ShardsFrom(f.start) {
+		if s.Job != f.job || s.Published {
+			continue
+		}
+		if shards = append(shards, s); s.State == pb.Shard_LOADING {
+			unit := s.UnitID()
+			ahead[unit] = max(ahead[unit], needed[s.Id])
+		}
 	}
-	return times
+	mean := max(total, 1) / max(nodes, 1)
+	openings := make([]Opening, len(shards))
+	for i, s := range shards {
+		seconds := f.secondsLeft * min(1, ahead[s.UnitID()]/mean)
+		openings[i] = Opening{s.Span(), f.now.Add(openDelay + time.Duration(seconds*float64(time.Second)))}
+	}
+	return openings
 }

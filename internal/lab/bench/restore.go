@@ -240,6 +240,7 @@ func (r *run) recordTraffic(before, after counters, job *api.Job) {
 		r.recordUploads(before, after)
 	}
 	r.set("moved_replicas", float64(job.GetMoved()))
+	r.set(movedShare, float64(job.GetMoved())/float64(replicas*job.GetShards()))
 	r.Named = job.GetExemptNodes()
 	r.set(namedNodes, float64(len(r.Named)))
 	r.set("retries", float64(job.GetTraffic().GetRetries()))

@@ -164,10 +164,7 @@ func Scenarios() (all []Scenario) {
 		add(fmt.Sprint("many-tables/", tables), units.Count(tables)+" tables of one tiny file; then one of them again", s, manyTables[tables]...)
 	}
 
-	s = capped(150, 0, gen.TinyTables(140_000, 0))
-	s.TinyShards, s.after = true, (*run).idleAndFailOver
-	add("many-shards", "140,000 shards; then the cost of idling, and of losing a node", s,
-		atMost(wallSeconds, 90), atMost(idleNodeCores, 0.01), atMost(failoverSeconds, 5))
+	addManyShards(add)
 
 	add("thousand", "1,000 nodes", capped(1000, mb/5, gen.Config{Bytes: 6 * gb, Tables: 64_000, Files: 100_000}),
 		append(nearFloor(1.08), atMost(coordinatorCores, 2))...)

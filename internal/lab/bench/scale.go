@@ -1,0 +1,179 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/process/local"
+)
+
+const (
+	movedShare       = "moved_share"
+	lookupP99        = "lookup_p99_seconds"
+	statusAfter      = "slowest_status_after_seconds"
+	newLeaderSeconds = "new_leader_seconds"
+	allServeSeconds  = "all_serve_seconds"
+
+	lookupRate = 100 // a second
+)
+
+// addManyShards adds the rows in which the number of shards is the load.
+func addManyShards(add adder) {
+	s := capped(150, 0, gen.TinyTables(140_000, 0))
+	s.TinyShards, s.after = true, (*run).idleAndFailOver
+	add("many-shards", "140,000 shards; then the cost of idling, and of losing a node", s,
+		atMost(wallSeconds, 30), atMost(movedShare, 0.01), atMost(idleNodeCores, 0.01), atMost(failoverSeconds, 5))
+
+	uneven := s
+	uneven.Data.Bytes *= 10 // so that the links are the limit
+	uneven.Zones, uneven.NodeRate, uneven.Speeds = 3, 2*mb, spread
+	uneven.Events, uneven.after = []Event{{DestroyNode, 0.4}, {DestroyNode, 0.4}}, (*run).endureOutages
+	add("many-shards/uneven", "the same on unequal links, with two nodes destroyed; then a zone away, a new leader and a restart", uneven,
+		atMost(lookupP99, 0.1), atMost(statusAfter, 0.2), atMost(newLeaderSeconds, 4), atMost(allServeSeconds, 15))
+
+	s.Nodes, s.Data = 100, gen.TinyTables(1_100_000, 0)
+	s.Data.Tables = 1_000_000
+	add("many-shards/1m", "1.1 million shards and a million tables on 100 nodes", s, atMost(wallSeconds, 300),
+		atMost(coordinatorPeakMB, 6000), atMost(nodePeakMB, 700), atMost(idleNodeCores, 0.02), atMost(failoverSeconds, 10))
+}
+
+// endureOutages times look-ups, status and clients through a quiet minute, a minute without
+// a zone's nodes, their return, the death of the leading coordinator, and a restart of everything.
+func (r *run) endureOutages() error {
+	const aftermath = 15 * time.Second
+	r.degraded = true
+	destroyed := r.victims[len(r.exempt)-r.scenario.count(DestroyNode) : len(r.exempt)]
+	all := slices.DeleteFunc(slices.Clone(r.Cluster.Processes()), func(p local.Process) bool { return slices.Contains(destroyed, p.Name) })
+	away := r.process(r.victims[0]).Zone
+	zone := slices.DeleteFunc(slices.Clone(all), func(p local.Process) bool { return p.Role != local.Node || p.Zone != away })
+	for _, stage := range []struct {
+		name  string
+		begin func() error
+		lasts time.Duration
+	}{
+		{"quiet", func() error { return nil }, time.Minute},
+		{"zone_away", func() error { return each(zone, r.Cluster.Pause) }, time.Minute},
+		{"zone_back", func() error { return each(zone, r.Cluster.Resume) }, aftermath},
+		{"new_leader", r.replaceLeader, aftermath},
+		{"restarted", func() error { return r.restart(all) }, aftermath},
+	} {
+		r.options.Logf("Beginning the stage %s.", stage.name)
+		if err := stage.begin(); err != nil {
+			r.note(fmt.Errorf("%s: %w", stage.name, err))
+			return nil
+		}
+		r.probeLeader(stage.name, stage.lasts)
+	}
+	return nil
+}
+
+func each(processes []local.Process, do func(name string) error) error {
+	for _, p := range processes {
+		if err := do(p.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceLeader kills the leading coordinator, and times how long it takes another to answer a look-up.
+func (r *run) replaceLeader() error {
+	name, err := r.LeadingCoordinator(r.ctx)
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := r.kill(name); err != nil {
+		return err
+	}
+	return r.timeUntil(newLeaderSeconds, start, func(ctx context.Context) bool { return r.lookUp(ctx) == nil })
+}
+
+// restart kills and starts processes, and times how long it takes until every shard serves.
+func (r *run) restart(processes []local.Process) error {
+	if err := each(processes, r.Cluster.Kill); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := each(processes, r.Cluster.Start); err != nil {
+		return err
+	}
+	return r.timeUntil(allServeSeconds, start, func(ctx context.Context) bool {
+		reply, _ := r.Control.Availability(ctx, &pb.AvailabilityRequest{})
+		return reply.GetAllServing()
+	})
+}
+
+// timeUntil records how long after start a test first passed.
+func (r *run) timeUntil(figure string, start time.Time, passes func(context.Context) bool) error {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*callTimeout)
+	defer cancel()
+	for !passes(ctx) {
+		if !parallel.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	r.set(figure, time.Since(start).Seconds())
+	return nil
+}
+
+func (r *run) lookUp(ctx context.Context) error {
+	d := r.backup.Dataset
+	_, err := r.Directory.Locate(ctx, &api.LocateRequest{Table: d.TableName(rand.IntN(d.Tables)), Limit: 1})
+	return err
+}
+
+// probeLeader looks tables up, calls status every second and has clients use all tables, for a time.
+func (r *run) probeLeader(stage string, lasts time.Duration) {
+	stop, cancel := context.WithTimeout(r.ctx, lasts)
+	defer cancel()
+	var lookups, statuses latencies
+	var probes sync.WaitGroup
+	probes.Go(func() { lookups = r.callEvery(stop, time.Second/lookupRate, r.lookUp) })
+	probes.Go(func() {
+		statuses = r.callEvery(stop, time.Second, func(ctx context.Context) error {
+			_, err := r.Admin.Status(ctx, &api.StatusRequest{})
+			return err
+		})
+	})
+	clients := workload{client: r.Client, dataset: r.backup.Dataset, rate: clientRate / 10, coldGets: true}.run(r.ctx, stop)
+	probes.Wait()
+	r.note(clients.wrong)
+	slowest := func(l latencies) float64 { return slices.Max(append(l.all, 0)).Seconds() }
+	for figure, value := range map[string]float64{
+		lookupP99: lookups.p99().Seconds(), statusAfter: slowest(statuses), "client_p99_seconds": clients.p99().Seconds(),
+		"failed_calls": float64(lookups.errors + statuses.errors + clients.errors),
+	} {
+		r.set(stage+"_"+figure, value)
+		r.set(figure, max(r.Figures[figure], value))
+	}
+}
+
+// callEvery starts calls on a fixed schedule until stop ends, and times each from when it was due.
+func (r *run) callEvery(stop context.Context, period time.Duration, call func(context.Context) error) (seen latencies) {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for due := time.Now(); parallel.Sleep(stop, time.Until(due)); due = due.Add(period) {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
+			defer cancel()
+			err := call(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			if seen.all = append(seen.all, time.Since(due)); err != nil {
+				seen.errors++
+			}
+		})
+	}
+	calls.Wait()
+	slices.Sort(seen.all)
+	return seen
+}
