@@ -226,7 +226,9 @@ func (v *View) Touched(limit int) (shards []*pb.Shard, more bool) {
 			shards = append(shards, v.Shard(id))
 		}
 	}
-	return shards, more || len(x.touched) > 0
+	more = more || len(x.touched) > 0
+	v.lag.note(v.Now, more)
+	return shards, more
 }
 
 // Classify brings up to limit standings up to date, and reports whether more remain.

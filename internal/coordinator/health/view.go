@@ -36,6 +36,7 @@ type View struct {
 	nodes  map[string]*Status
 	zoning zoning
 	jobs   map[uint64]*Flow
+	lag    lag
 	index  index
 
 	unserved map[uint64]time.Time // by sealed shard: since when it has had no leader with a majority
@@ -95,7 +96,7 @@ func New(c *catalog.Catalog, now time.Time) *View {
 		Catalog: c, Now: now, Unplaced: map[uint64]string{}, grace: now.Add(reconnect),
 		nodes: map[string]*Status{}, jobs: map[uint64]*Flow{}, index: newIndex(c.ShardCount()),
 		inherited: map[uint64]*api.Traffic{}, unserved: map[uint64]time.Time{}, owed: map[uint64][]order{}, judged: now,
-		touchedUnits: map[uint64]struct{}{},
+		lag: lag{caughtUp: now}, touchedUnits: map[uint64]struct{}{},
 	}
 	for u := range c.Unreported() {
 		v.touchedUnits[u.FirstTable] = struct{}{}

@@ -60,7 +60,7 @@ func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 		status := v.Status(t.Name)
 		w := &schedule.Worker{
 			Name: t.Name, Speed: recent[t.Name], Usual: usual[t.Name], Backlog: float64(status.Left[job.Number]), Stalled: slices.Contains(s.stalled, t.Name),
-			Takes: !r.Crowded(t) && v.Steady(t.Name) && status.Jobs[job.Number].GetTrouble() == "",
+			Takes: !r.Crowded(t) && v.Steady(t.Name) && status.Jobs[job.Number].GetTrouble() == "", Lag: v.Lag().Seconds(),
 		}
 		if s.firstPass && !w.Stalled {
 			w.Backlog -= float64(status.SecondPassLeft(job.Number))
@@ -81,7 +81,7 @@ func newStealing(r *balance.Round, job *pb.JobRecord) *stealing {
 // cause is not theirs and it returns none. The deadline grows while the job seals no shard, so that
 // a replica which takes long everywhere, such as a huge one that is being read back, is in the end left alone.
 func stalledNodes(v *health.View, job *pb.JobRecord) (stalled []string) {
-	deadline := max(stallTimeout, v.Now.Sub(v.Flow(job.Number).Sealed)/2)
+	deadline := max(stallTimeout, 2*v.Lag(), v.Now.Sub(v.Flow(job.Number).Sealed)/2)
 	usable := v.Usable()
 	for _, n := range usable {
 		if v.Status(n.Name).Still > deadline && balance.Filling(v, n) == 0 { // a copy for repair may take all of its link

@@ -29,6 +29,10 @@ const Window = 64
 // SpeedError is the share by which the measured speeds of equal workers may differ.
 const SpeedError = 0.1
 
+// lagShare is the share of its time left by which a worker may be behind a busy one before it gives that one work. Speeds
+// wander, so a worker that is a little behind often catches up, and would then be given the same amount back.
+const lagShare = 0.05
+
 // Task is one unit of work, in bytes. A task that moves starts again from nothing.
 type Task struct {
 	Order      pb.LoadOrder
@@ -52,6 +56,8 @@ type Worker struct {
 	// MayGiveTo, if set, is false for a taker to which no move of any task would be allowed. It changes
 	// no result, but spares a round from trying every task of every worker on every other.
 	MayGiveTo func(*Worker) bool
+	// Lag is by how many seconds the caller is behind with reports and orders, if that is more than Delay.
+	Lag float64
 	// Index is for the caller's use.
 	Index int
 
@@ -63,6 +69,8 @@ type Worker struct {
 
 // Finish returns the seconds that the worker needs for all its tasks.
 func (w *Worker) Finish() float64 { return seconds(w.Backlog, w.Speed) }
+
+func (w *Worker) delay() float64 { return max(Delay, w.Lag) }
 
 // Idle reports whether the worker has begun all its tasks. It is valid while Moves runs.
 func (w *Worker) Idle() bool { return w.next == nil }
@@ -145,7 +153,7 @@ func (w *Worker) project() {
 	w.begun, w.finish = make([]bool, len(w.Queue)), make([]float64, len(w.Queue))
 	ahead := 0.0
 	for i, t := range w.Queue {
-		if w.begun[i] = t.Left < t.Size || ahead < Delay*w.Speed; w.begun[i] {
+		if w.begun[i] = t.Left < t.Size || ahead < w.delay()*w.Speed; w.begun[i] {
 			w.busy += t.Left
 		} else if w.next == nil {
 			w.next = &w.Queue[i]
@@ -190,15 +198,26 @@ func (w *Worker) gains(i int, to *Worker) bool {
 		return true
 	}
 	t := w.Queue[i]
-	done := seconds(to.busy+t.Size, to.Speed) + Delay
+	done := seconds(to.busy+t.Size, to.Speed) + w.delay()
 	// A taker's time is free if it has nothing left of the same rank. Only then is it worth repeating work.
 	if free := to.Idle() || t.Order.Rank > to.next.Order.Rank; !free {
 		// Equal workers pass each other by chance, so work goes only to one that will also end clearly sooner.
 		sooner := (1+SpeedError)*seconds(to.Backlog+t.Size, to.Usual) < seconds(w.Backlog-t.Size, w.Usual)
-		return !w.begun[i] && done < w.finish[i] && sooner
+		return !w.begun[i] && done < w.finish[i] && sooner && w.farBehind(to)
 	}
 	// The little that is left of a task may be only its check, and is not worth starting again.
-	return done < w.finish[i] && (t.Left == t.Size || seconds(t.Left, w.Speed) > Delay && t.Left > 1)
+	return done < w.finish[i] && (t.Left == t.Size || seconds(t.Left, w.Speed) > w.delay() && t.Left > 1)
+}
+
+// farBehind reports whether w needs more than lagShare of a busy taker's time left to get to where that is now.
+func (w *Worker) farBehind(to *Worker) bool {
+	allowed := lagShare * seconds(to.Backlog, to.Usual)
+	i, _ := slices.BinarySearch(w.finish, allowed)
+	if i < len(w.Queue) {
+		return to.hasPassed(w.Queue[i])
+	}
+	// Its later tasks are not known. From the same place on, two workers have about the same left.
+	return to.hasPassed(w.Queue[i-1]) && seconds(w.Backlog-to.Backlog, w.Speed) > allowed
 }
 
 func (m Move) apply() {

@@ -1,0 +1,28 @@
+package health
+
+import (
+	"time"
+
+	"github.com/longshore-db/longshore/internal/coordinator/schedule"
+)
+
+// lag measures how far the leader itself is behind.
+type lag struct {
+	caughtUp time.Time     // when it last had no changed shard left to look at
+	longest  time.Duration // between two such times, of late
+	until    time.Time     // when that is forgotten
+}
+
+// note is called in each of the leader's turns.
+func (l *lag) note(now time.Time, behind bool) {
+	if since := min(now.Sub(l.caughtUp), schedule.Memory); since >= l.longest || now.After(l.until) {
+		l.longest, l.until = since, now.Add(schedule.Recent)
+	}
+	if !behind {
+		l.caughtUp = now
+	}
+}
+
+// Lag returns how long a change has lately waited for this leader, whether that was busy, paused or writing its log.
+// Reports may be as much out of date, and nodes may have waited as long for orders, so that is not held against them.
+func (v *View) Lag() time.Duration { return v.lag.longest }
