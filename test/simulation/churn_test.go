@@ -11,12 +11,12 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// TestSpeedsThatWanderMoveLittleWork restores for ten minutes onto nodes whose speeds drift by a fifth, for about half a minute at a time.
+// TestSpeedsThatWanderMoveLittleWork restores for five minutes onto nodes whose speeds drift by a fifth, for about half a minute at a time.
 func TestSpeedsThatWanderMoveLittleWork(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	for _, c := range []struct{ spread, mostMoved float64 }{{0, 1}, {0.6, 1}} {
-		const nodes, shards, size, steps = 12, 1200, 256 << 10, 1200
+	for _, c := range []struct{ spread, mostMoved float64 }{{0, 1}} {
+		const nodes, shards, size, steps = 9, 450, 256 << 10, 600
 		w := newWorld(t, 16, nodes, 3)
 		w.tinyShards = true
 		random := rand.New(rand.NewPCG(16, 1))

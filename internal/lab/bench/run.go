@@ -177,6 +177,7 @@ func (r *run) start() (err error) {
 	for _, i := range rand.New(rand.NewPCG(o.Seed, 1)).Perm(s.Nodes) {
 		r.victims = append(r.victims, r.Cluster.Nodes()[i].Name)
 	}
+	r.destroyInOneZone()
 	for _, rank := range s.slowLinks(r.Bytes) {
 		r.exempt = append(r.exempt, r.victims[rank])
 	}

@@ -11,14 +11,13 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/lab/gen"
-	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process/local"
 )
 
 const (
 	movedShare       = "moved_share"
 	lookupP99        = "lookup_p99_seconds"
-	statusAfter      = "slowest_status_after_seconds"
+	statusMax        = "status_max_seconds"
 	newLeaderSeconds = "new_leader_seconds"
 	allServeSeconds  = "all_serve_seconds"
 
@@ -37,7 +36,7 @@ func addManyShards(add adder) {
 	uneven.Zones, uneven.NodeRate, uneven.Speeds = 3, 2*mb, spread
 	uneven.Events, uneven.after = []Event{{DestroyNode, 0.4}, {DestroyNode, 0.4}}, (*run).endureOutages
 	add("many-shards/uneven", "the same on unequal links, with two nodes destroyed; then a zone away, a new leader and a restart", uneven,
-		atMost(lookupP99, 0.1), atMost(statusAfter, 0.2), atMost(newLeaderSeconds, 4), atMost(allServeSeconds, 15))
+		atMost(lookupP99, 0.1), atMost(statusMax, 0.2), atMost(newLeaderSeconds, 4), atMost(allServeSeconds, 15))
 
 	s.Nodes, s.Data = 100, gen.TinyTables(1_100_000, 0)
 	s.Data.Tables = 1_000_000
@@ -107,8 +106,8 @@ func (r *run) restart(processes []local.Process) error {
 		return err
 	}
 	return r.timeUntil(allServeSeconds, start, func(ctx context.Context) bool {
-		reply, _ := r.Control.Availability(ctx, &pb.AvailabilityRequest{})
-		return reply.GetAllServing()
+		shape, err := r.Shape(ctx)
+		return err == nil && !slices.ContainsFunc(shape.Shards, func(s *api.Shard) bool { return s.State != "serving" })
 	})
 }
 
@@ -149,7 +148,7 @@ func (r *run) probeLeader(stage string, lasts time.Duration) {
 	r.note(clients.wrong)
 	slowest := func(l latencies) float64 { return slices.Max(append(l.all, 0)).Seconds() }
 	for figure, value := range map[string]float64{
-		lookupP99: lookups.p99().Seconds(), statusAfter: slowest(statuses), "client_p99_seconds": clients.p99().Seconds(),
+		lookupP99: lookups.p99().Seconds(), statusMax: slowest(statuses), "client_p99_seconds": clients.p99().Seconds(),
 		"failed_calls": float64(lookups.errors + statuses.errors + clients.errors),
 	} {
 		r.set(stage+"_"+figure, value)
@@ -176,4 +175,14 @@ func (r *run) callEvery(stop context.Context, period time.Duration, call func(co
 	calls.Wait()
 	slices.Sort(seen.all)
 	return seen
+}
+
+// destroyInOneZone reorders the victims so that the nodes which the scenario destroys lie in one zone, and no shard loses two.
+func (r *run) destroyInOneZone() {
+	zone := r.process(r.victims[0]).Zone
+	for i := range r.scenario.count(DestroyNode) {
+		if j := slices.IndexFunc(r.victims[i:], func(name string) bool { return r.process(name).Zone == zone }); j > 0 {
+			r.victims[i], r.victims[i+j] = r.victims[i+j], r.victims[i]
+		}
+	}
 }

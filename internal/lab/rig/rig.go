@@ -23,7 +23,6 @@ import (
 	"github.com/longshore-db/longshore/internal/lab/gen"
 	"github.com/longshore-db/longshore/internal/lab/links"
 	"github.com/longshore-db/longshore/internal/lab/volume"
-	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/process/local"
 	"github.com/longshore-db/longshore/internal/transport/rpc"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -87,7 +86,6 @@ type Rig struct {
 	Pool      *rpc.Pool // with the operator's credentials
 	Admin     api.AdminClient
 	Directory api.DirectoryClient
-	Control   pb.ControlClient
 	Client    *client.Client
 
 	// Network is nil in a small rig without Links.
@@ -254,7 +252,6 @@ func (r *Rig) connect(context.Context) error {
 	r.onClose(func() error { r.Pool.Close(); return nil })
 	leader := rpc.NewLeader(r.Pool, folder.Coordinators)
 	r.Admin, r.Directory = api.NewAdminClient(leader), api.NewDirectoryClient(leader)
-	r.Control = pb.NewControlClient(leader)
 	if r.Client, err = client.Open(r.Cluster.Dir()); err != nil {
 		return err
 	}
