@@ -15,7 +15,7 @@ import (
 func TestSpeedsThatWanderMoveLittleWork(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	for _, c := range []struct{ spread, mostMoved float64 }{{0, 1}} {
+	for _, c := range []struct{ spread, mostMoved float64 }{{0, 0.08}} {
 		const nodes, shards, size, steps = 9, 450, 256 << 10, 600
 		w := newWorld(t, 16, nodes, 3)
 		w.tinyShards = true
