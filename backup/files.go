@@ -17,11 +17,14 @@ import (
 // Overlaps, wrong totals and repeated names may come to light after some calls:
 // act on what each received only once Files has returned nil.
 func (b *Backup) Files(ctx context.Context, tables []Table, each func(table int, f File) error) error {
+	if b.Point != nil { // its files share bundles, and a table shares files with its restored copy
+		return b.walkFiles(ctx, tables, each)
+	}
 	// Repeated names are found by their hashes, at 8 bytes a file.
 	seed := maphash.MakeSeed()
 	var hashes []uint64
 	err := b.walkFiles(ctx, tables, func(table int, f File) error {
-		hashes = append(hashes, maphash.Comparable(seed, place{f.Name, f.Offset}))
+		hashes = append(hashes, maphash.String(seed, f.Name))
 		return each(table, f)
 	})
 	if err != nil {
@@ -32,22 +35,16 @@ func (b *Backup) Files(ctx context.Context, tables []Table, each func(table int,
 		return nil
 	}
 	// Hashes can collide, so a second pass compares the names themselves.
-	seen := map[place]bool{}
+	seen := map[string]bool{}
 	return b.walkFiles(ctx, tables, func(_ int, f File) error {
-		if seen[place{f.Name, f.Offset}] {
+		if seen[f.Name] {
 			return invalid("file %s is listed twice", f.Name)
 		}
-		if suspects[maphash.Comparable(seed, place{f.Name, f.Offset})] {
-			seen[place{f.Name, f.Offset}] = true
+		if suspects[maphash.String(seed, f.Name)] {
+			seen[f.Name] = true
 		}
 		return nil
 	})
-}
-
-// A place is where a data file begins.
-type place struct {
-	name   string
-	offset int64
 }
 
 // repeated sorts hashes and returns those that occur more than once.

@@ -3,10 +3,13 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/longshore-db/longshore/internal/base/units"
 )
 
 // A Point describes a backup that is one of a repository's recovery points.
@@ -93,3 +96,18 @@ func unseal(stored []byte, key *Key) ([]byte, error) {
 }
 
 var errAltered = errors.New("it has been altered since it was encrypted")
+
+// Scope says which tables the point was limited to. It is empty for a point of all tables, and for nil.
+func (p *Point) Scope() string {
+	var limits []string
+	if p != nil && len(p.Include) > 0 {
+		limits = append(limits, "match "+units.Some(p.Include))
+	}
+	if p != nil && len(p.Exclude) > 0 {
+		limits = append(limits, "do not match "+units.Some(p.Exclude))
+	}
+	if limits == nil {
+		return ""
+	}
+	return "the recovery point holds only the tables that " + strings.Join(limits, " and ")
+}

@@ -86,7 +86,7 @@ func (r *root) link() error {
 	var tables, owned, listed int64
 	for i := range r.TablePages {
 		p := &r.TablePages[i]
-		if err := p.check(names); err != nil {
+		if err := p.check(names, r.Point != nil); err != nil {
 			return err
 		}
 		if p.FirstTable > p.LastTable || (i > 0 && p.FirstTable <= r.TablePages[i-1].LastTable) {
@@ -101,7 +101,7 @@ func (r *root) link() error {
 	}
 	for i := range r.FilePages {
 		p := &r.FilePages[i]
-		if err := p.check(names); err != nil {
+		if err := p.check(names, r.Point != nil); err != nil {
 			return err
 		}
 		p.firstFile = listed
@@ -116,7 +116,8 @@ func (r *root) link() error {
 	return nil
 }
 
-func (p *page) check(taken map[string]bool) error {
+// check adds the page's name to taken, unless it may repeat, as when a point has a table and its copy.
+func (p *page) check(taken map[string]bool, mayRepeat bool) error {
 	if err := checkObjectName(p.Name); err != nil {
 		return err
 	}
@@ -128,7 +129,7 @@ func (p *page) check(taken map[string]bool) error {
 	case p.Entries < 1 || p.Entries > maxPageEntries:
 		return fmt.Errorf("page %s has %d entries, outside 1 to %d", p.Name, p.Entries, maxPageEntries)
 	}
-	taken[p.Name] = true
+	taken[p.Name] = !mayRepeat
 	return nil
 }
 

@@ -93,6 +93,9 @@ func (i inspection) run(ctx context.Context, env *environment, store repository.
 		return err
 	}
 	report := inspectReport{backupReport: reportBackup(url, b.Digest, backup.Summarize(tables)), Checked: i.check, Key: key.ID()}
+	if scope := b.Point.Scope(); scope != "" {
+		env.logf("Note: %s.", printable(scope))
+	}
 	if b.Point != nil {
 		report.Point, report.Time = b.Point.ID, b.Point.Time.UTC().Format(repository.TimeLayout)
 	}

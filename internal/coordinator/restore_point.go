@@ -65,10 +65,14 @@ func (l *leader) atEach(ctx context.Context, urls []string, use func(context.Con
 	return errs
 }
 
-// holdPoint holds b at each of urls, if it is a recovery point. It fails only if the point has been pruned at all of them.
+// holdPoint holds b at each of urls, if it is a recovery point, and returns what the operator should know about it.
+// It fails only if the point has been pruned at all of them.
 func (l *leader) holdPoint(ctx context.Context, r *api.RestoreRequest, b *backup.Backup, urls []string) (warnings []string, _ error) {
 	if len(urls) == 0 || b.Point == nil {
 		return nil, nil
+	}
+	if scope := b.Point.Scope(); scope != "" {
+		warnings = append(warnings, scope)
 	}
 	pruned := 0
 	errs := l.atEach(ctx, urls, func(ctx context.Context, store objstore.PatientStore) error {

@@ -253,7 +253,14 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	if again := h.addPoint(nil, "--full"); again.AddedBytes < again.Bytes {
 		t.Errorf("--full added only %+v", again)
 	}
-	h.checkRestore(last.ID, h.repo.url, "--point", last.ID)
+	beside := h.checkRestore(last.ID, h.repo.url, "--point", last.ID)
+	for name, pairs := range h.points[last.ID] {
+		h.now[beside+name] = maps.Clone(pairs)
+	}
+	h.checkRestore(checkSmall("a restore beside the live tables").ID, h.repo.url)
+	h.run("backup", "--repo", h.repo.url, "--tables", beside+"*")
+	h.run("inspect", h.repo.url).says("only the tables that match " + beside)
+	h.run("restore", h.repo.url, "--prefix", "some/").says("only the tables that match " + beside)
 
 	h.run("plan", h.repo.url, "--nodes", "3", "--as-of", last.Time).shows(last.ID)
 	h.run("restore", h.repo.url, "--point", last.ID, "--prefix", "x/", "--dry-run").shows(last.ID)
@@ -264,6 +271,31 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	single := strings.Replace(h.repo.url, "/repo", "/first", 1)
 	h.fail("backup", "--repo", single).says("single backup")
 	h.fail("restore", single, "--point", last.ID).says("single backup")
+}
+
+func TestDamageToAPointFailsItsRestoreUntilItIsMended(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.useKey(3)
+	bundles := func() []string {
+		paths, err := filepath.Glob(h.repo.path("data/*/*/*/*/*.bundle"))
+		h.must(err)
+		return paths
+	}
+	h.addPoint(nil)
+	files := bundles()
+	h.write("large", map[string]string{historyKey(9): "", historyKey(10): "changed"})
+	p := h.addPoint(nil)
+	changes := slices.DeleteFunc(bundles(), func(path string) bool { return slices.Contains(files, path) })
+	for i, damage := range []func([]byte) []byte{remove, cutInHalf, flipABit} {
+		id, path := fmt.Sprint("j", i), [][]string{changes, files}[i%2][0]
+		mend := h.edit(path, damage)
+		h.fail("inspect", h.repo.url, "--check").says(filepath.Base(path))
+		h.fail("restore", h.repo.url, "--prefix", id+"/", "--id", id).says("tables failed", filepath.Base(path))
+		mend()
+		h.run("job", "resume", id)
+		h.wait(id)
+		h.checkExport(contents{}.add(id+"/", h.points[p.ID]), "--tables", id+"/*")
+	}
 }
 
 func TestJobsHoldTheirPointsAgainstPruningUntilTheyEnd(t *testing.T) {

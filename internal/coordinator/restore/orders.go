@@ -15,7 +15,7 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 		}
 		r, urls := job.Request, job.URLs()
 		orders = append(orders, &pb.JobOrder{
-			Job: job.Number, Url: urls[0], Mirrors: urls[1:], Digest: job.Digest, Source: r.Source, Policy: r.Policy,
+			Job: job.Number, Url: urls[0], Mirrors: urls[1:], Digest: job.Digest, Point: job.Point, Source: r.Source, Policy: r.Policy,
 			Paused: !v.Active(job), RateLimit: job.RateLimit, Emergency: r.Emergency, Prefer: job.Prefer,
 			ReadBack: r.Policy.GetVerifyAtEnd() && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
 			// Under a rate limit, a node that waited would waste its part.

@@ -57,6 +57,7 @@ type witness struct {
 type witnessKey struct {
 	shard     uint64
 	file, url string
+	offset    int64
 }
 
 // find returns the result of ask, or a recent one.
@@ -95,7 +96,7 @@ func (l *Loader) recheck(q *request, wrong error) error {
 	if !due {
 		return wrong
 	}
-	w, _ := d.job.witnesses.LoadOrStore(witnessKey{d.replica.shardID, f.Name, q.at.url}, &witness{})
+	w, _ := d.job.witnesses.LoadOrStore(witnessKey{d.replica.shardID, f.Name, q.at.url, f.Offset}, &witness{})
 	switch found := w.(*witness).find(func() finding { return l.askPeers(q, addresses) }); {
 	case found.intactOn != "":
 		return fmt.Errorf("node %s reads this file intact, so check the mount, cache or access of node %s, for which %s", found.intactOn, l.Node, wrong.Error())

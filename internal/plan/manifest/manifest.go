@@ -52,6 +52,8 @@ type Manifest struct {
 	Digest [32]byte
 	// Point is the id of the recovery point, if the backup is one.
 	Point string
+	// Scope is that of backup.Point.
+	Scope string
 	// Missing is what the backup lacks, if it is partial.
 	Missing backup.Missing
 	// BackupTables counts all the backup's tables, selected or not.
@@ -102,7 +104,7 @@ func load(ctx context.Context, b *backup.Backup, r Request, first plan.Ranking) 
 
 	m := &Manifest{Missing: b.Missing, Digest: b.Digest, BackupTables: b.Summary.Tables, Excluded: excluded, key: r.Key}
 	if b.Point != nil {
-		m.Point = b.Point.ID
+		m.Point, m.Scope = b.Point.ID, b.Point.Scope()
 	}
 	if r.SpoolPath != "" {
 		if m.spool, err = createSpool(r.SpoolFS, r.SpoolPath); err != nil {

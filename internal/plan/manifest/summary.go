@@ -47,6 +47,7 @@ func Summary(m *Manifest, nodes []plan.Node, placement plan.Placement) *api.Plan
 			p.Notes = append(p.Notes, fmt.Sprintf(format, args...))
 		}
 	}
+	note(m.Scope != "", "%s", m.Scope)
 	note(m.Missing.Count > 0, "the backup is partial: it lacks %v", m.Missing)
 	note(p.SmallShards > 0 && p.Shards == 1, "the selected tables hold under 1 MiB, so their one shard is small")
 	note(p.SmallShards == 1 && p.Shards > 1,
