@@ -286,7 +286,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type RestoreRequest struct {
@@ -986,7 +986,9 @@ type BackupRequest struct {
 	// Store all of the point's data anew.
 	Full bool `protobuf:"varint,491,opt,name=full,proto3" json:"full,omitempty"`
 	// Do not encrypt, although the coordinators have a backup key.
-	Plaintext     bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
+	Plaintext bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
+	// Globs for tables to leave out. They need not match any.
+	Exclude       []string `protobuf:"bytes,500,rep,name=exclude,proto3" json:"exclude,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1091,13 @@ func (x *BackupRequest) GetPlaintext() bool {
 		return x.Plaintext
 	}
 	return false
+}
+
+func (x *BackupRequest) GetExclude() []string {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
 }
 
 // MissingTables lists the tables that a partial backup was asked for and does not hold.
@@ -2938,7 +2947,10 @@ type ChangeTableRequest struct {
 	Token uint64 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
 	// A revision from ListNodes or ListJobs, read before the first try. Only the latest tokens
 	// are remembered, so a try that is older than all of them does nothing, and has an unknown outcome.
-	Since         uint64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	// For a drop, in place of `name`: all of these are dropped, or none. One that is gone already is passed over,
+	// and one that has another name by now refuses the request.
+	Tables        []*NamedTable `protobuf:"bytes,500,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3008,6 +3020,66 @@ func (x *ChangeTableRequest) GetSince() uint64 {
 	return 0
 }
 
+func (x *ChangeTableRequest) GetTables() []*NamedTable {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// NamedTable is a table as a listing gave it.
+type NamedTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedTable) Reset() {
+	*x = NamedTable{}
+	mi := &file_api_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedTable) ProtoMessage() {}
+
+func (x *NamedTable) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedTable.ProtoReflect.Descriptor instead.
+func (*NamedTable) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *NamedTable) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NamedTable) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type ChangeTableResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3016,7 +3088,7 @@ type ChangeTableResponse struct {
 
 func (x *ChangeTableResponse) Reset() {
 	*x = ChangeTableResponse{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3100,7 @@ func (x *ChangeTableResponse) String() string {
 func (*ChangeTableResponse) ProtoMessage() {}
 
 func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3113,7 @@ func (x *ChangeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTableResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTableResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type ChangeNodeRequest struct {
@@ -3058,7 +3130,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3142,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3155,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeNodeRequest) GetAction() ChangeNodeRequest_Action {
@@ -3138,7 +3210,7 @@ type ChangeNodeResponse struct {
 
 func (x *ChangeNodeResponse) Reset() {
 	*x = ChangeNodeResponse{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3222,7 @@ func (x *ChangeNodeResponse) String() string {
 func (*ChangeNodeResponse) ProtoMessage() {}
 
 func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3235,7 @@ func (x *ChangeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeNodeResponse) GetReplicasLeft() int64 {
@@ -3207,7 +3279,7 @@ type LimitRepairRequest struct {
 
 func (x *LimitRepairRequest) Reset() {
 	*x = LimitRepairRequest{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3291,7 @@ func (x *LimitRepairRequest) String() string {
 func (*LimitRepairRequest) ProtoMessage() {}
 
 func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3304,7 @@ func (x *LimitRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairRequest.ProtoReflect.Descriptor instead.
 func (*LimitRepairRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LimitRepairRequest) GetRateLimit() int64 {
@@ -3265,7 +3337,7 @@ type LimitRepairResponse struct {
 
 func (x *LimitRepairResponse) Reset() {
 	*x = LimitRepairResponse{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3349,7 @@ func (x *LimitRepairResponse) String() string {
 func (*LimitRepairResponse) ProtoMessage() {}
 
 func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3362,7 @@ func (x *LimitRepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRepairResponse.ProtoReflect.Descriptor instead.
 func (*LimitRepairResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LimitRepairResponse) GetRateLimit() int64 {
@@ -3308,7 +3380,7 @@ type PlanCatalogRecoveryRequest struct {
 
 func (x *PlanCatalogRecoveryRequest) Reset() {
 	*x = PlanCatalogRecoveryRequest{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3392,7 @@ func (x *PlanCatalogRecoveryRequest) String() string {
 func (*PlanCatalogRecoveryRequest) ProtoMessage() {}
 
 func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3405,7 @@ func (x *PlanCatalogRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCatalogRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PlanCatalogRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 // CatalogRecovery describes the copy of the catalog that a recovery would go on from.
@@ -3360,7 +3432,7 @@ type CatalogRecovery struct {
 
 func (x *CatalogRecovery) Reset() {
 	*x = CatalogRecovery{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3444,7 @@ func (x *CatalogRecovery) String() string {
 func (*CatalogRecovery) ProtoMessage() {}
 
 func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3457,7 @@ func (x *CatalogRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRecovery.ProtoReflect.Descriptor instead.
 func (*CatalogRecovery) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CatalogRecovery) GetServing() bool {
@@ -3462,7 +3534,7 @@ type RecoverCatalogRequest struct {
 
 func (x *RecoverCatalogRequest) Reset() {
 	*x = RecoverCatalogRequest{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3546,7 @@ func (x *RecoverCatalogRequest) String() string {
 func (*RecoverCatalogRequest) ProtoMessage() {}
 
 func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3559,7 @@ func (x *RecoverCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoverCatalogRequest) GetPlan() *CatalogRecovery {
@@ -3512,7 +3584,7 @@ type RecoverCatalogResponse struct {
 
 func (x *RecoverCatalogResponse) Reset() {
 	*x = RecoverCatalogResponse{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3596,7 @@ func (x *RecoverCatalogResponse) String() string {
 func (*RecoverCatalogResponse) ProtoMessage() {}
 
 func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3609,7 @@ func (x *RecoverCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type RecoverRequest struct {
@@ -3556,7 +3628,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3640,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3653,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoverRequest) GetGone() string {
@@ -3624,7 +3696,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3708,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3721,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecoverResponse) GetRisks() []string {
@@ -3675,7 +3747,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3759,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3772,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerifyRequest) GetTables() []string {
@@ -3721,7 +3793,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3805,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3818,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyResponse) GetTables() []*VerifiedTable {
@@ -3783,7 +3855,7 @@ type VerifiedTable struct {
 
 func (x *VerifiedTable) Reset() {
 	*x = VerifiedTable{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3867,7 @@ func (x *VerifiedTable) String() string {
 func (*VerifiedTable) ProtoMessage() {}
 
 func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3880,7 @@ func (x *VerifiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedTable.ProtoReflect.Descriptor instead.
 func (*VerifiedTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VerifiedTable) GetName() string {
@@ -3880,7 +3952,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +3964,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[41]
+	mi := &file_api_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +3977,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Versions) GetOldest() uint32 {
@@ -3940,7 +4012,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4024,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[42]
+	mi := &file_api_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4037,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UpgradeRequest) GetFinish() bool {
@@ -3993,7 +4065,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4077,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[43]
+	mi := &file_api_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4090,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UpgradeResponse) GetClusterVersion() uint32 {
@@ -4071,7 +4143,7 @@ type ProcessVersions struct {
 
 func (x *ProcessVersions) Reset() {
 	*x = ProcessVersions{}
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4155,7 @@ func (x *ProcessVersions) String() string {
 func (*ProcessVersions) ProtoMessage() {}
 
 func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[44]
+	mi := &file_api_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4168,7 @@ func (x *ProcessVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessVersions.ProtoReflect.Descriptor instead.
 func (*ProcessVersions) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProcessVersions) GetName() string {
@@ -4135,7 +4207,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4219,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[45]
+	mi := &file_api_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4232,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type StatusResponse struct {
@@ -4181,7 +4253,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4265,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[46]
+	mi := &file_api_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4278,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusResponse) GetProblems() []*Problem {
@@ -4270,7 +4342,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4354,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[47]
+	mi := &file_api_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4367,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Problem) GetKind() string {
@@ -4418,7 +4490,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
 	"leaderSkew\x12\x1b\n" +
-	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\x8e\x02\n" +
+	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xa9\x02\n" +
 	"\rBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -4432,7 +4504,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"repository\x18\xea\x03 \x01(\bR\n" +
 	"repository\x12\x13\n" +
 	"\x04full\x18\xeb\x03 \x01(\bR\x04full\x12\x1d\n" +
-	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\";\n" +
+	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\x12\x19\n" +
+	"\aexclude\x18\xf4\x03 \x03(\tR\aexclude\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"\xfd\r\n" +
@@ -4612,18 +4685,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04note\x18\r \x01(\tR\x04note\x12#\n" +
 	"\rplanned_bytes\x18\x14 \x01(\x03R\fplannedBytes\x129\n" +
 	"\x19maintenance_until_unix_ms\x18( \x01(\x03R\x16maintenanceUntilUnixMs\x123\n" +
-	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"\x89\x02\n" +
+	"\bversions\x18\x96\x01 \x01(\v2\x16.longshore.v1.VersionsR\bversions\"\xbc\x02\n" +
 	"\x12ChangeTableRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.longshore.v1.ChangeTableRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x03 \x01(\tR\anewName\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x04R\x05since\"W\n" +
+	"\x05since\x18\x05 \x01(\x04R\x05since\x121\n" +
+	"\x06tables\x18\xf4\x03 \x03(\v2\x18.longshore.v1.NamedTableR\x06tables\"W\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CREATE\x10\x01\x12\x0f\n" +
 	"\vACTION_DROP\x10\x02\x12\x11\n" +
-	"\rACTION_RENAME\x10\x03\"\x15\n" +
+	"\rACTION_RENAME\x10\x03\"0\n" +
+	"\n" +
+	"NamedTable\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x15\n" +
 	"\x13ChangeTableResponse\"\x96\x02\n" +
 	"\x11ChangeNodeRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.longshore.v1.ChangeNodeRequest.ActionR\x06action\x12\x12\n" +
@@ -4769,7 +4847,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_api_admin_proto_goTypes = []any{
 	(Preference)(0),                    // 0: longshore.v1.Preference
 	(Source)(0),                        // 1: longshore.v1.Source
@@ -4803,27 +4881,28 @@ var file_api_admin_proto_goTypes = []any{
 	(*ListNodesResponse)(nil),          // 29: longshore.v1.ListNodesResponse
 	(*Node)(nil),                       // 30: longshore.v1.Node
 	(*ChangeTableRequest)(nil),         // 31: longshore.v1.ChangeTableRequest
-	(*ChangeTableResponse)(nil),        // 32: longshore.v1.ChangeTableResponse
-	(*ChangeNodeRequest)(nil),          // 33: longshore.v1.ChangeNodeRequest
-	(*ChangeNodeResponse)(nil),         // 34: longshore.v1.ChangeNodeResponse
-	(*LimitRepairRequest)(nil),         // 35: longshore.v1.LimitRepairRequest
-	(*LimitRepairResponse)(nil),        // 36: longshore.v1.LimitRepairResponse
-	(*PlanCatalogRecoveryRequest)(nil), // 37: longshore.v1.PlanCatalogRecoveryRequest
-	(*CatalogRecovery)(nil),            // 38: longshore.v1.CatalogRecovery
-	(*RecoverCatalogRequest)(nil),      // 39: longshore.v1.RecoverCatalogRequest
-	(*RecoverCatalogResponse)(nil),     // 40: longshore.v1.RecoverCatalogResponse
-	(*RecoverRequest)(nil),             // 41: longshore.v1.RecoverRequest
-	(*RecoverResponse)(nil),            // 42: longshore.v1.RecoverResponse
-	(*VerifyRequest)(nil),              // 43: longshore.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 44: longshore.v1.VerifyResponse
-	(*VerifiedTable)(nil),              // 45: longshore.v1.VerifiedTable
-	(*Versions)(nil),                   // 46: longshore.v1.Versions
-	(*UpgradeRequest)(nil),             // 47: longshore.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),            // 48: longshore.v1.UpgradeResponse
-	(*ProcessVersions)(nil),            // 49: longshore.v1.ProcessVersions
-	(*StatusRequest)(nil),              // 50: longshore.v1.StatusRequest
-	(*StatusResponse)(nil),             // 51: longshore.v1.StatusResponse
-	(*Problem)(nil),                    // 52: longshore.v1.Problem
+	(*NamedTable)(nil),                 // 32: longshore.v1.NamedTable
+	(*ChangeTableResponse)(nil),        // 33: longshore.v1.ChangeTableResponse
+	(*ChangeNodeRequest)(nil),          // 34: longshore.v1.ChangeNodeRequest
+	(*ChangeNodeResponse)(nil),         // 35: longshore.v1.ChangeNodeResponse
+	(*LimitRepairRequest)(nil),         // 36: longshore.v1.LimitRepairRequest
+	(*LimitRepairResponse)(nil),        // 37: longshore.v1.LimitRepairResponse
+	(*PlanCatalogRecoveryRequest)(nil), // 38: longshore.v1.PlanCatalogRecoveryRequest
+	(*CatalogRecovery)(nil),            // 39: longshore.v1.CatalogRecovery
+	(*RecoverCatalogRequest)(nil),      // 40: longshore.v1.RecoverCatalogRequest
+	(*RecoverCatalogResponse)(nil),     // 41: longshore.v1.RecoverCatalogResponse
+	(*RecoverRequest)(nil),             // 42: longshore.v1.RecoverRequest
+	(*RecoverResponse)(nil),            // 43: longshore.v1.RecoverResponse
+	(*VerifyRequest)(nil),              // 44: longshore.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 45: longshore.v1.VerifyResponse
+	(*VerifiedTable)(nil),              // 46: longshore.v1.VerifiedTable
+	(*Versions)(nil),                   // 47: longshore.v1.Versions
+	(*UpgradeRequest)(nil),             // 48: longshore.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),            // 49: longshore.v1.UpgradeResponse
+	(*ProcessVersions)(nil),            // 50: longshore.v1.ProcessVersions
+	(*StatusRequest)(nil),              // 51: longshore.v1.StatusRequest
+	(*StatusResponse)(nil),             // 52: longshore.v1.StatusResponse
+	(*Problem)(nil),                    // 53: longshore.v1.Problem
 }
 var file_api_admin_proto_depIdxs = []int32{
 	1,  // 0: longshore.v1.RestoreRequest.source:type_name -> longshore.v1.Source
@@ -4847,56 +4926,57 @@ var file_api_admin_proto_depIdxs = []int32{
 	0,  // 18: longshore.v1.ControlJobRequest.prefer:type_name -> longshore.v1.Preference
 	27, // 19: longshore.v1.ListShardsResponse.shards:type_name -> longshore.v1.Shard
 	30, // 20: longshore.v1.ListNodesResponse.nodes:type_name -> longshore.v1.Node
-	46, // 21: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
+	47, // 21: longshore.v1.Node.versions:type_name -> longshore.v1.Versions
 	3,  // 22: longshore.v1.ChangeTableRequest.action:type_name -> longshore.v1.ChangeTableRequest.Action
-	4,  // 23: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
-	38, // 24: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
-	45, // 25: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
-	49, // 26: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
-	46, // 27: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
-	52, // 28: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
-	30, // 29: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
-	12, // 30: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
-	12, // 31: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
-	5,  // 32: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
-	10, // 33: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
-	21, // 34: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
-	16, // 35: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
-	22, // 36: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
-	24, // 37: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
-	25, // 38: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
-	28, // 39: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
-	31, // 40: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
-	33, // 41: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
-	35, // 42: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
-	41, // 43: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
-	37, // 44: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
-	39, // 45: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
-	43, // 46: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
-	50, // 47: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
-	47, // 48: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
-	7,  // 49: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
-	12, // 50: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
-	12, // 51: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
-	17, // 52: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
-	23, // 53: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
-	12, // 54: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
-	26, // 55: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
-	29, // 56: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
-	32, // 57: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
-	34, // 58: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
-	36, // 59: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
-	42, // 60: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
-	38, // 61: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
-	40, // 62: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
-	44, // 63: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
-	51, // 64: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
-	48, // 65: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
-	49, // [49:66] is the sub-list for method output_type
-	32, // [32:49] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	32, // 23: longshore.v1.ChangeTableRequest.tables:type_name -> longshore.v1.NamedTable
+	4,  // 24: longshore.v1.ChangeNodeRequest.action:type_name -> longshore.v1.ChangeNodeRequest.Action
+	39, // 25: longshore.v1.RecoverCatalogRequest.plan:type_name -> longshore.v1.CatalogRecovery
+	46, // 26: longshore.v1.VerifyResponse.tables:type_name -> longshore.v1.VerifiedTable
+	50, // 27: longshore.v1.UpgradeResponse.processes:type_name -> longshore.v1.ProcessVersions
+	47, // 28: longshore.v1.ProcessVersions.versions:type_name -> longshore.v1.Versions
+	53, // 29: longshore.v1.StatusResponse.problems:type_name -> longshore.v1.Problem
+	30, // 30: longshore.v1.StatusResponse.nodes:type_name -> longshore.v1.Node
+	12, // 31: longshore.v1.StatusResponse.jobs:type_name -> longshore.v1.Job
+	12, // 32: longshore.v1.StatusResponse.last_backup:type_name -> longshore.v1.Job
+	5,  // 33: longshore.v1.Admin.Restore:input_type -> longshore.v1.RestoreRequest
+	10, // 34: longshore.v1.Admin.Backup:input_type -> longshore.v1.BackupRequest
+	21, // 35: longshore.v1.Admin.GetJob:input_type -> longshore.v1.GetJobRequest
+	16, // 36: longshore.v1.Admin.ListJobTables:input_type -> longshore.v1.ListJobTablesRequest
+	22, // 37: longshore.v1.Admin.ListJobs:input_type -> longshore.v1.ListJobsRequest
+	24, // 38: longshore.v1.Admin.ControlJob:input_type -> longshore.v1.ControlJobRequest
+	25, // 39: longshore.v1.Admin.ListShards:input_type -> longshore.v1.ListShardsRequest
+	28, // 40: longshore.v1.Admin.ListNodes:input_type -> longshore.v1.ListNodesRequest
+	31, // 41: longshore.v1.Admin.ChangeTable:input_type -> longshore.v1.ChangeTableRequest
+	34, // 42: longshore.v1.Admin.ChangeNode:input_type -> longshore.v1.ChangeNodeRequest
+	36, // 43: longshore.v1.Admin.LimitRepair:input_type -> longshore.v1.LimitRepairRequest
+	42, // 44: longshore.v1.Admin.Recover:input_type -> longshore.v1.RecoverRequest
+	38, // 45: longshore.v1.Admin.PlanCatalogRecovery:input_type -> longshore.v1.PlanCatalogRecoveryRequest
+	40, // 46: longshore.v1.Admin.RecoverCatalog:input_type -> longshore.v1.RecoverCatalogRequest
+	44, // 47: longshore.v1.Admin.Verify:input_type -> longshore.v1.VerifyRequest
+	51, // 48: longshore.v1.Admin.Status:input_type -> longshore.v1.StatusRequest
+	48, // 49: longshore.v1.Admin.Upgrade:input_type -> longshore.v1.UpgradeRequest
+	7,  // 50: longshore.v1.Admin.Restore:output_type -> longshore.v1.RestoreResponse
+	12, // 51: longshore.v1.Admin.Backup:output_type -> longshore.v1.Job
+	12, // 52: longshore.v1.Admin.GetJob:output_type -> longshore.v1.Job
+	17, // 53: longshore.v1.Admin.ListJobTables:output_type -> longshore.v1.ListJobTablesResponse
+	23, // 54: longshore.v1.Admin.ListJobs:output_type -> longshore.v1.ListJobsResponse
+	12, // 55: longshore.v1.Admin.ControlJob:output_type -> longshore.v1.Job
+	26, // 56: longshore.v1.Admin.ListShards:output_type -> longshore.v1.ListShardsResponse
+	29, // 57: longshore.v1.Admin.ListNodes:output_type -> longshore.v1.ListNodesResponse
+	33, // 58: longshore.v1.Admin.ChangeTable:output_type -> longshore.v1.ChangeTableResponse
+	35, // 59: longshore.v1.Admin.ChangeNode:output_type -> longshore.v1.ChangeNodeResponse
+	37, // 60: longshore.v1.Admin.LimitRepair:output_type -> longshore.v1.LimitRepairResponse
+	43, // 61: longshore.v1.Admin.Recover:output_type -> longshore.v1.RecoverResponse
+	39, // 62: longshore.v1.Admin.PlanCatalogRecovery:output_type -> longshore.v1.CatalogRecovery
+	41, // 63: longshore.v1.Admin.RecoverCatalog:output_type -> longshore.v1.RecoverCatalogResponse
+	45, // 64: longshore.v1.Admin.Verify:output_type -> longshore.v1.VerifyResponse
+	52, // 65: longshore.v1.Admin.Status:output_type -> longshore.v1.StatusResponse
+	49, // 66: longshore.v1.Admin.Upgrade:output_type -> longshore.v1.UpgradeResponse
+	50, // [50:67] is the sub-list for method output_type
+	33, // [33:50] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -4904,14 +4984,14 @@ func file_api_admin_proto_init() {
 	if File_api_admin_proto != nil {
 		return
 	}
-	file_api_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

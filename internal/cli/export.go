@@ -57,7 +57,7 @@ table, unless --allow-partial is given.`,
 		},
 	}
 	flags.addTimeout(command, exportTimeout)
-	command.Flags().StringArrayVar(&options.Tables, "tables", nil, "only tables that match this `glob` (repeatable)")
+	addTablesFlags(command, &options.Tables, "only tables")
 	command.Flags().BoolVar(&allowPartial, "allow-partial", false, "leave out selected tables that are not restored yet, and count them on stderr")
 	command.Flags().StringArrayVar(&disk.dirs, "from-disk", nil, "read this stopped node's data `folder` instead of a cluster (repeatable)")
 	command.Flags().BoolVar(&disk.list, "list", false, "with --from-disk: only list the tables, and which of their keys are missing")

@@ -46,7 +46,7 @@ its totals, and that it holds only pairs. Each damaged file is named, and the ex
 	flags := command.Flags()
 	flags.BoolVar(&i.check, "check", false, "read and verify every data file")
 	flags.BoolVar(&i.list, "list", false, "list the tables instead of describing the backup")
-	flags.StringArrayVar(&i.selection.Include, "tables", nil, "only the tables that match this `glob` (repeatable)")
+	addTablesFlags(command, &i.selection.Include, "only the tables")
 	i.keys.add(command)
 	addPointFlags(command, &i.point)
 	return command

@@ -65,8 +65,12 @@ func describeSelection(s *api.Selection, source string) string {
 	if len(s.Tables)+len(s.Exclude) == 0 {
 		words = append(words, "every table of the "+source)
 	}
-	for _, pattern := range s.Tables {
+	const shown = 100 // --tables-from may give thousands
+	for _, pattern := range s.Tables[:min(shown, len(s.Tables))] {
 		words = append(words, "--tables "+shellWord(pattern))
+	}
+	if more := len(s.Tables) - shown; more > 0 {
+		words = append(words, fmt.Sprintf("(and %s more, which --json lists)", units.Count(more)))
 	}
 	for _, pattern := range s.Exclude {
 		words = append(words, "--exclude "+shellWord(pattern))

@@ -81,7 +81,7 @@ The expected time comes from reading a sample of the data files for two seconds.
 	flags.Var((*units.SizeFlag)(&disk), "disk", "size of each node's disk, of which a restore may fill 85% (default unlimited)")
 	flags.BoolVar(&emergency, "emergency", false, "plan as for restore --emergency, which may fill 93%")
 	flags.Var((*units.SizeFlag)(&request.Split.ShardSize), "shard-size", "most stored bytes in a shard (default 256MiB, and less for a small backup)")
-	flags.StringArrayVar(&request.Selection.Include, "tables", nil, "only tables that match this `glob` (repeatable)")
+	addTablesFlags(command, &request.Selection.Include, "only tables")
 	flags.StringArrayVar(&request.Selection.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.First, "first", nil, "restore tables that match this `glob` before the others (repeatable; the most urgent first)")
 	flags.StringVar(&request.GroupBy, "group-by", "", "keep together the tables whose names agree up to the first `separator`")

@@ -47,7 +47,7 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&request.Mirrors, "mirror", nil, "`URL` of another copy of the backup, for the files that the first does not serve (repeatable)")
-	flags.StringArrayVar(&request.Tables, "tables", nil, "restore only tables that match this `glob` (repeatable)")
+	addTablesFlags(command, &request.Tables, "restore only tables")
 	flags.StringArrayVar(&request.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
 	flags.StringArrayVar(&request.First, "first", nil, "load tables that match this `glob` before the others (repeatable; the most urgent first)")
 	flags.StringVar(&request.GroupBy, "group-by", "", "open together the tables whose names agree up to the first `separator`")

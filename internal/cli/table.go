@@ -31,27 +31,6 @@ func newTableCommand(env *environment) *cobra.Command {
 	return command
 }
 
-func newTableDropCommand(env *environment) *cobra.Command {
-	var yes bool
-	command := &cobra.Command{
-		Use:     "drop NAME",
-		Short:   "Remove a table and all its data",
-		Long:    "Remove a table and all its data. On a terminal, the command asks first.",
-		Example: "  longshore table drop users",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			if !yes && isTerminal(env.stdin) && isTerminal(env.stderr) {
-				if err := env.agree(command.Context(), "Dropping "+printable(args[0])+" deletes all its data, and cannot be undone.", false); err != nil {
-					return err
-				}
-			}
-			return env.changesTable(api.ChangeTableRequest_ACTION_DROP, "Dropped")(command, args)
-		},
-	}
-	command.Flags().BoolVar(&yes, "yes", false, "do not ask")
-	return command
-}
-
 func (env *environment) changesTable(action api.ChangeTableRequest_Action, done string) func(*cobra.Command, []string) error {
 	return env.withAdmin(func(ctx context.Context, a *admin, args []string) error {
 		request := &api.ChangeTableRequest{Action: action, Name: args[0], Token: rand.Uint64()}

@@ -69,6 +69,6 @@ table that began empty shows none. "longshore verify" counts what a table holds 
 		},
 	}
 	flags.addTimeout(command, client.DefaultTimeout)
-	command.Flags().StringArrayVar(&globs, "tables", nil, "only tables that match this `glob` (repeatable)")
+	addTablesFlags(command, &globs, "only tables")
 	return command
 }

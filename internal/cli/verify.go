@@ -32,7 +32,7 @@ Damage that is found is shown too, even if it has been repaired by the end.`,
 			return env.printVerified(pages)
 		}),
 	}
-	command.Flags().StringArrayVar(&request.Tables, "tables", nil, "verify only tables that match this `glob` (repeatable)")
+	addTablesFlags(command, &request.Tables, "verify only tables")
 	return command
 }
 

@@ -46,7 +46,7 @@ func checkBackup(r *api.BackupRequest) (err error) {
 	if r.Url, err = normalizeURL(r.Url); err != nil {
 		return err
 	}
-	if _, err := backup.CompileGlobs(r.Tables); err != nil {
+	if _, err := backup.CompileGlobs(slices.Concat(r.Tables, r.Exclude)); err != nil {
 		return err
 	}
 	if r.RateLimit < 0 {
@@ -57,6 +57,7 @@ func checkBackup(r *api.BackupRequest) (err error) {
 	}
 	r.Token = tokenOrNew(r.Token)
 	r.Tables = slices.Compact(slices.Sorted(slices.Values(r.Tables)))
+	r.Exclude = slices.Compact(slices.Sorted(slices.Values(r.Exclude)))
 	return checkJobID(r.Id)
 }
 
@@ -145,7 +146,7 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 	defer l.rlock()()
 	same := func(job *pb.JobRecord) bool {
 		o := job.Backup.GetRequest()
-		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && o.AllowPartial == r.AllowPartial &&
+		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && slices.Equal(o.Exclude, r.Exclude) && o.AllowPartial == r.AllowPartial &&
 			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext
 	}
 	if job := l.view.JobNamed(r.Id); job != nil {

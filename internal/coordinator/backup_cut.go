@@ -43,7 +43,8 @@ func (r *backupRun) cut(ctx context.Context, parent string) error {
 	taken := &pb.StepBackup_Taken{
 		Tables: int64(len(plan.Tables)), Shards: plan.Shards, Pieces: int64(len(held)), Bytes: plan.Bytes, Parent: parent,
 		NotRestored: plan.NotRestored.Count, NotRestoredNames: plan.NotRestored.Names,
-		NotSelected: plan.NotSelected, ClusterTables: int64(len(plan.Tables)) + plan.NotRestored.Count + plan.NotSelected,
+		NotSelected: plan.NotSelected, ClusterTables: int64(len(plan.Tables)) + plan.NotRestored.Count + plan.NotSelected + plan.Excluded.Count,
+		Excluded: plan.Excluded.Count, ExcludedNames: plan.Excluded.Names,
 	}
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Taken_{Taken: taken}}); err != nil {
 		return err

@@ -159,7 +159,7 @@ func (r *backupRun) manifestOptions(store objstore.PatientStore) backup.Options 
 	if !b.Request.Repository {
 		return o
 	}
-	o.Point = &backup.Point{Time: time.UnixMilli(r.job.PlannedMs), Cluster: r.clusterID(), Include: b.Request.Tables, Parent: b.Parent}
+	o.Point = &backup.Point{Time: time.UnixMilli(r.job.PlannedMs), Cluster: r.clusterID(), Include: b.Request.Tables, Exclude: b.Request.Exclude, Parent: b.Parent}
 	r.addition(store, b.Attempt).Stamp(o.Point)
 	return o
 }

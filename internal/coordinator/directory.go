@@ -69,7 +69,7 @@ func (l *leader) locate(r *api.LocateRequest) (*api.LocateResponse, error) {
 		return nil, l.beingRestored(t)
 	case state != pb.TableRecord_READY:
 		// Some shards have the fence and some do not, so no answer is final yet.
-		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being dropped or renamed", r.Table)
+		return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: table %q is being replaced, dropped or renamed", r.Table)
 	}
 	response := &api.LocateResponse{TableId: t.Id, Version: t.Version, MinRevision: t.MinRevision}
 	response.SignedTable = names.Key{Cluster: l.view.Cluster(), Lineage: l.view.Lineage()}.Sign(r.Table,

@@ -200,6 +200,9 @@ func (ls *lister) describe(layout *catalog.Catalog, jobs map[uint64]string, name
 		row.State, row.Reason = api.TableUnavailable, "being dropped"
 	case pb.TableRecord_RENAMING:
 		row.State, row.Reason = api.TableUnavailable, "being renamed"
+		if t.NewName == "" {
+			row.Reason = cmp.Or(ls.outageOf(layout, t), "being replaced")
+		}
 	default:
 		row.Copies = layout.FewerCopies(t.Id)
 		if reason := ls.outageOf(layout, t); reason != "" {

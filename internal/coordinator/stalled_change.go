@@ -24,12 +24,16 @@ type changeProgress struct {
 // stalled updates p, and says what holds r up if it has begun and has made no progress for stallTimeout.
 func (l *leader) stalled(r *api.ChangeTableRequest, p *changeProgress) error {
 	defer l.rlock()()
-	t := l.view.Table(l.view.Recall(r.Token).GetTable())
-	if t == nil {
+	tables := l.changing(r)
+	if _, begun := l.changed(r); !begun || len(tables) == 0 {
 		return nil
 	}
-	if p.since.IsZero() || t.Fences != p.awaited {
-		*p = changeProgress{time.Now(), t.Fences}
+	t, awaited := tables[0], int64(0)
+	for _, t := range tables {
+		awaited += t.Fences
+	}
+	if p.since.IsZero() || awaited != p.awaited {
+		*p = changeProgress{time.Now(), awaited}
 	}
 	if time.Since(p.since) <= stallTimeout {
 		return nil
@@ -37,7 +41,7 @@ func (l *leader) stalled(r *api.ChangeTableRequest, p *changeProgress) error {
 	for s := range l.view.ShardsIn(keys.TableSpan(t.Id)) {
 		if !s.Published || slices.ContainsFunc(s.Fences, func(f *pb.Fence) bool { return f.Table == t.Id && !f.Waived }) {
 			return fmt.Errorf("shard %d of table %q has not committed it in %v (%s)",
-				s.Id, r.Name, stallTimeout, cmp.Or(l.view.Note(s), "see `longshore status`"))
+				s.Id, t.Name, stallTimeout, cmp.Or(l.view.Note(s), "see `longshore status`"))
 		}
 	}
 	return nil

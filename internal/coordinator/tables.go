@@ -108,6 +108,13 @@ func (l *leader) giveUpChange(r *api.ChangeTableRequest, obstacle error) error {
 
 func checkChange(r *api.ChangeTableRequest) error {
 	r.Token = tokenOrNew(r.Token)
+	if len(r.Tables) > 0 {
+		noID := slices.ContainsFunc(r.Tables, func(t *api.NamedTable) bool { return t.Id == 0 })
+		if r.Action != api.ChangeTableRequest_ACTION_DROP || r.Name != "" || noID {
+			return errors.New("only a drop takes a list of tables, each with its id, and then no name")
+		}
+		return nil
+	}
 	switch r.Action {
 	case api.ChangeTableRequest_ACTION_CREATE, api.ChangeTableRequest_ACTION_DROP:
 		return backup.CheckTableName(r.Name)
@@ -124,9 +131,23 @@ func (l *leader) changed(r *api.ChangeTableRequest) (table uint64, begun bool) {
 }
 
 func (l *leader) changeDone(r *api.ChangeTableRequest) bool {
-	id, begun := l.changed(r)
-	t := l.view.Table(id)
-	return begun && (t == nil || t.State == pb.TableRecord_READY)
+	_, begun := l.changed(r)
+	return begun && !slices.ContainsFunc(l.changing(r), func(t *pb.TableRecord) bool { return t.State != pb.TableRecord_READY })
+}
+
+// changing returns the tables that r applies to and that still exist. The caller holds the lock.
+func (l *leader) changing(r *api.ChangeTableRequest) (tables []*pb.TableRecord) {
+	switch id, begun := l.changed(r); {
+	case len(r.Tables) > 0:
+		for _, listed := range r.Tables {
+			tables = append(tables, l.view.Table(listed.Id))
+		}
+	case begun:
+		tables = append(tables, l.view.Table(id))
+	default:
+		tables = append(tables, l.view.Named(r.Name))
+	}
+	return slices.DeleteFunc(tables, func(t *pb.TableRecord) bool { return t == nil })
 }
 
 // nextChange returns the commands that a table change needs now. stuck names a shard that holds it up.
@@ -136,23 +157,29 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	if l.changeDone(r) {
 		return nil, true, nil
 	}
-	id, begun := l.changed(r)
-	if t := v.Named(r.Name); !begun && t != nil {
-		id = t.Id
+	_, begun := l.changed(r)
+	var shards []*pb.Shard
+	names := map[uint64]string{} // by shard: one of the tables that it holds
+	for _, t := range l.changing(r) {
+		for s := range v.ShardsIn(keys.TableSpan(t.Id)) {
+			if names[s.Id] == "" {
+				shards, names[s.Id] = append(shards, s), t.Name
+			}
+		}
 	}
-	shards := slices.Collect(v.ShardsIn(keys.TableSpan(id)))
 	// A new table must not be put in a shard that can never serve it.
 	if home := v.Home(); !begun && r.Action == api.ChangeTableRequest_ACTION_CREATE && home != nil {
 		shards = []*pb.Shard{home}
 	}
 	for _, s := range shards {
+		name := cmp.Or(r.Name, names[s.Id])
 		if s.Published && v.Lost(s) && !s.Lost {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
 		} else if v.Down(s) && !s.Lost {
 			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); bring its nodes back, "+
-				"or give them up with `longshore recover --gone NODE`", s.Id, r.Name, v.Note(s))
+				"or give them up with `longshore recover --gone NODE`", s.Id, name, v.Note(s))
 		} else if !begun && r.Action == api.ChangeTableRequest_ACTION_RENAME && !s.Lost && v.LacksRoomForOrders(s) { // a drop may free that room
-			stuck = fmt.Errorf("shard %d of table %q may have no room to commit (%s); free some space", s.Id, r.Name, v.Note(s))
+			stuck = fmt.Errorf("shard %d of table %q may have no room to commit (%s); free some space", s.Id, name, v.Note(s))
 		}
 	}
 	// A drop or rename that began now would hide its table until the shard is back.

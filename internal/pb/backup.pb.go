@@ -1273,8 +1273,11 @@ type StepBackup_Taken struct {
 	// The cluster's tables that match none of the request's patterns.
 	NotSelected int64 `protobuf:"varint,7,opt,name=not_selected,json=notSelected,proto3" json:"not_selected,omitempty"`
 	// All the cluster's tables. Zero in the commands of releases that did not count them.
-	ClusterTables int64  `protobuf:"varint,8,opt,name=cluster_tables,json=clusterTables,proto3" json:"cluster_tables,omitempty"`
-	Parent        string `protobuf:"bytes,490,opt,name=parent,proto3" json:"parent,omitempty"`
+	ClusterTables int64 `protobuf:"varint,8,opt,name=cluster_tables,json=clusterTables,proto3" json:"cluster_tables,omitempty"`
+	// The other tables that the request excludes, and the first of their names.
+	Excluded      int64    `protobuf:"varint,500,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	ExcludedNames []string `protobuf:"bytes,501,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
+	Parent        string   `protobuf:"bytes,490,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1366,20 @@ func (x *StepBackup_Taken) GetClusterTables() int64 {
 		return x.ClusterTables
 	}
 	return 0
+}
+
+func (x *StepBackup_Taken) GetExcluded() int64 {
+	if x != nil {
+		return x.Excluded
+	}
+	return 0
+}
+
+func (x *StepBackup_Taken) GetExcludedNames() []string {
+	if x != nil {
+		return x.ExcludedNames
+	}
+	return nil
 }
 
 func (x *StepBackup_Taken) GetParent() string {
@@ -1504,7 +1521,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xf0\x06\n" +
+	"COMMITTING\x10\x03\"\xb5\a\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1517,7 +1534,7 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\asucceed\x18\b \x01(\bH\x00R\asucceed\x12\x14\n" +
 	"\x04fail\x18\t \x01(\tH\x00R\x04fail\x12\x16\n" +
 	"\x05leave\x18\n" +
-	" \x01(\tH\x00R\x05leave\x1a\x99\x02\n" +
+	" \x01(\tH\x00R\x05leave\x1a\xde\x02\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -1526,7 +1543,9 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\fnot_restored\x18\x05 \x01(\x03R\vnotRestored\x12,\n" +
 	"\x12not_restored_names\x18\x06 \x03(\tR\x10notRestoredNames\x12!\n" +
 	"\fnot_selected\x18\a \x01(\x03R\vnotSelected\x12%\n" +
-	"\x0ecluster_tables\x18\b \x01(\x03R\rclusterTables\x12\x17\n" +
+	"\x0ecluster_tables\x18\b \x01(\x03R\rclusterTables\x12\x1b\n" +
+	"\bexcluded\x18\xf4\x03 \x01(\x03R\bexcluded\x12&\n" +
+	"\x0eexcluded_names\x18\xf5\x03 \x03(\tR\rexcludedNames\x12\x17\n" +
 	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x1a\xfc\x01\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +

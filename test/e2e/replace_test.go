@@ -45,7 +45,8 @@ func (o *operator) recordRequests(tables []string) (stop func() []sighting) {
 		for _, table := range tables {
 			clients.Go(func() error {
 				for i := 0; !stopped.Load(); i++ {
-					s, err := sighting{table: table, began: time.Now()}, error(nil)
+					var err error
+					s := sighting{table: table, began: time.Now()}
 					if i%2 == 0 {
 						s.key = fmt.Sprintf("%d+%d+%d", i%60, n, i) // all over the table's shards
 						err = c.Put(o.ctx, table, []byte(s.key), []byte("written"))

@@ -52,6 +52,8 @@ type Plan struct {
 	NotRestored backup.Missing
 	// NotSelected counts the tables that match no pattern.
 	NotSelected int64
+	// Excluded lists the others that the request leaves out.
+	Excluded backup.Missing
 
 	layout *catalog.Catalog // that it was made from
 	match  func(name string) bool
@@ -66,13 +68,18 @@ func NewPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNothing, err)
 	}
+	exclude, err := layout.Globs(r.Exclude)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNothing, err)
+	}
 	// Even a partial backup must know what it lacks.
 	if err := layout.CheckListed(globs); err != nil {
 		return nil, err
 	}
-	match := func(name string) bool { return len(patterns) == 0 || name != "" && globs.Match(name) }
+	included := func(name string) bool { return len(patterns) == 0 || globs.Match(name) }
+	match := func(name string) bool { return name != "" && included(name) && !exclude.Match(name) }
 	p := &Plan{layout: layout, match: match}
-	var names, notRestored []string
+	var names, notRestored, excluded []string
 	for t := range layout.TablesIn(allTables) {
 		switch {
 		case t.Staged: // the table that it is to replace is backed up
@@ -82,12 +89,22 @@ func NewPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, error) {
 			p.Tables, names = append(p.Tables, t), append(names, t.Name)
 		case (t.Shown() == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && match(t.Name):
 			notRestored = append(notRestored, t.Name)
-		case t.State != pb.TableRecord_CREATING && t.State != pb.TableRecord_DROPPING && !match(t.Name):
+		case t.State == pb.TableRecord_CREATING || t.State == pb.TableRecord_DROPPING:
+		case included(t.Name):
+			excluded = append(excluded, t.Name)
+		default:
 			p.NotSelected++
 		}
 	}
-	if err := globs.CheckMatched(slices.Values(names)); err != nil {
+	if err := globs.CheckMatched(slices.Values(slices.Concat(names, excluded))); err != nil {
 		return nil, fmt.Errorf("%w: %w that is ready; `longshore tables` lists them", ErrNothing, err)
+	}
+	slices.Sort(excluded)
+	for _, name := range excluded {
+		p.Excluded.Add(name)
+	}
+	if len(names) == 0 && len(excluded) > 0 {
+		return nil, fmt.Errorf("%w: --exclude leaves no table that is ready", ErrNothing)
 	}
 	if len(names) == 0 {
 		return nil, fmt.Errorf("%w: the cluster has no table that is ready", ErrNothing)

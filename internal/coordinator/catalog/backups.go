@@ -99,7 +99,10 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
 		b.Parent = step.Taken.Parent
 		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
-		job.Selection = &api.Selection{Tables: b.Request.Tables, BackupTables: step.Taken.ClusterTables, NotSelected: step.Taken.NotSelected}
+		job.Selection = &api.Selection{
+			Tables: b.Request.Tables, BackupTables: step.Taken.ClusterTables, NotSelected: step.Taken.NotSelected,
+			Exclude: b.Request.Exclude, Excluded: step.Taken.Excluded, ExcludedNames: step.Taken.ExcludedNames,
+		}
 		job.Tables, job.Shards, job.Bytes, job.PlannedMs = step.Taken.Tables, step.Taken.Shards, step.Taken.Bytes, c.now
 	case *pb.StepBackup_Abandon:
 		b.Restarts++

@@ -19,7 +19,7 @@ func (c *Catalog) LastBackup() (last *pb.JobRecord) {
 
 // selectedAll reports whether job is a backup whose patterns left no table out.
 func selectedAll(job *pb.JobRecord) bool {
-	if job.Backup == nil {
+	if job.Backup == nil || job.Selection.GetExcluded() > 0 {
 		return false
 	}
 	counted := job.Selection.GetBackupTables() > 0
@@ -32,7 +32,15 @@ func Supersedes(later, earlier *pb.JobRecord) bool {
 	if later.Backup == nil || earlier.Backup == nil || later.State != pb.JobRecord_SUCCEEDED {
 		return false
 	}
-	wanted := earlier.Backup.Request.Tables
-	lacks := func(pattern string) bool { return !slices.Contains(later.Backup.Request.Tables, pattern) }
-	return selectedAll(later) || len(wanted) > 0 && !slices.ContainsFunc(wanted, lacks)
+	had, wanted := later.Backup.Request, earlier.Backup.Request
+	includes := len(had.Tables) == 0 || len(wanted.Tables) > 0 && hasAll(had.Tables, wanted.Tables)
+	return selectedAll(later) || includes && hasAll(wanted.Exclude, had.Exclude)
+}
+
+// hasAll reports whether each of some is among patterns, which are sorted.
+func hasAll(patterns, some []string) bool {
+	return !slices.ContainsFunc(some, func(pattern string) bool {
+		_, found := slices.BinarySearch(patterns, pattern)
+		return !found
+	})
 }

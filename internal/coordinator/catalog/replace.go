@@ -66,11 +66,8 @@ func (c *Catalog) CheckSwap(tables []*pb.TableRecord) error {
 			return fmt.Errorf("swapping in table %q: %w", t.Name, ErrStale)
 		}
 		if old := c.Replaced(t); old != nil {
-			if err := c.checkFenceable(old); err != nil {
+			if err := c.checkChangeable(old, false); err != nil {
 				return err
-			}
-			if old.Shown() != pb.TableRecord_READY {
-				return fmt.Errorf("table %q is being changed: %w", t.Name, ErrBusy)
 			}
 		}
 	}

@@ -141,9 +141,12 @@ func (c *Catalog) changeTable(cmd *pb.ChangeTable) error {
 		id  uint64
 		err error
 	)
-	if r.Action == api.ChangeTableRequest_ACTION_CREATE {
+	switch {
+	case r.Action == api.ChangeTableRequest_ACTION_CREATE:
 		id, err = c.createTable(r.Name, cmd.Nodes)
-	} else {
+	case len(r.Tables) > 0:
+		id, err = c.dropTables(cmd)
+	default:
 		id, err = c.dropOrRename(cmd)
 	}
 	if err != nil {
@@ -195,37 +198,51 @@ func (c *Catalog) dropOrRename(cmd *pb.ChangeTable) (uint64, error) {
 	r := cmd.Request
 	t := c.Named(r.Name)
 	drop := r.Action == api.ChangeTableRequest_ACTION_DROP
-	switch state := t.Shown(); {
+	switch {
 	case t == nil:
 		return 0, fmt.Errorf("%w %q", ErrNoTable, r.Name)
-	case state == pb.TableRecord_RESTORING && t.JobCancelled && drop && cmd.DropUnreported:
-		// Its shard may be lost for good, and then no report will come.
-	case state == pb.TableRecord_RESTORING && t.JobCancelled:
-		return 0, fmt.Errorf("table %q: %s: %w", r.Name, UnreportedNote, ErrBusy)
-	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
-		return 0, fmt.Errorf("table %q is being restored; wait for job %s or cancel it", r.Name, c.jobs[t.Job].Id)
-	case state == pb.TableRecord_DROPPING && drop:
+	case t.State == pb.TableRecord_DROPPING && drop:
 		return t.Id, nil
-	case state != pb.TableRecord_READY:
-		return 0, fmt.Errorf("table %q is being changed: %w", r.Name, ErrBusy)
 	}
-	if err := c.checkFenceable(t); err != nil {
+	if err := c.checkChangeable(t, drop && cmd.DropUnreported); err != nil {
 		return 0, err
 	}
-	t = proto.CloneOf(t)
 	if drop {
-		c.uncount(t)
-		t.State, t.Version = pb.TableRecord_DROPPING, pb.Tombstone
+		t = c.dropping(t)
 	} else {
 		if err := c.checkFree(r.NewName); err != nil {
 			return 0, err
 		}
+		t = proto.CloneOf(t)
 		t.State, t.NewName = pb.TableRecord_RENAMING, r.NewName
 		raiseVersion(t, t.Version+1)
 		c.header.NamesRevision = c.header.Revision
 	}
 	c.beginChanges([]*pb.TableRecord{t})
 	return t.Id, nil
+}
+
+// dropping returns the record with which the drop of t begins.
+func (c *Catalog) dropping(t *pb.TableRecord) *pb.TableRecord {
+	c.uncount(t)
+	t = proto.CloneOf(t)
+	t.State, t.Version = pb.TableRecord_DROPPING, pb.Tombstone
+	return t
+}
+
+// checkChangeable says why no drop or rename of t can begin now, or is nil.
+func (c *Catalog) checkChangeable(t *pb.TableRecord, dropUnreported bool) error {
+	switch state := t.Shown(); {
+	case state == pb.TableRecord_RESTORING && t.JobCancelled && dropUnreported:
+		// Its shard may be lost for good, and then no report will come.
+	case state == pb.TableRecord_RESTORING && t.JobCancelled:
+		return fmt.Errorf("table %q: %s: %w", t.Name, UnreportedNote, ErrBusy)
+	case state == pb.TableRecord_RESTORING || state == pb.TableRecord_FAILED:
+		return fmt.Errorf("table %q is being restored; wait for job %s or cancel it", t.Name, c.jobs[t.Job].Id)
+	case state != pb.TableRecord_READY:
+		return fmt.Errorf("table %q is being changed: %w", t.Name, ErrBusy)
+	}
+	return c.checkFenceable(t)
 }
 
 // checkFenceable fails while a shard of t can take no fence that a change waits for.

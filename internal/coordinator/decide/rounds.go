@@ -35,6 +35,9 @@ func (d *Decider) BeginRound(commands []*pb.Command) {
 		table := command.GetTraceTable()
 		if change := command.GetChangeTable(); change != nil {
 			table, _ = d.View.Changed(change.Request.Token)
+			for _, listed := range change.Request.Tables {
+				d.round.tables = append(d.round.tables, listed.Id)
+			}
 		}
 		if table != 0 {
 			d.round.tables = append(d.round.tables, table)
