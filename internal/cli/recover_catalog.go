@@ -42,7 +42,7 @@ func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dry
 			report += "\n  " + printable(risk)
 		}
 	default:
-		report += fmt.Sprintf(" Enough of its keepers answer (%s), so nothing is lost.", printable(strings.Join(plan.Keepers, ", ")))
+		report += fmt.Sprintf(" Its keepers are %s. Enough of them answer, so nothing is lost.", printable(strings.Join(plan.Keepers, ", ")))
 	}
 	if dryRun {
 		return env.result(result, "%s", report)

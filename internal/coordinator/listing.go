@@ -84,9 +84,6 @@ func (l *leader) openings(now time.Time) *pb.Openings {
 // fetchListing implements directory.Fetch.
 func (c *coordinator) fetchListing(ctx context.Context, previous *directory.Snapshot) (*directory.Snapshot, error) {
 	l, err := c.describing(ctx)
-	if err == nil {
-		err = l.mayDenyTables(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -128,10 +128,10 @@ func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Ho
 			silent = append(silent, n.Name)
 		}
 	}
-	risks := []string{fmt.Sprintf("If tables, jobs or nodes were changed after revision %d, those changes are lost. Writes to the tables of that revision are kept.", copied.Revision())}
+	risks := []string{fmt.Sprintf("If tables, jobs or nodes were changed after revision %d, those changes are lost. This cannot be undone.", copied.Revision())}
 	if len(refused) > 0 {
 		risks = append(risks, fmt.Sprintf("These nodes have acted on later changes, and will be refused: %s. They keep their data, which `longshore export --from-disk` reads. "+
-			"Shards that need them stay unavailable.", units.Some(refused)))
+			"Shards that need them stay unavailable, and their latest writes may be only there.", units.Some(refused)))
 	} else {
 		risks = append(risks, "No node that answers has acted on a later change.")
 	}

@@ -39,9 +39,18 @@ func (c *coordinator) confirmed(ctx context.Context) (*leader, error) {
 	return l, nil
 }
 
-// describing is confirmed for a call that only lists tables, shards or jobs. In a cluster of three or four nodes
-// it goes on working when most of them have stopped answering, since an operator must then see what is affected.
+// describing is authoritative for a call that only lists tables, shards or jobs.
 func (c *coordinator) describing(ctx context.Context) (*leader, error) {
+	l, err := c.confirmedWithFewNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l, l.mayDenyTables(ctx)
+}
+
+// confirmedWithFewNodes is confirmed, but where coordinators are keepers it goes on working when most of
+// the nodes among those have stopped answering, since an operator must then see what is affected.
+func (c *coordinator) confirmedWithFewNodes(ctx context.Context) (*leader, error) {
 	l, err := c.confirmed(ctx)
 	if err == nil {
 		return l, nil

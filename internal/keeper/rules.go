@@ -14,6 +14,10 @@ const Count = 6
 // Closed is the epoch that a forced recovery has keepers promise, so that the lineage which it leaves takes no more records.
 const Closed = math.MaxUint64
 
+// MaxEntries is the most entries in a record. A new leader's first record, which is empty, skips that many entry numbers.
+// So no number in a record that it replaced is used again, and a forced recovery from such a record can tell which nodes are ahead.
+const MaxEntries = 1024
+
 // Quorum returns how many of n keepers must agree: four of six. Any two quorums share two keepers,
 // so one keeper may have been rolled back or cloned.
 func Quorum(n int) int { return max(1, min(n, (n+3)/2)) }
@@ -28,6 +32,9 @@ func Advance(head *keeperpb.Head, record *keeperpb.Record) *keeperpb.Head {
 	next := &keeperpb.Head{
 		Lineage: head.Lineage, Ancestors: head.Ancestors, Keepers: head.Keepers,
 		Index: record.Index, Id: record.Id, Epoch: record.Epoch, LastEntry: head.LastEntry + uint64(len(record.Entries)),
+	}
+	if head.Epoch != 0 && record.Epoch != head.Epoch {
+		next.LastEntry += MaxEntries
 	}
 	if len(record.Keepers) > 0 {
 		next.Keepers = record.Keepers

@@ -174,3 +174,11 @@ func TestNothingIsKeptInAFolderThatAnEarlierReleaseWouldOpen(t *testing.T) {
 		t.Errorf("a promise gave %v, a checkpoint %v, and the disk has %v", promised, installed, kept)
 	}
 }
+
+func TestALaterLeaderReusesNoEntryNumberOfARecordThatItReplaced(t *testing.T) {
+	head := &keeperpb.Head{Index: 5, Epoch: 1, LastEntry: 40}
+	replaced := Advance(head, &keeperpb.Record{Index: 6, Epoch: 1, Entries: make([][]byte, MaxEntries)})
+	if opened := Advance(head, &keeperpb.Record{Index: 6, Epoch: 2}); opened.LastEntry < replaced.LastEntry {
+		t.Errorf("the next entry is number %d, and the replaced record had up to %d", opened.LastEntry+1, replaced.LastEntry)
+	}
+}

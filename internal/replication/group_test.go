@@ -330,9 +330,17 @@ func TestForceSoleMember(t *testing.T) {
 	c.powerOff("a")
 	c.powerOff("b")
 	survivor := c.replica("c", 1)
+	survivor.handle.ForceSoleMember(1)
+	survivor.handle.call(func() {
+		if len(survivor.handle.replica.roster().Seats) != 3 {
+			t.Error("forced a group at an old gen")
+		}
+	})
 	survivor.handle.ForceSoleMember(5)
 	c.eventually("it leads alone", func() bool { return c.status("c", 1).Settled == 5 })
+	disk := c.powerOff("c")
 	c.edit(1, func(w *Want) { *w = Want{Gen: 6, Members: []Member{{survivor.replica, "c"}, {50, "d"}}} })
+	c.boot("c", disk)
 	c.expect(1, "first")
 	c.eventually("the group grows again", c.whole)
 }

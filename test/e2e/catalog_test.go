@@ -1,15 +1,18 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 var allCoordinators = []string{"coordinator-1", "coordinator-2", "coordinator-3"}
@@ -98,11 +101,11 @@ func (o *operator) checkCatalogIsSilent() *command {
 
 func TestTheCatalogOutlivesEveryCoordinatorInMidRestore(t *testing.T) {
 	o := newOperator(t)
-	s, want := o.generate("b", medium), contents{}
+	s, want := o.importData("b", tenants(), "--file-size", "256KiB"), contents{}
 	o.up(8)
 	o.createWithValue(want, "orders")
 	o.store.hold(s.key(s.lastFile()))
-	o.run("restore", s.url, "--id", "j", "--detach")
+	o.run("restore", s.url, "--id", "j", "--group-by", "/", "--shard-size", "2MiB", "--detach")
 	o.awaitJob("j", partlyDone)
 	keepers, _ := o.keepers()
 	o.loseDisks(allCoordinators...)
@@ -116,6 +119,9 @@ func TestTheCatalogOutlivesEveryCoordinatorInMidRestore(t *testing.T) {
 	}
 	o.run("recover", "--catalog")
 	o.run("recover", "--catalog", "--force", "--yes").prints("The catalog is serving, so there is nothing to recover.\n")
+	if _, err := o.getAfresh(o.dir, "tenant3/settings", "plan"); !errors.Is(err, client.ErrBeingRestored) && !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("a table of a half-loaded group gave %v", err)
+	}
 	o.store.release()
 	o.wait("j")
 	o.checkExport(want.add("", s.contents))
@@ -363,5 +369,60 @@ func TestEmptyCoordinatorsAndEmptyNodesAreNoNewClusterWhileOldNodesRun(t *testin
 	o.launch(lost...)
 	o.checkCatalogIsSilent()
 	o.run("recover", "--catalog")
+	o.checkExport(want)
+}
+
+func TestEmptyCoordinatorsAndEmptyNodesDenyNoTableBeforeAnOldNodeReachesThem(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(6)
+	o.createWithValue(want, "orders")
+	o.kill()
+	lost := append([]string{"node-1", "node-2"}, allCoordinators...)
+	o.loseDisks(lost...)
+	o.launch(lost...)
+	get := o.fail("get", "orders", "k")
+	knownbug.Expect(t, "Empty coordinators and two empty nodes act as a new cluster until an old node reaches them", "no such table",
+		unless(strings.Contains(get.stderr.String(), "unavailable"), "%s", get))
+}
+
+// Earlier releases allowed a cluster with one coordinator's address.
+func TestADiskFromWhenItsCoordinatorWasTheOnlyOneDoesNotAnswerAlone(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(9)
+	o.loseDisks(slices.Concat(allCoordinators, nodeNames(9))...)
+	alone, err := json.Marshal(map[string][]string{"coordinators": {o.processes().Coordinators()[0].Advertise}})
+	o.must(err)
+	listAllThree := o.edit(filepath.Join(o.dir, "credentials", "cluster.json"), func([]byte) []byte { return alone })
+	early := append([]string{"coordinator-1"}, nodeNames(3)...)
+	o.launch(early...)
+	o.run("nodes", "--wait", "3")
+	o.createWithValue(want, "first")
+	o.must(unless(len(o.members()) == len(early), "the members are %v", o.members()))
+	o.kill()
+	rollBack := o.copyDisk("coordinator-1")
+	listAllThree()
+	o.up(9)
+	o.createWithValue(want, "payroll")
+
+	o.kill()
+	rollBack()
+	o.launch(early[:3]...)
+	o.checkCatalogIsSilent()
+	o.up(9)
+	o.createWithValue(want, "scratch")
+	o.checkData(want)
+}
+
+func TestTheCatalogIsForcedAndThenItsShardsAreRebuilt(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(3)
+	o.createWithValue(want, "orders")
+	o.run("verify") // every replica has the write
+	lost := append([]string{"node-1", "node-2"}, allCoordinators...)
+	o.loseDisks(lost...)
+	o.launch(allCoordinators...)
+	o.run("recover", "--catalog", "--force", "--yes")
+	o.up(3)
+	o.run("recover", "--shard", "all", "--yes")
 	o.checkExport(want)
 }

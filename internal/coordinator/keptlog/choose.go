@@ -28,7 +28,45 @@ const perZone = 2
 
 // Choose returns the best keepers among the candidates. In order of importance they work, survive the loss of a zone,
 // are nodes rather than coordinators, are spread evenly over zones, and are keepers already.
-func Choose(current []*keeperpb.Keeper, candidates []Candidate) (chosen []*keeperpb.Keeper) {
+func Choose(current []*keeperpb.Keeper, candidates []Candidate) []*keeperpb.Keeper {
+	chosen := chooseByRank(current, candidates)
+	if survivesAnyZone(chosen) {
+		return chosen
+	}
+	// Where zones have few nodes, one node of each and all the coordinators may do better.
+	var fewer []*keeperpb.Keeper
+	for _, c := range candidates {
+		sameZone := func(k *keeperpb.Keeper) bool { return !k.Coordinator && k.Zone == c.Zone }
+		if c.Fitness == Fit && !Has(fewer, c.Disk) && (c.Coordinator || Has(chosen, c.Disk) && !slices.ContainsFunc(fewer, sameZone)) {
+			fewer = append(fewer, c.Keeper)
+		}
+	}
+	if len(fewer) == keeper.Count && survivesAnyZone(fewer) {
+		return fewer
+	}
+	return chosen
+}
+
+// survivesAnyZone reports whether a quorum is left without any one zone of nodes. Coordinators that
+// are in none of those are taken to have been given no zone, and one of them may then stand in each.
+func survivesAnyZone(keepers []*keeperpb.Keeper) bool {
+	zones := map[string]bool{}
+	for _, k := range keepers {
+		if !k.Coordinator {
+			zones[k.Zone] = true
+		}
+	}
+	unplaced := slices.IndexFunc(keepers, func(k *keeperpb.Keeper) bool { return !zones[k.Zone] })
+	for zone := range zones {
+		left := func(k *keeperpb.Keeper) bool { return k.Zone != zone && (unplaced < 0 || k != keepers[unplaced]) }
+		if Excuses(nil).shortfall(keepers, left) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func chooseByRank(current []*keeperpb.Keeper, candidates []Candidate) (chosen []*keeperpb.Keeper) {
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.Fitness == Absent && !Has(current, c.Disk) })
 	taken := map[string]int{} // by zone, for the zones that have nodes
 	for _, c := range candidates {

@@ -172,7 +172,10 @@ func TestChoose(t *testing.T) {
 		{"no needless change", "a3 a4 b2 b3 c1 c2", "a1 a2 a3 a4 b1 b2 b3 c1 c2", "a3 a4 b2 b3 c1 c2"},
 		{"a zone is away", "a1 a2 b1 b2 c1 c2", "a1 a2 a3 a4 b1 b2 b3 c1! c2!", "a1 a2 a3 b1 b2 b3"},
 		{"and back", "a1 a2 a3 b1 b2 b3", "a1 a2 a3 b1 b2 b3 c1 c2", "a1 a2 b1 b2 c1 c2"},
-		{"small zones", "", "a1 a2 a3 a4 b1 c1 A1 B1 C1", "B1 C1 a1 a2 b1 c1"},
+		{"small zones", "", "a1 a2 a3 a4 b1 c1 A1 B1 C1", "A1 B1 C1 a1 b1 c1"},
+		{"which then stay", "A1 B1 C1 a1 b1 c1", "a1 a2 a3 a4 b1 c1 A1 B1 C1", "A1 B1 C1 a1 b1 c1"},
+		{"five nodes", "", "a1 a2 b1 b2 c1 A1 B1 C1", "C1 a1 a2 b1 b2 c1"},
+		{"coordinators without a zone", "", "a1 a2 a3 b1 b2 b3 c1 X1 X2 X3", "X1 X2 X3 a1 b1 c1"},
 		{"the absent stay for want of others", "a1 a2 a3 A1 A2 A3", "a1 a2! a3 a4! A1 A2 A3", "A1 A2 A3 a1 a2 a3"},
 		{"a draining node", "a1 a2 a3 a4 a5 a6", "a1? a2 a3 a4 a5 a6 A1", "A1 a2 a3 a4 a5 a6"},
 	} {

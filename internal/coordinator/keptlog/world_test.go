@@ -128,7 +128,7 @@ func (g *group) Apply(index uint64, entry []byte) (any, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	g.history = append(g.history, string(entry))
-	if index != uint64(len(g.history)) {
+	if index%keeper.MaxEntries != uint64(len(g.history))%keeper.MaxEntries {
 		w.t.Errorf("entry %d has the number %d", len(g.history), index)
 	}
 	shared := min(len(g.history), len(w.applied))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/keeper"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 )
 
@@ -116,7 +117,7 @@ func (w *Writer) take() []*proposal {
 	defer w.mu.Unlock()
 	count, size := 0, 0
 	for _, p := range w.waiting {
-		if size += len(p.entry); size > messageBytes && count > 0 {
+		if size += len(p.entry); size > messageBytes && count > 0 || count == keeper.MaxEntries {
 			break
 		}
 		count++
