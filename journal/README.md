@@ -91,6 +91,8 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)
 - [Loading on one core](scale/one-core.md)
+- [What 720 GB on a node broke](scale/full-density.md)
+- [Thin disks, and files made on request](testing/thin-disks.md)
 
 ## Tools and tests
 
