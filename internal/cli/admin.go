@@ -115,7 +115,7 @@ func change[Request api.Command, Reply any](ctx context.Context, a *admin, call 
 	}
 	revision, err := a.reach(ctx)
 	if err != nil {
-		return none, err
+		return none, fmt.Errorf("%w; nothing was changed", err)
 	}
 	request = proto.CloneOf(request)
 	api.SetSince(request, revision)

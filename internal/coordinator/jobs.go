@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 	"unicode"
@@ -122,7 +123,12 @@ func (c *coordinator) GetJob(ctx context.Context, r *api.GetJobRequest) (*api.Jo
 
 // ListJobs implements api.AdminServer.
 func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*api.ListJobsResponse, error) {
-	l, err := c.describing(ctx)
+	confirm := c.describing
+	if r.From == math.MaxUint64 {
+		// A command asks for the revision alone before it begins, and must fail here if the catalog could not accept it.
+		confirm = c.confirmed
+	}
+	l, err := confirm(ctx)
 	if err != nil {
 		return nil, err
 	}

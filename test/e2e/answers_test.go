@@ -168,14 +168,17 @@ func TestTheReportNamesTheBackupAndWhatWasLeftOut(t *testing.T) {
 	}
 }
 
-func TestADropThatIsRefusedForADownShardDropsNothing(t *testing.T) {
-	o := newOperator(t)
-	o.up(3)
+func TestADropThatIsRefusedForADownShardDropsNothing(t *testing.T) { newOperator(t).refuseADrop(6) }
+
+func TestADropThatIsRefusedForMostNodesDropsNothing(t *testing.T) { newOperator(t).refuseADrop(3) }
+
+func (o *operator) refuseADrop(nodes int) {
+	o.up(nodes)
 	o.restore(o.importData("b", tiny).url)
-	o.kill("node-1", "node-2")
+	o.kill(o.shards()[0].Replicas[:2]...)
 	o.eventually(func() error { return unless(len(o.tablesIn("ready")) == 0, "tables are still ready") })
 	o.fail("table", "drop", "users").says("nothing was changed")
-	o.up(3)
+	o.up(nodes)
 	o.eventually(func() error { return unless(len(o.tablesIn("ready")) == len(tiny), "the tables are %v", o.tables()) })
 	o.checkData(tiny)
 }

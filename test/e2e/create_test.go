@@ -13,13 +13,13 @@ import (
 
 func TestACreateWaitsUntilItsShardHasStoredTheTable(t *testing.T) {
 	o := newOperator(t)
-	o.up(3)
+	o.up(6) // without two of three, the catalog would wait too
 	o.run("table", "create", "first")
-	o.kill("node-1", "node-2")
+	o.kill(o.shards()[0].Replicas[:2]...)
 	if create := o.start("table", "create", "second"); create.status() == 0 || !strings.Contains(create.stderr.String(), "will complete by itself") {
 		t.Errorf("with its shard down: %v", create)
 	}
-	o.up(3)
+	o.up(6)
 	o.run("put", "second", "k", "v")
 }
 

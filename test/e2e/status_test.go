@@ -87,7 +87,7 @@ func TestStatusNamesEachProblem(t *testing.T) {
 	o.kill("node-1")
 	o.awaitProblems("node_away", "too_few_nodes", "shard_short_of_copy").exits(1).shows("node-1")
 	o.kill("node-2")
-	o.awaitProblems("node_away", "too_few_nodes", "shard_unavailable").exits(1)
+	o.awaitProblems("node_away", "too_few_nodes", "shard_unavailable", "catalog_keepers_away").exits(1)
 	o.checkProblemMetric("node_away", 2)
 	o.wipe("node-1")
 	o.wipe("node-2")
