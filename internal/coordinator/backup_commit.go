@@ -95,7 +95,12 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 	} else if err != nil {
 		return err
 	}
-	return r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}})
+	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}}); err != nil || !record.Request.Repository {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, holdTimeout) // the step's own has ended with the job
+	defer cancel()
+	return store.RemoveFolder(ctx, backupjob.DataFolder(record)) // if the point has stored no data
 }
 
 // tidy deletes what failed copies, earlier attempts and earlier leaders left.

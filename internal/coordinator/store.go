@@ -2,11 +2,9 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
-	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -50,11 +48,7 @@ func (l *leader) rootDigest(ctx context.Context, url, point string) (digest []by
 func (l *leader) remakeFolder(ctx context.Context, job *pb.JobRecord) error {
 	unlock := l.rlock()
 	failed, url, folder := job.State == pb.JobRecord_FAILED, job.Backup.Request.Url, backupjob.MountProof(job.Backup)
-	spent := catalog.MayHaveAddedPoint(job)
 	unlock()
-	if failed && spent {
-		return refusal(fmt.Errorf("job %s may have added its point, and cannot start again; `longshore backup --repo` adds a new one", job.Id))
-	}
 	if !failed {
 		return nil
 	}

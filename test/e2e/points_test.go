@@ -207,7 +207,7 @@ func TestEveryKeptRecoveryPointRestoresExactly(t *testing.T) {
 					t.Errorf("of %d points, one is %+v", len(kept), p)
 				}
 				if h.run("inspect", copied, "--point", p.ID, "--check"); i%2 == 0 {
-					h.checkRestore(p.ID, h.repo.url, "--point", p.ID, "--shard-size", "1MiB")
+					h.checkRestore(p.ID, h.repo.url, "--point", p.ID, "--shard-size", "1MiB", "--ready-copies", fmt.Sprint(1+i%3))
 				} else {
 					h.checkRestore(p.ID, copied, "--as-of", p.Time, "--source", "peers")
 				}
@@ -271,6 +271,23 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	single := strings.Replace(h.repo.url, "/repo", "/first", 1)
 	h.fail("backup", "--repo", single).says("single backup")
 	h.fail("restore", single, "--point", last.ID).says("single backup")
+}
+
+func TestPointsOfTheLargestKeysAndValuesInAFolder(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.repo.url = filepath.Join(h.work, "a folder")
+	long := func(n int) string { return historyKey(n) + strings.Repeat("\xff", backup.MaxKey-len(historyKey(n))) }
+	h.addPoint(nil)
+	for _, changes := range []map[string]string{
+		{long(5): strings.Repeat("v", backup.MaxValue), long(historyKeys): "last", "\x00": "first"},
+		{long(6): strings.Repeat("w", backup.MaxValue), long(historyKeys): ""}, // too much for one file's lists
+	} {
+		h.write("large", changes)
+		prefix := h.checkRestore(h.addPoint(nil).ID, h.repo.url)
+		for name := range h.now {
+			h.run("table", "drop", prefix+name, "--yes")
+		}
+	}
 }
 
 func TestDamageToAPointFailsItsRestoreUntilItIsMended(t *testing.T) {
@@ -353,17 +370,20 @@ func TestAClusterThatReturnsLeavesTheFilesThatLaterPointsShare(t *testing.T) {
 	h.operator = second
 	h.up(3)
 	h.restore(h.repo.url)
-	h.addPoint(nil)
-	h.run("backups", "prune", h.repo.url, "--keep-last", "1").shows("leaving 1 point")
+	child := h.addPoint(nil)
+	holds := decodeOne[struct {
+		Holds []string `json:"holds"`
+	}](h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--json")).Holds
+	h.run("backups", "prune", h.repo.url, "--keep-last", "1", "--release", holds[0]).shows("leaving 1 point")
 
 	first.up(3)
 	first.fail("job", "wait", "j")
 	first.eventually(func() error {
 		return unless(!strings.Contains(first.job("j").Reason, "being deleted"), "the job is deleting")
 	})
-	first.fail("job", "resume", "j").says("may have added its point")
-	first.run("job", "cancel", "j")
-	h.run("inspect", h.repo.url, "--check")
+	first.run("job", "resume", "j")
+	first.wait("j")
+	h.run("inspect", h.repo.url, "--point", child.ID, "--check")
 }
 
 func TestEncryptedBackupsNeedTheirKeyAndNeverStoreIt(t *testing.T) {

@@ -161,12 +161,6 @@ func mayHaveObjects(b *pb.BackupRecord) bool {
 	return b.Written || b.Request.GetRepository() && b.Left == ""
 }
 
-// MayHaveAddedPoint reports whether a backup's root may have reached its repository. A prune then takes
-// the job's holds to be leftovers, so it must not start again.
-func MayHaveAddedPoint(job *pb.JobRecord) bool {
-	return job.Backup.Request.GetRepository() && (job.Point != "" || job.Backup.Left != "")
-}
-
 func (c *Catalog) cancelBackup(job *pb.JobRecord) {
 	job.Backup.Written = mayHaveObjects(job.Backup)
 	if b := job.Backup; b.Phase == pb.BackupRecord_COMMITTING {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
@@ -129,6 +130,8 @@ func (c *copier) copyPoint(ctx context.Context, b *backup.Backup, own Hold, pres
 		clear(c.seen)
 		if _, gone := c.from.Size(ctx, rootName(b.Point.ID)); absent(gone) { // it was pruned meanwhile
 			return nil
+		} else if gone != nil {
+			return gone
 		}
 		return fmt.Errorf("point %s: %w", b.Point.ID, err)
 	}
@@ -227,6 +230,12 @@ func (c *copier) copyObject(ctx context.Context, b *backup.Backup, extents []bac
 		err = c.to.Put(ctx, name, bytes.NewReader(stored))
 	}
 	if err != nil {
+		return err
+	}
+	// Success needs proof from the store, as in package finalize.
+	if size, err := c.to.Size(ctx, name); absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && size != int64(len(stored)) {
+		return fmt.Errorf("%w: %s was written, but the destination does not have it whole", finalize.ErrIncomplete, name)
+	} else if err != nil {
 		return err
 	}
 	c.mu.Lock()

@@ -3,6 +3,7 @@ package repository
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -21,6 +22,8 @@ const (
 	copyHold    = "copy"
 	commitHold  = "commit"
 	pruneHold   = "prune"
+	// A releaseMark stands for the deletion of its owner's holds, if the owner may not delete.
+	releaseMark = "released"
 )
 
 // A Hold is an object that tells others what a job or command needs. It never expires: its owner releases it,
@@ -84,11 +87,24 @@ func (h Hold) Stands(ctx context.Context, store Store) (bool, error) {
 func (h Hold) Release(ctx context.Context, store Store) error {
 	holds, err := Holds(ctx, store)
 	for _, other := range holds {
-		if err == nil && other.Kind == h.Kind && other.Owner == h.Owner && other.Attempt <= h.Attempt {
-			err = store.Delete(ctx, other.object())
+		if err != nil || !h.covers(other) {
+			continue
+		}
+		if err = store.Delete(ctx, other.object()); errors.Is(err, objstore.ErrDenied) {
+			return Hold{Kind: releaseMark, Owner: h.Owner, Attempt: h.Attempt}.Take(ctx, store, nil)
 		}
 	}
 	return err
+}
+
+// covers reports whether releasing h releases other.
+func (h Hold) covers(other Hold) bool {
+	return other.Kind != releaseMark && other.Owner == h.Owner && other.Attempt <= h.Attempt
+}
+
+// keeps reports whether the hold's owner needs a point's root: to read the point, or to read back the one that it adds.
+func (h Hold) keeps(id string) bool {
+	return h.Point == id || h.Kind == BackupHold && strings.HasSuffix(id, idSuffix(h.Owner))
 }
 
 // Held is [At] for a job that has begun. A prune that ran as the job took its hold may have deleted the point's root,

@@ -83,7 +83,9 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 		}
 		return err
 	})
-	if err == nil {
+	if err == nil && len(points) == 0 { // their folder may only be away, and then everything would look unneeded
+		err = errors.New("the repository shows no recovery point, so nothing was deleted")
+	} else if err == nil {
 		result.Holds, err = Holds(ctx, store)
 	}
 	if err != nil {
@@ -97,19 +99,19 @@ func choosePruned(ctx context.Context, store Store, key *backup.Key, o PruneOpti
 		}
 		gone[result.Holds[i].object()] = true
 	}
-	// A backup that may not delete leaves its holds even though it has added its point.
-	added := map[string]bool{}
-	for _, p := range points {
-		added[p.ID[len(idLayout):]] = true
-	}
-	for _, h := range result.Holds {
-		if h.Kind == BackupHold && added[idSuffix(h.Owner)] {
-			gone[h.object()] = true
+	for _, mark := range result.Holds {
+		if mark.Kind != releaseMark {
+			continue
+		}
+		gone[mark.object()] = !slices.ContainsFunc(result.Holds, mark.covers) // it outlasts its holds by one prune
+		for _, h := range result.Holds {
+			gone[h.object()] = gone[h.object()] || mark.covers(h)
 		}
 	}
-	result.Holds = slices.DeleteFunc(result.Holds, func(h Hold) bool { return gone[h.object()] })
+	maps.DeleteFunc(gone, func(_ string, goes bool) bool { return !goes })
+	result.Holds = slices.DeleteFunc(result.Holds, func(h Hold) bool { return gone[h.object()] || h.Kind == releaseMark })
 	for _, id := range o.expired(points, partial) {
-		if !slices.ContainsFunc(result.Holds, func(h Hold) bool { return h.Point == id && h.Kind != commitHold }) {
+		if !slices.ContainsFunc(result.Holds, func(h Hold) bool { return h.keeps(id) }) {
 			result.Points, gone[rootName(id)] = append(result.Points, id), true
 		}
 	}

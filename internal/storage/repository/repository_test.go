@@ -13,6 +13,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/backup/backuptest"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
+	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
 )
 
@@ -234,4 +235,36 @@ func TestPointsAreInTheOrderOfTheirData(t *testing.T) {
 	if _, err := late.Begin(t.Context(), repository.TimeOf(ids[0]), false); err == nil {
 		t.Error("a backup began with a clock that is behind the newest point")
 	}
+}
+
+func TestACopyWhoseUploadsAreLostStoresNoRoot(t *testing.T) {
+	from, _ := filled(t, nil, 1)
+	to := newStore()
+	forgetful := to.with(func(_, _ string) error { return to.Sweep(t.Context(), "data", func(string) bool { return false }) })
+	if _, err := repository.Copy(t.Context(), from, forgetful, nil); !errors.Is(err, finalize.ErrIncomplete) || len(versions(t, to, nil)) > 0 {
+		t.Errorf("the copy gave %v", err)
+	}
+}
+
+func TestAPruneDeletesNothingIfThePointsAreAway(t *testing.T) {
+	s, ids := filled(t, nil, 1)
+	s.memory.Remove("points/" + ids[0] + ".json")
+	objects := len(s.memory.Objects())
+	if _, err := repository.Prune(t.Context(), s, nil, keepLast(1)); err == nil || len(s.memory.Objects()) != objects {
+		t.Errorf("the prune gave %v and left %d of %d objects", err, len(s.memory.Objects()), objects)
+	}
+}
+
+func TestAWriterThatMayNotDeleteStillReleasesItsHolds(t *testing.T) {
+	s := newStore()
+	appendOnly := s.with(func(verb, _ string) error { return map[string]error{"delete": objstore.ErrDenied}[verb] })
+	for n := range 3 {
+		must(add(t.Context(), appendOnly, nil, n))
+	}
+	for range 2 {
+		if pruned := must(repository.Prune(t.Context(), s, nil, keepLast(1))); pruned.Kept != 1 || len(pruned.Holds) > 0 {
+			t.Errorf("the prune gave %+v", pruned)
+		}
+	}
+	checkTidy(t, s, nil)
 }
