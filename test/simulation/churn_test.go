@@ -5,38 +5,86 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// TestSpeedsThatWanderMoveLittleWork restores for five minutes onto nodes whose speeds drift by a fifth, for about half a minute at a time.
+// churn is how a restore onto nodes of changing speeds went.
+type churn struct {
+	moved      float64 // the share of all replicas
+	floorRatio float64 // its time, over that which the nodes' speeds allowed
+	meanWait   float64 // of a table, as a share of its time
+	partners   float64 // of the mean node at the end
+}
+
+// restoreOnWanderingSpeeds restores onto nodes that load about a shard in a step. Their usual speeds are spread
+// evenly over a share of that, and each drifts by a fifth, for about half a minute at a time.
+func restoreOnWanderingSpeeds(t testing.TB, nodes, shards int, spread float64) (result churn) {
+	const memory = 60.0 // steps
+	c, random := newInstantCluster(t, nodes, shards), rand.New(rand.NewPCG(16, 1))
+	c.elect()
+	c.connect(c.Nodes())
+	job, drift, ranks, steps := c.Job(1), make([]float64, nodes), random.Perm(nodes), 0.0
+	for ; job.State == pb.JobRecord_RUNNING && result.floorRatio < 2; steps++ {
+		for i, rank := range ranks {
+			drift[i] += -drift[i]/memory + 0.2*math.Sqrt(2/memory)*random.NormFloat64()
+			speed := (1 + spread*(float64(rank)/float64(nodes)-0.5)) * math.Exp(drift[i])
+			c.speeds[instantNode(i)] = int64(speed * instantShardSize)
+			result.floorRatio += speed / float64(catalog.Copies*shards)
+		}
+		c.step()
+		result.meanWait += 1 - float64(job.TablesDone)/float64(job.Tables)
+	}
+	result.moved, result.meanWait = float64(job.Moved)/float64(catalog.Copies*shards), result.meanWait/steps
+	for _, n := range c.Nodes() {
+		result.partners += float64(len(slices.Collect(c.view.Status(n.Name).Partners()))) / float64(nodes)
+	}
+	return result
+}
+
+// The usual speeds alone call for moving a tenth of the replicas.
 func TestSpeedsThatWanderMoveLittleWork(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	for _, c := range []struct{ spread, mostMoved float64 }{{0, 0.08}} {
-		const nodes, shards, size, steps = 9, 450, 256 << 10, 600
-		w := newWorld(t, 16, nodes, 3)
-		w.tinyShards = true
-		random := rand.New(rand.NewPCG(16, 1))
-		job := w.submit("a", slices.Repeat([]int64{size}, shards))
-		drift, took, waited, capacity := make([]float64, nodes), 0, 0.0, 0.0
-		for ; job.State == pb.JobRecord_RUNNING && took < 2*steps; took++ {
-			for i, name := range w.names {
-				const memory = 60.0 // steps
-				drift[i] += -drift[i]/memory + 0.2*math.Sqrt(2/memory)*random.NormFloat64()
-				usual := 1 + c.spread*(float64(i/3)/3-0.5)
-				w.nodes[name].speed = int64(catalog.Copies * shards * size / nodes / steps * usual * math.Exp(drift[i]))
-				capacity += float64(w.nodes[name].speed) / (catalog.Copies * shards * size)
-			}
-			w.step()
-			waited += float64(job.Tables-job.TablesDone) / shards
-		}
-		moved := float64(job.Moved) / (catalog.Copies * shards)
-		t.Logf("spread %.1f: %.1f%% moved; %.3f times the floor; the mean table waited %.0f steps", c.spread, 100*moved, capacity, waited)
-		if moved > c.mostMoved || capacity > 1.15 {
-			t.Errorf("spread %.1f: too much was moved, or the job was slow", c.spread)
-		}
+	got := restoreOnWanderingSpeeds(t, 150, 30_000, 0.8)
+	if t.Logf("%+v", got); got.moved > 0.13 || got.partners > 64 || got.floorRatio > 1.1 {
+		t.Error("too much was moved, or the job was slow")
+	}
+}
+
+// BenchmarkWanderingSpeeds takes the flags of BenchmarkLeaderAlone.
+func BenchmarkWanderingSpeeds(b *testing.B) {
+	for b.Loop() {
+		b.Logf("%+v", restoreOnWanderingSpeeds(b, *leaderNodes, *leaderShards, 0.8))
+	}
+}
+
+// A leader that takes seconds for each turn hears some nodes' latest progress, and other nodes' of a while ago.
+func TestASlowLeaderBlamesNoNode(t *testing.T) {
+	t.Parallel()
+	const turn = 6 * time.Second
+	c := newInstantCluster(t, 12, 2400)
+	c.elect()
+	c.connect(c.Nodes())
+	for _, n := range c.Nodes() {
+		c.speeds[n.Name] = instantShardSize
+	}
+	c.pass(5 * time.Second)
+	for i := range 8 {
+		late := instantNode(i)
+		c.now = c.now.Add(turn)
+		c.view.Now = c.now
+		c.view.Take(late, &pb.Report{}) // sent just after its last
+		c.down[late] = true             // and the next has yet to be read
+		c.step()
+		c.down[late], c.speeds[late] = false, 2*instantShardSize
+		c.step()
+		c.speeds[late] = instantShardSize
+	}
+	if job := c.Job(1); job.Moved > 0 {
+		t.Errorf("%d replicas moved", job.Moved)
 	}
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,6 +37,7 @@ type instantCluster struct {
 	now     time.Time
 	view    *health.View
 	decider *decide.Decider
+	speeds  map[string]int64 // by node: bytes a step, if not loadsPerStep shards
 	down    map[string]bool
 	changed map[string]map[uint64]struct{} // by node: the shards that it has yet to report on
 }
@@ -46,7 +48,9 @@ func newInstantCluster(t testing.TB, nodes, shards int) *instantCluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &instantCluster{Catalog: read, meter: meter{reads: read.ShardReads}, t: t, now: time.Unix(1e9, 0), down: map[string]bool{}}
+	return &instantCluster{
+		Catalog: read, meter: meter{reads: read.ShardReads}, t: t, now: time.Unix(1e9, 0), down: map[string]bool{}, speeds: map[string]int64{},
+	}
 }
 
 func instantNode(i int) string { return fmt.Sprint("node-", i) }
@@ -184,12 +188,14 @@ func (c *instantCluster) step() {
 
 func (c *instantCluster) report(n *pb.NodeRecord) {
 	report := &pb.Report{Disk: &pb.DiskReport{Total: 1 << 50}}
+	budget := cmp.Or(c.speeds[n.Name], loadsPerStep*instantShardSize)
 	for task := range c.view.Status(n.Name).Queue(1) {
-		s := c.Shard(task.Order.Shard)
-		report.Replicas = append(report.Replicas, &pb.ReplicaReport{
-			Shard: s.Id, Replica: s.ReplicaOn(n.Name, n.Disk).Id, State: pb.ReplicaReport_LOADED, Fetched: s.StoredBytes, ReadBack: &pb.Totals{},
-		})
-		if len(report.Replicas) == loadsPerStep {
+		s, gained := c.Shard(task.Order.Shard), min(budget, int64(task.Left))
+		said := &pb.ReplicaReport{Shard: s.Id, Replica: s.ReplicaOn(n.Name, n.Disk).Id, Fetched: s.StoredBytes - int64(task.Left) + gained}
+		if said.Fetched == s.StoredBytes {
+			said.State, said.ReadBack = pb.ReplicaReport_LOADED, &pb.Totals{}
+		}
+		if report.Replicas, budget = append(report.Replicas, said), budget-gained; budget == 0 {
 			break
 		}
 	}

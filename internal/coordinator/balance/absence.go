@@ -29,7 +29,7 @@ type patience struct {
 
 func (r *Round) newPatience() patience {
 	crowd := time.Duration(max(len(r.View.Absent())-1, 0)) * timeoutPerAbsentNode
-	p := patience{least: min(JobAbsenceTimeout+crowd, AbsenceTimeout), spare: map[uint64]time.Duration{}}
+	p := patience{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}}
 	for _, job := range r.View.Running() {
 		if job.Held {
 			continue

@@ -189,3 +189,6 @@ func (v *View) Partners(a, b string) bool { return v.nodes[a].partners[b] > 0 }
 
 // Partners yields the nodes that share a shard with this one.
 func (n *Status) Partners() iter.Seq[string] { return maps.Keys(n.partners) }
+
+// PartnerCount returns the number of nodes that share a shard with a node.
+func (v *View) PartnerCount(node string) int { return len(v.nodes[node].partners) }

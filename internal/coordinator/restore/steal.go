@@ -16,6 +16,9 @@ import (
 // stallTimeout is the least time for which a node may have work and make no progress before it is stalled.
 const stallTimeout = 5 * time.Second
 
+// maxPartners is how many partners two nodes may both have before only an idle taker makes them partners.
+const maxPartners = 48
+
 // Steal moves unfinished replicas to nodes that will finish them sooner, by the rule of package
 // schedule, within the balance bound and the zones.
 func Steal(r *balance.Round) {
@@ -178,7 +181,10 @@ func (s *stealing) worthwhile(m schedule.Move, shard *pb.Shard, replica *pb.Repl
 	// A move to a busy node only makes a table ready sooner. That is not worth a new pair of partners,
 	// which would exchange heartbeats for good.
 	partner := func(o *pb.Replica) bool { return o != replica && s.View.Partners(o.Node, m.To.Name) }
-	return m.To.Idle() || slices.ContainsFunc(shard.Replicas, partner)
+	crowds := func(o *pb.Replica) bool {
+		return o != replica && !partner(o) && min(s.View.PartnerCount(o.Node), s.View.PartnerCount(m.To.Name)) >= maxPartners
+	}
+	return m.To.Idle() || slices.ContainsFunc(shard.Replicas, partner) && !slices.ContainsFunc(shard.Replicas, crowds)
 }
 
 // waits reports whether a node's limit lies outside it.

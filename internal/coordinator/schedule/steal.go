@@ -56,7 +56,7 @@ type Worker struct {
 	// MayGiveTo, if set, is false for a taker to which no move of any task would be allowed. It changes
 	// no result, but spares a round from trying every task of every worker on every other.
 	MayGiveTo func(*Worker) bool
-	// Lag is by how many seconds the caller is behind with reports and orders, if that is more than Delay.
+	// Lag is by how many seconds the caller is behind with reports and orders, beyond Delay.
 	Lag float64
 	// Index is for the caller's use.
 	Index int
@@ -70,7 +70,7 @@ type Worker struct {
 // Finish returns the seconds that the worker needs for all its tasks.
 func (w *Worker) Finish() float64 { return seconds(w.Backlog, w.Speed) }
 
-func (w *Worker) delay() float64 { return max(Delay, w.Lag) }
+func (w *Worker) delay() float64 { return Delay + w.Lag }
 
 // Idle reports whether the worker has begun all its tasks. It is valid while Moves runs.
 func (w *Worker) Idle() bool { return w.next == nil }
