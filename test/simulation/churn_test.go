@@ -69,20 +69,26 @@ func TestASlowLeaderBlamesNoNode(t *testing.T) {
 	c := newInstantCluster(t, 12, 2400)
 	c.elect()
 	c.connect(c.Nodes())
-	for _, n := range c.Nodes() {
-		c.speeds[n.Name] = instantShardSize
+	setSpeeds := func(shards int64) {
+		for _, n := range c.Nodes() {
+			c.speeds[n.Name] = shards * instantShardSize
+		}
 	}
+	setSpeeds(1)
 	c.pass(5 * time.Second)
 	for i := range 8 {
+		// All nodes load on during the turn. Of one, the leader first reads only a report from its start.
 		late := instantNode(i)
-		c.now = c.now.Add(turn)
+		old := &pb.Report{SessionAgeUs: c.sessionAge(late) + 1}
+		c.now = c.now.Add(turn - stepTime)
 		c.view.Now = c.now
-		c.view.Take(late, &pb.Report{}) // sent just after its last
-		c.down[late] = true             // and the next has yet to be read
+		c.view.Take(late, old)
+		setSpeeds(int64(turn / stepTime))
+		c.down[late] = true
 		c.step()
-		c.down[late], c.speeds[late] = false, 2*instantShardSize
+		setSpeeds(1)
+		c.down[late], c.speeds[late] = false, int64(turn/stepTime+1)*instantShardSize
 		c.step()
-		c.speeds[late] = instantShardSize
 	}
 	if job := c.Job(1); job.Moved > 0 {
 		t.Errorf("%d replicas moved", job.Moved)

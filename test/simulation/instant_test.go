@@ -33,13 +33,14 @@ const (
 type instantCluster struct {
 	*catalog.Catalog
 	meter
-	t       testing.TB
-	now     time.Time
-	view    *health.View
-	decider *decide.Decider
-	speeds  map[string]int64 // by node: bytes a step, if not loadsPerStep shards
-	down    map[string]bool
-	changed map[string]map[uint64]struct{} // by node: the shards that it has yet to report on
+	t         testing.TB
+	now       time.Time
+	view      *health.View
+	decider   *decide.Decider
+	connected map[string]time.Time
+	speeds    map[string]int64 // by node: bytes a step, if not loadsPerStep shards
+	down      map[string]bool
+	changed   map[string]map[uint64]struct{} // by node: the shards that it has yet to report on
 }
 
 // newInstantCluster returns a cluster in three zones, with a job that is planned and has loaded nothing.
@@ -116,7 +117,7 @@ func (c *instantCluster) elect() {
 	c.hold("starting", func() { c.view = health.New(c.Catalog, c.now) })
 	c.decider = &decide.Decider{View: c.view, Balancer: balance.New(), Clock: func() time.Time { return c.now }}
 	c.decider.Balancer.Yield = c.yield
-	c.changed = map[string]map[uint64]struct{}{}
+	c.changed, c.connected = map[string]map[uint64]struct{}{}, map[string]time.Time{}
 	c.Watch(c)
 }
 
@@ -124,6 +125,7 @@ func (c *instantCluster) elect() {
 func (c *instantCluster) connect(nodes []*pb.NodeRecord) {
 	for _, n := range nodes {
 		if c.changed[n.Name] = maps.Clone(c.Holding(n.Name).Shards); !c.down[n.Name] {
+			c.connected[n.Name] = c.now
 			c.hold("connecting", func() { c.view.Connect(n.Name) })
 		}
 	}
@@ -186,8 +188,12 @@ func (c *instantCluster) step() {
 	}
 }
 
+func (c *instantCluster) sessionAge(node string) int64 {
+	return c.now.Sub(c.connected[node]).Microseconds()
+}
+
 func (c *instantCluster) report(n *pb.NodeRecord) {
-	report := &pb.Report{Disk: &pb.DiskReport{Total: 1 << 50}}
+	report := &pb.Report{Disk: &pb.DiskReport{Total: 1 << 50}, SessionAgeUs: c.sessionAge(n.Name)}
 	budget := cmp.Or(c.speeds[n.Name], loadsPerStep*instantShardSize)
 	for task := range c.view.Status(n.Name).Queue(1) {
 		s, gained := c.Shard(task.Order.Shard), min(budget, int64(task.Left))

@@ -25,4 +25,6 @@ func (l *lag) note(now time.Time, behind bool) {
 
 // Lag returns how much longer than usual a change has lately waited for this leader, whether that was busy, paused or writing
 // its log. Reports may be as much out of date, and nodes may have waited as long for orders, so that is not held against them.
-func (v *View) Lag() time.Duration { return max(0, v.lag.longest-time.Duration(schedule.Delay*float64(time.Second))) }
+func (v *View) Lag() time.Duration {
+	return max(0, v.lag.longest-time.Duration(schedule.Delay*float64(time.Second)))
+}

@@ -52,9 +52,12 @@ func filesIn(s *pb.Shard, bytes int64) int64 {
 	return int64(float64(s.Content.GetFiles()) * float64(bytes) / float64(max(1, s.StoredBytes)))
 }
 
-// measure feeds the meters with a node's progress since its last report.
-func (v *View) measure(n *Status) {
+// measure feeds the meters with a node's progress since its last report. sessionAge is zero if the report has none.
+func (v *View) measure(n *Status, sessionAge time.Duration) {
 	interval := v.Now.Sub(n.reported)
+	if sessionAge > 0 {
+		interval, n.sessionAge = sessionAge-n.sessionAge, sessionAge
+	}
 	measuring := n.measuring
 	n.reported, n.measuring = v.Now, v.Now.Sub(n.connected).Seconds() >= schedule.Delay
 	working, progressed, lately := false, false, false

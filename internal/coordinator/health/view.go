@@ -85,8 +85,9 @@ type Status struct {
 	loads    map[uint64]*load // by job
 	partners map[string]int   // by node: the shards that the two share
 
-	connected, reported time.Time // when its session began, and when it last reported
-	measuring           bool      // it has had time to repeat the reports of its earlier sessions
+	connected, reported time.Time     // when its session began, and when it last reported
+	sessionAge          time.Duration // as of that report, by its own clock
+	measuring           bool          // it has had time to repeat the reports of its earlier sessions
 }
 
 // New returns the view of a leader that has heard from nobody yet. The owner
@@ -182,7 +183,7 @@ func (v *View) Connect(node string) {
 		v.setJobs(n, nil)
 	}
 	n.Live = true
-	n.connected, n.reported, n.measuring = v.Now, v.Now, false
+	n.connected, n.reported, n.sessionAge, n.measuring = v.Now, v.Now, 0, false
 	v.touchAll(node)
 }
 
@@ -214,7 +215,7 @@ func (v *View) Take(node string, report *pb.Report) {
 	}
 	v.takeDisk(node, report.Disk)
 	v.discountTraffic(n, report.Jobs)
-	v.measure(n)
+	v.measure(n, time.Duration(report.SessionAgeUs)*time.Microsecond)
 	v.takeJobs(n, report.Jobs)
 }
 

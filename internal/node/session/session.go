@@ -157,7 +157,7 @@ func (s *session) send(ctx context.Context, suspected []*pb.SuspectedStore) {
 	report.Hello.SuspectedStores = suspected
 	connectivity := s.Connectivity()
 	report.Connectivity = connectivity
-	ticker := time.NewTicker(beat)
+	began, ticker := time.Now(), time.NewTicker(beat)
 	defer ticker.Stop()
 	for more := false; s.stream.Send(sendable(report)) == nil; {
 		var probes []*pb.ProbeResult
@@ -181,7 +181,7 @@ func (s *session) send(ctx context.Context, suspected []*pb.SuspectedStore) {
 			}
 		}
 		report = s.Node.Vitals()
-		report.Probes, report.Connectivity = probes, changed
+		report.Probes, report.Connectivity, report.SessionAgeUs = probes, changed, time.Since(began).Microseconds()
 		if s.following.Load() {
 			report.Replicas, more = s.Outbox.take()
 		}
