@@ -328,7 +328,9 @@ type RestoreRequest struct {
 	// Restore beside live tables of the same names, and swap each table or group in at one moment.
 	Replace bool `protobuf:"varint,500,opt,name=replace,proto3" json:"replace,omitempty"`
 	// With `replace`: keep each old table, with this before its name. If empty, old tables are deleted.
-	KeepOld       string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
+	KeepOld string `protobuf:"bytes,501,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
+	// Have the nodes load and check one copy of each table, and keep nothing. The job's kind is then verify.
+	VerifyOnly    bool `protobuf:"varint,502,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *RestoreRequest) GetKeepOld() string {
 		return x.KeepOld
 	}
 	return ""
+}
+
+func (x *RestoreRequest) GetVerifyOnly() bool {
+	if x != nil {
+		return x.VerifyOnly
+	}
+	return false
 }
 
 // Policy selects alternative designs for benchmarks. The zero value is the product.
@@ -1157,7 +1166,7 @@ func (x *MissingTables) GetNames() []string {
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// restore or backup.
+	// restore, backup, or verify for a restore that keeps nothing.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// running, paused, succeeded, failed or cancelled.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
@@ -4416,7 +4425,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\flongshore.v1\"\xac\x05\n" +
+	"\x0fapi/admin.proto\x12\flongshore.v1\"\xce\x05\n" +
 	"\x0eRestoreRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\amirrors\x18\x8c\x01 \x03(\tR\amirrors\x12\x0e\n" +
@@ -4444,7 +4453,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12\x1d\n" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\x12\x19\n" +
 	"\areplace\x18\xf4\x03 \x01(\bR\areplace\x12\x1a\n" +
-	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\"\xd0\x02\n" +
+	"\bkeep_old\x18\xf5\x03 \x01(\tR\akeepOld\x12 \n" +
+	"\vverify_only\x18\xf6\x03 \x01(\bR\n" +
+	"verifyOnly\"\xd0\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\ffixed_tokens\x18\x01 \x01(\rR\vfixedTokens\x12(\n" +
 	"\x10scatter_by_count\x18\x02 \x01(\bR\x0escatterByCount\x12\x19\n" +

@@ -75,7 +75,10 @@ func summarizeJob(job *api.Job) facts {
 	if len(job.ExemptNodes) > 0 {
 		f.add("Behind", "%s: slow, absent, added or short of disk, so may hold less than a share until refilled", strings.Join(job.ExemptNodes, ", "))
 	}
-	if job.Kind == "restore" && job.TablesDone > 0 {
+	if job.Kind == "verify" {
+		f.add("Method", "nodes load one copy and check each file's SHA-256; no table opens, and nothing is kept")
+	}
+	if job.Kind != "backup" && job.TablesDone > 0 {
 		f.add("Checksums", "%s read back from the engine; the sums of %s equal the backup's (%016x in all)",
 			counted(job.KeysVerified, "key"), counted(job.TablesDone, "table"), job.Checksum)
 	}

@@ -42,6 +42,7 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
   longshore restore s3://backups/monday --mirror s3://replica/monday
   longshore restore s3://backups/main --as-of 2027-01-08T09:30Z
   longshore restore s3://backups/main --tables 'acme/*' --group-by / --replace --keep-old old/
+  longshore restore s3://backups/monday --verify-only --report drill.txt
   longshore restore ./backup --tables 'users/*' --prefix check/ --detach`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -54,6 +55,7 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	flags.StringVar(&request.Prefix, "prefix", "", "put this before each table's name")
 	flags.BoolVar(&request.Replace, "replace", false, "restore beside live tables of the same names, and swap each table or group in at one moment")
 	flags.StringVar(&request.KeepOld, "keep-old", "", "with --replace, keep each old table with this `prefix` before its name (default: delete it)")
+	flags.BoolVar(&request.VerifyOnly, "verify-only", false, "have the nodes load and check one copy of every table, and keep nothing")
 	flags.Var((*units.SizeFlag)(&request.ShardSize), "shard-size", "shard size to aim for (default: up to 256MiB, less for small backups)")
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster reads from the store, such as 500MB/s")
 	flags.StringVar(&source, "source", "auto", "where replicas get files: store, peers (one download for each shard) or auto")
@@ -68,6 +70,9 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	follow.add(command)
 	follow.addWait(command)
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
+	command.MarkFlagsMutuallyExclusive("verify-only", "dry-run")
+	command.MarkFlagsMutuallyExclusive("verify-only", "replace")
+	command.MarkFlagsMutuallyExclusive("verify-only", "wait")
 
 	command.PreRunE = func(_ *cobra.Command, args []string) (err error) {
 		if flags.Changed("group-by") && request.GroupBy == "" {

@@ -60,6 +60,12 @@ func checkRestore(r *api.RestoreRequest) error {
 	if r.ReadyCopies = cmp.Or(r.ReadyCopies, defaultReadyCopies); r.ReadyCopies > catalog.Copies {
 		return fmt.Errorf("tables can open with 1, 2 or 3 copies, not %d", r.ReadyCopies)
 	}
+	if r.VerifyOnly {
+		if r.Replace || r.DryRun {
+			return errors.New("a restore that only verifies cannot replace tables, and has no dry run")
+		}
+		r.Prefix, r.GroupBy, r.ReadyCopies = "", "", catalog.Copies // no table opens
+	}
 	r.Token = tokenOrNew(r.Token)
 	return checkJobID(r.Id)
 }
@@ -105,7 +111,9 @@ func (l *leader) submit(ctx context.Context, r *api.RestoreRequest, submitted ti
 		return nil, err
 	}
 	job := restore.NewJob(r, m.Digest[:], nodes, m.Split)
-	job.SubmittedMs, job.Claims = submitted.UnixMilli(), catalog.Claims(r.Prefix, m.Tables)
+	if job.SubmittedMs = submitted.UnixMilli(); !r.VerifyOnly {
+		job.Claims = catalog.Claims(r.Prefix, m.Tables)
+	}
 	job.Selection, job.Point = describeSelection(r, m), m.Point
 	if m.Missing.Count > 0 {
 		job.BackupLacks = &api.MissingTables{Count: m.Missing.Count, Names: m.Missing.Names}
@@ -198,7 +206,7 @@ type scattered struct {
 // scatterAll is scatter for a job that has yet to be accepted, which is refused if it could not end balanced.
 func (l *leader) scatterAll(r *api.RestoreRequest, shards []plan.Shard) (*scattered, error) {
 	p, err := l.scatter(r, shards)
-	if err == nil && !r.Emergency {
+	if err == nil && !r.Emergency && !r.VerifyOnly {
 		err = plan.CheckEven(shards, p.nodes)
 	}
 	return p, l.explainNoRoom(err)
@@ -210,6 +218,10 @@ func (l *leader) scatter(r *api.RestoreRequest, shards []plan.Shard) (*scattered
 	p.nodes, p.absent = restore.Nodes(l.view, r)
 	unlock()
 	var err error
-	p.placement, err = plan.Scatter(shards, p.nodes, plan.ScatterOptions{ByCount: r.Policy.GetScatterByCount()})
+	if r.VerifyOnly {
+		p.placement, err = plan.Deal(shards, p.nodes)
+	} else {
+		p.placement, err = plan.Scatter(shards, p.nodes, plan.ScatterOptions{ByCount: r.Policy.GetScatterByCount()})
+	}
 	return p, err
 }

@@ -112,6 +112,6 @@ func sameSelection(a, b *api.RestoreRequest) bool {
 	same := func(a, b []string) bool {
 		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(a))), slices.Compact(slices.Sorted(slices.Values(b))))
 	}
-	return a != nil && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld &&
+	return a != nil && a.Prefix == b.Prefix && a.GroupBy == b.GroupBy && a.Replace == b.Replace && a.KeepOld == b.KeepOld && a.VerifyOnly == b.VerifyOnly &&
 		same(a.Tables, b.Tables) && same(a.Exclude, b.Exclude)
 }

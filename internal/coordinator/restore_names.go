@@ -17,6 +17,9 @@ func (l *leader) checkNames(r *api.RestoreRequest, tables []backup.Table) (revis
 	unlock := l.rlock()
 	revision = l.view.NamesRevision()
 	unlock()
+	if r.VerifyOnly {
+		return revision, 0, nil
+	}
 	names := make([]string, len(tables))
 	for i, t := range tables {
 		names[i] = r.Prefix + t.Name

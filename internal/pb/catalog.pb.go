@@ -1091,7 +1091,11 @@ type TableRecord struct {
 	// While a group is being swapped in, on its new and its old tables: the new ones' ids.
 	Swap *GroupSpan `protobuf:"bytes,502,opt,name=swap,proto3" json:"swap,omitempty"`
 	// On the first of those new tables: how many old ones have fences that are yet to be committed.
-	Unfenced      int64 `protobuf:"varint,503,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
+	Unfenced int64 `protobuf:"varint,503,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
+	// With `staged`: its job only verifies it, so it reserves no name either.
+	VerifyOnly bool `protobuf:"varint,504,opt,name=verify_only,json=verifyOnly,proto3" json:"verify_only,omitempty"`
+	// Then: the sum of its pieces that have been read back and deleted.
+	ReadBack      *Totals `protobuf:"bytes,505,opt,name=read_back,json=readBack,proto3" json:"read_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1303,20 @@ func (x *TableRecord) GetUnfenced() int64 {
 		return x.Unfenced
 	}
 	return 0
+}
+
+func (x *TableRecord) GetVerifyOnly() bool {
+	if x != nil {
+		return x.VerifyOnly
+	}
+	return false
+}
+
+func (x *TableRecord) GetReadBack() *Totals {
+	if x != nil {
+		return x.ReadBack
+	}
+	return nil
 }
 
 // Once its tables are written, a JobRecord has a fixed size, whatever the size of the job.
@@ -4870,7 +4888,7 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\b\n" +
-	"\x04GONE\x10\x02\"\xc8\x06\n" +
+	"\x04GONE\x10\x02\"\xa4\a\n" +
 	"\vTableRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12;\n" +
@@ -4900,7 +4918,10 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x06staged\x18\xf4\x03 \x01(\bR\x06staged\x12\x1f\n" +
 	"\vkeep_old_as\x18\xf5\x03 \x01(\tR\tkeepOldAs\x122\n" +
 	"\x04swap\x18\xf6\x03 \x01(\v2\x1d.longshore.internal.GroupSpanR\x04swap\x12\x1b\n" +
-	"\bunfenced\x18\xf7\x03 \x01(\x03R\bunfenced\"W\n" +
+	"\bunfenced\x18\xf7\x03 \x01(\x03R\bunfenced\x12 \n" +
+	"\vverify_only\x18\xf8\x03 \x01(\bR\n" +
+	"verifyOnly\x128\n" +
+	"\tread_back\x18\xf9\x03 \x01(\v2\x1a.longshore.internal.TotalsR\breadBack\"W\n" +
 	"\x05State\x12\r\n" +
 	"\tRESTORING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
@@ -5314,94 +5335,95 @@ var file_internal_pb_catalog_proto_depIdxs = []int32{
 	55,  // 18: longshore.internal.NodeRecord.versions:type_name -> longshore.v1.Versions
 	1,   // 19: longshore.internal.TableRecord.state:type_name -> longshore.internal.TableRecord.State
 	56,  // 20: longshore.internal.TableRecord.swap:type_name -> longshore.internal.GroupSpan
-	2,   // 21: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
-	57,  // 22: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
-	58,  // 23: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
-	53,  // 24: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
-	59,  // 25: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
-	12,  // 26: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
-	60,  // 27: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
-	61,  // 28: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
-	62,  // 29: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
-	63,  // 30: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
-	59,  // 31: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
-	64,  // 32: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
-	14,  // 33: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
-	9,   // 34: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
-	20,  // 35: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
-	15,  // 36: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
-	17,  // 37: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
-	65,  // 38: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
-	45,  // 39: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
-	23,  // 40: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
-	22,  // 41: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
-	24,  // 42: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
-	25,  // 43: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
-	27,  // 44: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
-	28,  // 45: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
-	29,  // 46: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
-	32,  // 47: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
-	33,  // 48: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
-	34,  // 49: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
-	36,  // 50: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
-	37,  // 51: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
-	38,  // 52: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
-	35,  // 53: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
-	21,  // 54: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
-	16,  // 55: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
-	39,  // 56: longshore.internal.Command.move:type_name -> longshore.internal.Move
-	43,  // 57: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
-	44,  // 58: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
-	45,  // 59: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
-	46,  // 60: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
-	16,  // 61: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
-	16,  // 62: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
-	16,  // 63: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
-	16,  // 64: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
-	40,  // 65: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
-	19,  // 66: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
-	41,  // 67: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
-	18,  // 68: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
-	42,  // 69: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
-	47,  // 70: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
-	8,   // 71: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
-	30,  // 72: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
-	31,  // 73: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
-	11,  // 74: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
-	66,  // 75: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
-	16,  // 76: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
-	16,  // 77: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
-	16,  // 78: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
-	0,   // 79: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
-	11,  // 80: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
-	10,  // 81: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
-	26,  // 82: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
-	67,  // 83: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
-	68,  // 84: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
-	53,  // 85: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
-	59,  // 86: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
-	48,  // 87: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
-	16,  // 88: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
-	56,  // 89: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
-	16,  // 90: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
-	69,  // 91: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
-	57,  // 92: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
-	12,  // 93: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
-	61,  // 94: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
-	16,  // 95: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
-	16,  // 96: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
-	16,  // 97: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
-	70,  // 98: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
-	16,  // 99: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
-	16,  // 100: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
-	16,  // 101: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
-	16,  // 102: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
-	71,  // 103: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	53,  // 21: longshore.internal.TableRecord.read_back:type_name -> longshore.internal.Totals
+	2,   // 22: longshore.internal.JobRecord.state:type_name -> longshore.internal.JobRecord.State
+	57,  // 23: longshore.internal.JobRecord.prefer:type_name -> longshore.v1.Preference
+	58,  // 24: longshore.internal.JobRecord.request:type_name -> longshore.v1.RestoreRequest
+	53,  // 25: longshore.internal.JobRecord.verified:type_name -> longshore.internal.Totals
+	59,  // 26: longshore.internal.JobRecord.traffic:type_name -> longshore.v1.Traffic
+	12,  // 27: longshore.internal.JobRecord.outcome:type_name -> longshore.internal.Outcome
+	60,  // 28: longshore.internal.JobRecord.selection:type_name -> longshore.v1.Selection
+	61,  // 29: longshore.internal.JobRecord.ranks:type_name -> longshore.v1.Rank
+	62,  // 30: longshore.internal.JobRecord.backup:type_name -> longshore.internal.BackupRecord
+	63,  // 31: longshore.internal.JobRecord.backup_lacks:type_name -> longshore.v1.MissingTables
+	59,  // 32: longshore.internal.Outcome.traffic:type_name -> longshore.v1.Traffic
+	64,  // 33: longshore.internal.Outcome.balance:type_name -> longshore.v1.Balance
+	14,  // 34: longshore.internal.Batch.commands:type_name -> longshore.internal.Command
+	9,   // 35: longshore.internal.Command.register:type_name -> longshore.internal.NodeRecord
+	20,  // 36: longshore.internal.Command.set_node_state:type_name -> longshore.internal.SetNodeState
+	15,  // 37: longshore.internal.Command.begin_lineage:type_name -> longshore.internal.BeginLineage
+	17,  // 38: longshore.internal.Command.begin_survey:type_name -> longshore.internal.BeginSurvey
+	65,  // 39: longshore.internal.Command.adopt:type_name -> longshore.internal.Copy
+	45,  // 40: longshore.internal.Command.split_unconfirmed:type_name -> longshore.internal.BeginSplit
+	23,  // 41: longshore.internal.Command.stage_claims:type_name -> longshore.internal.StageClaims
+	22,  // 42: longshore.internal.Command.open_job:type_name -> longshore.internal.OpenJob
+	24,  // 43: longshore.internal.Command.add_tables:type_name -> longshore.internal.AddTables
+	25,  // 44: longshore.internal.Command.add_shards:type_name -> longshore.internal.AddShards
+	27,  // 45: longshore.internal.Command.seal:type_name -> longshore.internal.Seal
+	28,  // 46: longshore.internal.Command.exclude:type_name -> longshore.internal.Exclude
+	29,  // 47: longshore.internal.Command.publish:type_name -> longshore.internal.Publish
+	32,  // 48: longshore.internal.Command.rebuild:type_name -> longshore.internal.Rebuild
+	33,  // 49: longshore.internal.Command.retry:type_name -> longshore.internal.Retry
+	34,  // 50: longshore.internal.Command.control_job:type_name -> longshore.internal.ControlJob
+	36,  // 51: longshore.internal.Command.finish_job:type_name -> longshore.internal.FinishJob
+	37,  // 52: longshore.internal.Command.exempt:type_name -> longshore.internal.Exempt
+	38,  // 53: longshore.internal.Command.prioritize:type_name -> longshore.internal.Prioritize
+	35,  // 54: longshore.internal.Command.add_locations:type_name -> longshore.internal.AddLocations
+	21,  // 55: longshore.internal.Command.maintain:type_name -> longshore.internal.Maintain
+	16,  // 56: longshore.internal.Command.settle_fences:type_name -> longshore.internal.ShardAt
+	39,  // 57: longshore.internal.Command.move:type_name -> longshore.internal.Move
+	43,  // 58: longshore.internal.Command.lead:type_name -> longshore.internal.Lead
+	44,  // 59: longshore.internal.Command.settle:type_name -> longshore.internal.Settle
+	45,  // 60: longshore.internal.Command.begin_split:type_name -> longshore.internal.BeginSplit
+	46,  // 61: longshore.internal.Command.begin_merge:type_name -> longshore.internal.BeginMerge
+	16,  // 62: longshore.internal.Command.commit_merge:type_name -> longshore.internal.ShardAt
+	16,  // 63: longshore.internal.Command.abort_merge:type_name -> longshore.internal.ShardAt
+	16,  // 64: longshore.internal.Command.revoke_merge:type_name -> longshore.internal.ShardAt
+	16,  // 65: longshore.internal.Command.waive:type_name -> longshore.internal.ShardAt
+	40,  // 66: longshore.internal.Command.abandon:type_name -> longshore.internal.Abandon
+	19,  // 67: longshore.internal.Command.set_end:type_name -> longshore.internal.SetEnd
+	41,  // 68: longshore.internal.Command.salvage:type_name -> longshore.internal.Salvage
+	18,  // 69: longshore.internal.Command.fit_survivor:type_name -> longshore.internal.FitSurvivor
+	42,  // 70: longshore.internal.Command.update_late:type_name -> longshore.internal.UpdateLate
+	47,  // 71: longshore.internal.Command.change_table:type_name -> longshore.internal.ChangeTable
+	8,   // 72: longshore.internal.Command.refuse:type_name -> longshore.internal.Refusal
+	30,  // 73: longshore.internal.Command.report_tables:type_name -> longshore.internal.ReportTables
+	31,  // 74: longshore.internal.Command.begin_swaps:type_name -> longshore.internal.BeginSwaps
+	11,  // 75: longshore.internal.Command.open_backup:type_name -> longshore.internal.JobRecord
+	66,  // 76: longshore.internal.Command.step_backup:type_name -> longshore.internal.StepBackup
+	16,  // 77: longshore.internal.FitSurvivor.at:type_name -> longshore.internal.ShardAt
+	16,  // 78: longshore.internal.FitSurvivor.neighbours:type_name -> longshore.internal.ShardAt
+	16,  // 79: longshore.internal.SetEnd.at:type_name -> longshore.internal.ShardAt
+	0,   // 80: longshore.internal.SetNodeState.state:type_name -> longshore.internal.NodeRecord.State
+	11,  // 81: longshore.internal.OpenJob.job:type_name -> longshore.internal.JobRecord
+	10,  // 82: longshore.internal.AddTables.tables:type_name -> longshore.internal.TableRecord
+	26,  // 83: longshore.internal.AddShards.shards:type_name -> longshore.internal.NewShard
+	67,  // 84: longshore.internal.NewShard.content:type_name -> longshore.internal.Content
+	68,  // 85: longshore.internal.Seal.replicas:type_name -> longshore.internal.Replica
+	53,  // 86: longshore.internal.Seal.read_back:type_name -> longshore.internal.Totals
+	59,  // 87: longshore.internal.Seal.traffic:type_name -> longshore.v1.Traffic
+	48,  // 88: longshore.internal.Exclude.reasons:type_name -> longshore.internal.Exclude.ReasonsEntry
+	16,  // 89: longshore.internal.Publish.shards:type_name -> longshore.internal.ShardAt
+	56,  // 90: longshore.internal.BeginSwaps.groups:type_name -> longshore.internal.GroupSpan
+	16,  // 91: longshore.internal.Rebuild.at:type_name -> longshore.internal.ShardAt
+	69,  // 92: longshore.internal.ControlJob.action:type_name -> longshore.v1.ControlJobRequest.Action
+	57,  // 93: longshore.internal.ControlJob.prefer:type_name -> longshore.v1.Preference
+	12,  // 94: longshore.internal.FinishJob.outcome:type_name -> longshore.internal.Outcome
+	61,  // 95: longshore.internal.Prioritize.ranks:type_name -> longshore.v1.Rank
+	16,  // 96: longshore.internal.Move.at:type_name -> longshore.internal.ShardAt
+	16,  // 97: longshore.internal.Abandon.at:type_name -> longshore.internal.ShardAt
+	16,  // 98: longshore.internal.Salvage.at:type_name -> longshore.internal.ShardAt
+	70,  // 99: longshore.internal.UpdateLate.urgency:type_name -> longshore.internal.Urgency
+	16,  // 100: longshore.internal.Settle.at:type_name -> longshore.internal.ShardAt
+	16,  // 101: longshore.internal.BeginSplit.at:type_name -> longshore.internal.ShardAt
+	16,  // 102: longshore.internal.BeginMerge.left:type_name -> longshore.internal.ShardAt
+	16,  // 103: longshore.internal.BeginMerge.right:type_name -> longshore.internal.ShardAt
+	71,  // 104: longshore.internal.ChangeTable.request:type_name -> longshore.v1.ChangeTableRequest
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_catalog_proto_init() }

@@ -35,7 +35,7 @@ func (w *world) checkCatalog() {
 				}
 			}
 		}
-		if len(nodes) != catalog.Copies || s.Member(s.Leader) == nil || s.Member(s.Leader).Late || s.HasLate() && s.Reshaping() {
+		if len(nodes) != catalog.CopiesOf(c.Job(s.Job)) || s.Member(s.Leader) == nil || s.Member(s.Leader).Late || s.HasLate() && s.Reshaping() {
 			w.t.Fatalf("bad members: %v", s)
 		}
 	}
@@ -99,7 +99,7 @@ func (w *world) checkFinished(job *pb.JobRecord) {
 			w.t.Fatalf("job %s succeeded, but shard %d has %d live replicas", job.Id, s.Id, len(w.running(s)))
 		}
 	}
-	if len(w.catalog.Running()) > 0 || job.Outcome.PastBounds != "" {
+	if len(w.catalog.Running()) > 0 || job.Outcome.PastBounds != "" || catalog.Verifies(job) {
 		return
 	}
 	if w.checkBounds(); len(w.view.FailingNotes()) == 0 && len(w.view.Absent()) == 0 {

@@ -216,6 +216,12 @@ func (w *world) rest() {
 // submit plans a restore of tables with the given stored sizes, in files of up to w.fileSize.
 func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 	w.t.Helper()
+	return w.submitRequest(id, sizes, &api.RestoreRequest{Id: id})
+}
+
+// submitRequest is submit with a request of the caller's. The tables' names begin with id.
+func (w *world) submitRequest(id string, sizes []int64, request *api.RestoreRequest) *pb.JobRecord {
+	w.t.Helper()
 	fileSize := w.fileSize
 	var tables []backup.Table
 	var described []plan.Table
@@ -235,7 +241,7 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 			Stored: size, Logical: 2 * size, FirstFile: t.FirstFile, Files: t.Files, Grouped: w.groupSize > 0, Group: plan.GroupName(t.Name, ":"),
 		})
 	}
-	request := &api.RestoreRequest{Id: id, Emergency: w.emergency, ReadyCopies: w.readyCopies}
+	request.Emergency, request.ReadyCopies = w.emergency, w.readyCopies
 	nodes, _ := restore.Nodes(w.view, request)
 	if w.groupSize > 0 {
 		request.GroupBy = ":"
@@ -252,6 +258,9 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 	}
 	split := splitter.Finish()
 	placement, err := plan.Scatter(split.Shards, nodes, plan.ScatterOptions{})
+	if request.VerifyOnly {
+		placement, err = plan.Deal(split.Shards, nodes)
+	}
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -259,7 +268,7 @@ func (w *world) submit(id string, sizes []int64) *pb.JobRecord {
 	open.Job.ExemptNodes = w.view.Absent()
 	commands := []*pb.Command{{Kind: &pb.Command_OpenJob{OpenJob: open}}}
 	w.must(commands...)
-	job := w.catalog.JobNamed(id)
+	job := w.catalog.JobNamed(request.Id)
 	var ordered []backup.Table
 	for _, i := range split.Order {
 		ordered = append(ordered, tables[i])

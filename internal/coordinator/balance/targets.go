@@ -236,7 +236,7 @@ func (r *Round) Team(stored int64) []string { return r.TeamFor(nil, stored) }
 // TeamFor is Team for a shard that a job will load.
 func (r *Round) TeamFor(job *pb.JobRecord, stored int64) (names []string) {
 	var team []*Target
-	for range catalog.Copies {
+	for range catalog.CopiesOf(job) {
 		free := slices.DeleteFunc(slices.Clone(r.Targets), func(t *Target) bool {
 			return max(0, r.roomFor(job, t)) < stored || slices.Contains(team, t) || r.secondUnderMaintenance(team, t)
 		})

@@ -72,10 +72,13 @@ func (c *Catalog) takeStagedClaims(cmd *pb.OpenJob) error {
 	return nil
 }
 
+// claiming reports whether a job has yet to write tables that will take names.
+func claiming(job *pb.JobRecord) bool { return job.TablesWritten < job.Tables && !Verifies(job) }
+
 // claimant returns the job that has yet to write its tables and may have one of this name, or nil.
 func (c *Catalog) claimant(text string) *pb.JobRecord {
 	for _, job := range c.unfinished {
-		if job.TablesWritten == job.Tables || !strings.HasPrefix(text, job.Request.GetPrefix()) {
+		if !claiming(job) || !strings.HasPrefix(text, job.Request.GetPrefix()) {
 			continue
 		}
 		if _, found := slices.BinarySearch(job.Claims, xxh3.HashString(text)); found || len(job.Claims) == 0 {
@@ -91,7 +94,7 @@ func (c *Catalog) MayClaim(text string) bool { return c.claimant(text) != nil }
 // ClaimedPrefixes returns the prefix and number of each job that has yet to write its tables, oldest first.
 func (c *Catalog) ClaimedPrefixes() (prefixes []string, jobs []uint64) {
 	for _, job := range c.Running() {
-		if job.TablesWritten < job.Tables {
+		if claiming(job) {
 			prefixes, jobs = append(prefixes, job.Request.GetPrefix()), append(jobs, job.Number)
 		}
 	}
@@ -138,7 +141,7 @@ type unwritten struct{ job, prefix string }
 
 func (c *Catalog) jobsWithUnwrittenTables() (jobs []unwritten) {
 	for _, job := range c.unfinished {
-		if job.TablesWritten < job.Tables {
+		if claiming(job) {
 			jobs = append(jobs, unwritten{job.Id, job.Request.GetPrefix()})
 		}
 	}
@@ -160,7 +163,7 @@ func (c *Catalog) CheckListed(globs backup.Globs) error {
 // narrow that, because the logs of releases that had no hashes must replay as they did.
 func (c *Catalog) checkNoJobClaimsAll() error {
 	for _, job := range c.unfinished {
-		if job.TablesWritten < job.Tables && len(job.Claims) == 0 {
+		if claiming(job) && len(job.Claims) == 0 {
 			return fmt.Errorf("job %s is claiming its table names: %w", job.Id, ErrBusy)
 		}
 	}

@@ -88,7 +88,7 @@ func (c *Catalog) rebuild(cmd *pb.Rebuild) error {
 	if s.Published || s.Job != 0 && job == nil {
 		return fmt.Errorf("rebuilding shard %d: %w", s.Id, ErrStale)
 	}
-	if err := c.checkNodes(cmd.Nodes); err != nil {
+	if err := c.checkNodes(job, cmd.Nodes); err != nil {
 		return err
 	}
 	c.unseal(job, s)
@@ -141,7 +141,7 @@ func (c *Catalog) retry(cmd *pb.Retry) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkNodes(cmd.Nodes); err != nil {
+	if err := c.checkNodes(job, cmd.Nodes); err != nil {
 		return err
 	}
 	for i, id := range cmd.Tables {

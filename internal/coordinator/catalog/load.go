@@ -11,6 +11,8 @@ import (
 
 // A restored shard goes from loading to sealed to published. damage.go has the other ways out.
 
+const wrongSum = "the data read back does not add up to the table's checksum"
+
 // editLoading returns a copy of a shard that is loading at the given epoch.
 func (c *Catalog) editLoading(id, epoch uint64) (*pb.Shard, error) {
 	s := c.shardByID[id]
@@ -59,6 +61,17 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 	if cmd.ReadBack == nil || !s.Content.Piece && !cmd.ReadBack.Equal(totalsOf(c.Pending(s)...)) {
 		return fmt.Errorf("shard %d read back as %v, which is not its tables' sum", s.Id, cmd.ReadBack)
 	}
+	if job := c.jobs[s.Job]; job != nil {
+		job.BytesSealed += s.StoredBytes
+		job.ShardsSealed++
+		if cmd.Traffic != nil {
+			job.Traffic = cmd.Traffic
+		}
+		if Verifies(job) {
+			c.finishVerifying(job, s, cmd.ReadBack)
+			return nil
+		}
+	}
 	s.State, s.Gen, s.Settled = pb.Shard_SEALED, c.header.Revision, true
 	s.Content.ReadBack = cmd.ReadBack
 	s.Content.Tables = nil
@@ -66,13 +79,6 @@ func (c *Catalog) seal(cmd *pb.Seal) error {
 		s.Content.Tables = withFenceOf(s.Content.Tables, t)
 	}
 	c.putShard(s)
-	if job := c.jobs[s.Job]; job != nil {
-		job.BytesSealed += s.StoredBytes
-		job.ShardsSealed++
-		if cmd.Traffic != nil {
-			job.Traffic = cmd.Traffic
-		}
-	}
 	return nil
 }
 
@@ -121,7 +127,7 @@ func (c *Catalog) publish(cmd *pb.Publish) error {
 	if !readBack.Equal(totalsOf(tables...)) {
 		reasons := map[uint64]string{}
 		for _, t := range tables {
-			reasons[t.Id] = "the data read back does not add up to the table's checksum"
+			reasons[t.Id] = wrongSum
 		}
 		c.failGroups(job, tables, reasons)
 		for _, s := range unit {

@@ -30,7 +30,7 @@ func (c *Catalog) openJob(cmd *pb.OpenJob) error {
 	job.Number, job.FirstTable, job.OpenedMs = h.LastJob, h.LastTable+1, c.now
 	job.Verified = &pb.Totals{}
 	for n := job.Number; job.Id == "" || c.jobByID[job.Id] != nil; n++ {
-		job.Id = fmt.Sprintf("restore-%d", n)
+		job.Id = fmt.Sprintf("%s-%d", KindOf(job), n)
 	}
 	h.LastTable += uint64(job.Tables)
 	h.NamesRevision = h.Revision
@@ -51,7 +51,8 @@ func (c *Catalog) addTables(cmd *pb.AddTables) error {
 	}
 	for _, t := range cmd.Tables {
 		t.Id, t.Job = job.FirstTable+uint64(job.TablesWritten), job.Number
-		if t.Staged = Replaces(job) && c.Named(t.Name) != nil; t.Staged && job.Request.KeepOld != "" {
+		t.VerifyOnly = Verifies(job)
+		if t.Staged = t.VerifyOnly || Replaces(job) && c.Named(t.Name) != nil; t.Staged && job.Request.KeepOld != "" {
 			t.KeepOldAs = job.Request.KeepOld + t.Name
 		}
 		c.addTable(t)
@@ -85,7 +86,7 @@ func (c *Catalog) addShards(cmd *pb.AddShards) error {
 		if !bytes.Equal(s.Start, next) || bytes.Compare(s.Start, s.End) >= 0 {
 			return stale
 		}
-		if err := c.checkNodes(s.Nodes); err != nil {
+		if err := c.checkNodes(job, s.Nodes); err != nil {
 			return err
 		}
 		next = s.End

@@ -82,7 +82,9 @@ func (c *Catalog) addTable(t *pb.TableRecord) {
 	defer c.tableChanged(t)
 	c.tables.ReplaceOrInsert(t)
 	if t.Staged {
-		c.reserved[t.Name], c.reserved[cmp.Or(t.KeepOldAs, t.Name)] = t.Job, t.Job
+		for _, text := range reservedBy(t) {
+			c.reserved[text] = t.Job
+		}
 		return
 	}
 	c.names.ReplaceOrInsert(name{t.Name, t.Id})
@@ -108,10 +110,19 @@ func (c *Catalog) deleteTable(t *pb.TableRecord) {
 	c.releaseNames(t)
 }
 
+// reservedBy returns the names that a staged table keeps others from taking.
+func reservedBy(t *pb.TableRecord) []string {
+	if t.VerifyOnly {
+		return nil
+	}
+	return []string{t.Name, cmp.Or(t.KeepOldAs, t.Name)}
+}
+
 func (c *Catalog) releaseNames(t *pb.TableRecord) {
 	if t.Staged {
-		delete(c.reserved, t.Name)
-		delete(c.reserved, t.KeepOldAs)
+		for _, text := range reservedBy(t) {
+			delete(c.reserved, text)
+		}
 		return
 	}
 	c.names.Delete(name{text: t.Name})
@@ -173,7 +184,7 @@ func (c *Catalog) createTable(text string, nodes []string) (uint64, error) {
 	}
 	h, home := c.header, c.Home()
 	if home == nil || home.Lost {
-		if err := c.checkNodes(nodes); err != nil {
+		if err := c.checkNodes(nil, nodes); err != nil {
 			return 0, err
 		}
 		h.CreateNext, h.CreateEnd = h.LastTable+1, h.LastTable+1+createBlock

@@ -82,7 +82,12 @@ func (v *View) LacksRoomForOrders(s *pb.Shard) bool {
 // Arriving returns the bytes that a node has been given and has yet to write: what is left of
 // the replicas that it loads, and the whole of those that are being copied to it.
 func (v *View) Arriving(node string) int64 {
-	bytes, disk := v.nodes[node].Backlog(), v.Node(node).Disk
+	bytes, disk := int64(0), v.Node(node).Disk
+	for job, left := range v.nodes[node].Left {
+		if !v.Job(job).GetRequest().GetVerifyOnly() { // which frees each shard's space as it goes
+			bytes += left
+		}
+	}
 	for id := range v.Holding(node).Moving {
 		s := v.Shard(id)
 		if r := s.ReplicaOn(node, disk); v.Unfilled(s, r) {

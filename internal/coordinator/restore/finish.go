@@ -36,7 +36,7 @@ func NeedsCensus(v *health.View, changed bool) bool {
 func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]string) {
 	settling := slices.DeleteFunc(v.Running(), func(job *pb.JobRecord) bool { return !Settling(v, job) })
 	r := balance.NewRound(v)
-	verdict := b.Even(r, settling)
+	verdict := b.Even(r, slices.DeleteFunc(slices.Clone(settling), catalog.Verifies))
 	v.ClassifyAll(b.Yield)
 	waits := map[uint64]string{}
 	for _, job := range settling {
@@ -50,6 +50,9 @@ func Census(v *health.View, b *balance.Balancer) ([]*pb.Command, map[uint64]stri
 
 // finish returns the command that ends a settling job, or else what the job waits for.
 func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command *pb.Command, waitsFor string) {
+	if catalog.Verifies(job) { // it leaves nothing to balance
+		return finishWith(job, &pb.Outcome{Traffic: proto.CloneOf(v.Flow(job.Number).Traffic)}), ""
+	}
 	for u := range v.Unreported() {
 		if u.Job != job.Number {
 			continue
@@ -83,7 +86,11 @@ func finish(v *health.View, job *pb.JobRecord, verdict balance.Verdict) (command
 	outcome := &pb.Outcome{
 		Traffic: proto.CloneOf(v.Flow(job.Number).Traffic), Balance: verdict.Balance, SmallShards: verdict.Small, DoubledUp: verdict.DoubledUp, PastBounds: pastBounds,
 	}
-	return &pb.Command{Kind: &pb.Command_FinishJob{FinishJob: &pb.FinishJob{Job: job.Number, Outcome: outcome}}}, ""
+	return finishWith(job, outcome), ""
+}
+
+func finishWith(job *pb.JobRecord, outcome *pb.Outcome) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_FinishJob{FinishJob: &pb.FinishJob{Job: job.Number, Outcome: outcome}}}
 }
 
 func note(v *health.View, s *pb.Shard) string {

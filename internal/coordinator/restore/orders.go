@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -14,8 +15,12 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 			continue
 		}
 		r, urls := job.Request, job.URLs()
+		source := r.Source
+		if r.VerifyOnly {
+			source = api.Source_SOURCE_STORE // its replicas have no peers
+		}
 		orders = append(orders, &pb.JobOrder{
-			Job: job.Number, Url: urls[0], Mirrors: urls[1:], Digest: job.Digest, Point: job.Point, Source: r.Source, Policy: r.Policy,
+			Job: job.Number, Url: urls[0], Mirrors: urls[1:], Digest: job.Digest, Point: job.Point, Source: source, Policy: r.Policy,
 			Paused: !v.Active(job), RateLimit: job.RateLimit, Emergency: r.Emergency, Prefer: job.Prefer,
 			ReadBack: r.Policy.GetVerifyAtEnd() && (v.Flow(job.Number).Left == 0 || job.BytesSealed > 0),
 			// Under a rate limit, a node that waited would waste its part.

@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
@@ -53,6 +54,9 @@ func Nodes(v *health.View, r *api.RestoreRequest) (_ []plan.Node, absent []strin
 
 // SplitOptions returns the planner's options for a request on so many nodes.
 func SplitOptions(r *api.RestoreRequest, nodes int) plan.Options {
+	if r.VerifyOnly {
+		nodes *= catalog.Copies // so that a node has as many replicas as in a restore
+	}
 	return plan.Options{ShardSize: r.ShardSize, Nodes: nodes, AllowSmall: r.Policy.GetAllowSmallShards()}
 }
 
@@ -131,7 +135,7 @@ func ShardBatches(job *pb.JobRecord, rest []plan.Shard, nodes []plan.Node, place
 			for size := 0; i < len(rest) && len(add.Shards) < batchRecords && size < batchBytes; i++ {
 				s := newShard(job, rest[i])
 				s.Late = late[i]
-				for _, node := range placement.Replicas[i] {
+				for _, node := range placement.Replicas[i][:catalog.CopiesOf(job)] {
 					s.Nodes = append(s.Nodes, nodes[node].Name)
 				}
 				add.Shards = append(add.Shards, s)

@@ -34,9 +34,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		loadedMs = max(job.LoadedMs, job.FilledMs)
 	}
 	p := &api.Job{
-		Id: job.Id, Kind: "restore", State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "done",
+		Id: job.Id, Kind: catalog.KindOf(job), State: strings.ToLower(job.State.String()), Url: job.Request.Url, Phase: "done",
 		Tables: job.Tables, TablesDone: job.TablesDone, TablesFailed: job.TablesFailed,
-		Bytes: job.Bytes, BytesDone: min(job.Bytes, job.BytesSealed+flow.Fetched/catalog.Copies), Files: job.Files,
+		Bytes: job.Bytes, BytesDone: min(job.Bytes, job.BytesSealed+flow.Fetched/int64(catalog.CopiesOf(job))), Files: job.Files,
 		Shards: job.Shards, ShardsDone: min(job.Shards, job.ShardsSealed),
 		Seconds: pb.Seconds(job.SubmittedMs, end), StartedUnixMs: job.SubmittedMs,
 		Phases:    pb.Phases([]string{"plan", "split", "load", "settle"}, []int64{job.SubmittedMs, job.OpenedMs, job.PlannedMs, loadedMs}, end),
@@ -51,6 +51,9 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	p.ReadyCopies, p.LateReplicas = uint32(job.ReadyCopies()), int64(flow.Late)
 	if p.TablesDone == p.Tables && job.LoadedMs != 0 {
 		p.ReadySeconds = pb.Seconds(job.SubmittedMs, job.LoadedMs)
+	}
+	if catalog.Verifies(job) {
+		p.ExemptNodes, p.ReadyCopies, p.ReadySeconds = nil, 0, 0
 	}
 	if job.State == pb.JobRecord_SUCCEEDED {
 		p.ShardsDone = job.Shards // whichever release ran it
@@ -81,7 +84,7 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 		p.State = api.JobPaused
 	} else if p.Phase == "load" {
 		rate, _ := flow.Rate(schedule.Recent)
-		p.Rate, p.SecondsLeft = rate/catalog.Copies, timeLeft(v, job)
+		p.Rate, p.SecondsLeft = rate/float64(catalog.CopiesOf(job)), timeLeft(v, job)
 		p.Bottleneck, p.Yielded = bottleneck(v, job), yielded(v, job)
 		if job.ReadyCopies() == 1 && rate > 0 {
 			p.Reload = &api.Reload{}
@@ -109,8 +112,8 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 }
 
 func deferralReason(job *pb.JobRecord, notes Notes) string {
-	return strings.TrimSuffix(fmt.Sprintf("%d of %d tables wait until the store serves their files, which `longshore tables` names: %s",
-		job.TablesDeferred, job.Tables, notes.Refused), ": ")
+	return strings.TrimSuffix(fmt.Sprintf("%d of %d tables wait until the store serves their files, which `longshore job tables %s` names: %s",
+		job.TablesDeferred, job.Tables, job.Id, notes.Refused), ": ")
 }
 
 // pauseReason says why a running job makes no headway, or is empty.

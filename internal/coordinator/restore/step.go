@@ -62,7 +62,7 @@ func seal(v *health.View, s *pb.Shard) *pb.Command {
 			seal.ReadBack = report.ReadBack
 		}
 	}
-	if len(seal.Replicas) < catalog.Copies || seal.ReadBack == nil {
+	if len(seal.Replicas) < len(s.Replicas) || seal.ReadBack == nil {
 		return nil
 	}
 	return &pb.Command{Kind: &pb.Command_Seal{Seal: seal}}

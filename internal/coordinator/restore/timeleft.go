@@ -54,7 +54,7 @@ func lastFinish(v *health.View, job *pb.JobRecord, span time.Duration) (last flo
 		w := &schedule.Worker{Name: n.Name, Speed: speeds[n.Name], Backlog: float64(v.Status(n.Name).Left[job.Number])}
 		pools[n.Zone], all = append(pools[n.Zone], w), append(all, w)
 	}
-	zoned := len(pools) == catalog.Copies
+	zoned := len(pools) == catalog.CopiesOf(job)
 	if !zoned {
 		pools = map[string][]*schedule.Worker{"": all}
 	}
@@ -85,7 +85,7 @@ func timeLeftAtMeanRate(v *health.View, job *pb.JobRecord) float64 {
 		}
 		left = min(left, float64(theirs)*float64(len(heard)+len(v.Absent()))/float64(len(heard)))
 	}
-	done, elapsed := catalog.Copies*float64(job.Bytes)-left, pb.Seconds(job.PlannedMs, v.Now.UnixMilli())
+	done, elapsed := float64(catalog.CopiesOf(job))*float64(job.Bytes)-left, pb.Seconds(job.PlannedMs, v.Now.UnixMilli())
 	if job.BytesSealed == 0 || done <= 0 || elapsed < schedule.Recent.Seconds() {
 		return -1
 	}

@@ -58,7 +58,7 @@ func (s Scenario) healthyFloor(bytes int64) float64 {
 	}
 	moved := s.copies() * float64(bytes)
 	needs := []float64{need(moved, working*s.NodeRate), need(moved, working*s.DiskRate), need(moved, working*s.Volume.Rate)}
-	if s.Work == Restore || s.Work == Backup {
+	if s.Work == Restore || s.Work == Backup || s.Work == VerifyOnly {
 		needs = append(needs, need(float64(bytes), s.Store.Bandwidth), need(float64(s.Data.Files), s.Store.Requests))
 	}
 	return slices.Max(needs)
@@ -67,7 +67,7 @@ func (s Scenario) healthyFloor(bytes int64) float64 {
 // copies is how many times the work must move the stored bytes.
 func (s Scenario) copies() float64 {
 	switch s.Work {
-	case Backup:
+	case Backup, VerifyOnly:
 		return 1
 	case Repair:
 		return replicas / float64(s.Nodes)

@@ -231,6 +231,10 @@ func (r *run) measure(request *api.RestoreRequest) error {
 		r.note(r.checkBackup())
 		return nil
 	}
+	if s.Work == VerifyOnly {
+		r.note(r.checkVerified())
+		return nil
+	}
 	if s.Work == Repair {
 		r.awaitBalance()
 	}

@@ -58,6 +58,10 @@ func Scenarios() (all []Scenario) {
 	even := capped(30, 5*mb, gen.Config{Bytes: 2 * gb, Tables: 2000, Files: 12_000})
 	add("even", "the nodes' links are the limit", even, append(nearFloor(1.04), atMost(halfTablesShare, 0.1), opensAtFloor)...)
 
+	verifyOnly := even
+	verifyOnly.Work, verifyOnly.NodeRate = VerifyOnly, even.NodeRate/replicas
+	add("verify-only", "one copy is checked and nothing kept", verifyOnly, nearFloor(1.15)...)
+
 	storeBound := capped(30, 20*mb, even.Data)
 	storeBound.Store.Bandwidth = 50 * mb
 	add("store-bound", "the store's bandwidth is the limit", storeBound, nearFloor(1.05)...)

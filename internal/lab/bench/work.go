@@ -8,7 +8,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 )
 
-// Work is what a scenario times. For all but Restore, the data is first restored untimed, with no caps.
+// Work is what a scenario times. For all but Restore and VerifyOnly, the data is first restored untimed, with no caps.
 type Work int
 
 const (
@@ -20,6 +20,8 @@ const (
 	Repair
 	// Verify recomputes the checksums on every replica.
 	Verify
+	// VerifyOnly has the nodes check one copy of the backup, and keep nothing.
+	VerifyOnly
 )
 
 // A task does the timed work. If that is a job, it reports each state to each, and returns the last.
@@ -53,7 +55,7 @@ func (r *run) prepare(ctx context.Context, request *api.RestoreRequest) error {
 	if s.ColdGets {
 		r.keepCold(ctx)
 	}
-	if s.Work == Restore {
+	if request.VerifyOnly = s.Work == VerifyOnly; s.Work == Restore || s.Work == VerifyOnly {
 		return nil
 	}
 	r.options.Logf("Restoring the tables, untimed.")
@@ -95,4 +97,14 @@ func (r *run) awaitBalance() {
 			return
 		}
 	}
+}
+
+// checkVerified fails unless a job that only verifies has read back the backup's keys.
+func (r *run) checkVerified() error {
+	job, err := r.Admin.GetJob(r.ctx, &api.GetJobRequest{Id: jobID})
+	if err == nil && (job.KeysVerified != r.backup.Keys || job.Checksum != r.backup.Checksum) {
+		err = fmt.Errorf("the job verified %d keys with the checksum %016x, and the backup has %d and %016x",
+			job.KeysVerified, job.Checksum, r.backup.Keys, r.backup.Checksum)
+	}
+	return err
 }
