@@ -42,3 +42,8 @@ The first version passed the simulation and all three reproductions. Other examp
 - That any lasting trouble is the node's own if the other two replicas have loaded. When the store refused all twelve nodes, those that were behind were blamed.
 - That a slow leader's handovers ran out of time. A trace showed that they took 0.1 to 1.4 s once they had begun; they began late.
 - Judging a disk by the time of its test write alone was rejected without a run: a node that is being filled would look slow beside idle ones. Time that other writes explain is left out.
+
+## A job that ended too soon
+
+With the lead taken from it after 15 s, a node that was cut off from all the others held nothing up, and the job succeeded with replicas there, 3 s before the
+network's own test expelled the node. A failing node's replica now counts as healthy only once it reports its leader's term.

@@ -212,10 +212,10 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 	if willing := func(m *pb.Replica) bool { return w.nodes[m.Node].willLead() }; leader < 0 || !willing(full[leader]) {
 		leader = slices.IndexFunc(full, willing)
 	}
-	if !quorum || full[max(leader, 0)].Id != r.id {
+	if said.Term = 1; !quorum || full[max(leader, 0)].Id != r.id {
 		return said
 	}
-	said.Leading, said.Term, said.End = true, 1, w.ends[s.Id]
+	said.Leading, said.End = true, w.ends[s.Id]
 	for _, m := range s.Replicas {
 		if w.nodes[m.Node].flaw == neverReceives && !slices.Contains(running, m) {
 			said.StuckCopies = map[string]string{m.Node: "connection reset"}

@@ -56,12 +56,22 @@ func (v *View) Healthy(s *pb.Shard) bool {
 	led := false
 	for _, r := range s.Replicas {
 		report := v.Report(s, r)
-		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned || report.Unreadable != "" || len(report.StuckCopies) > 0 {
+		if report.GetState() != pb.ReplicaReport_RUNNING || r.Abandoned || report.Unreadable != "" || len(report.StuckCopies) > 0 || v.leftOut(s, r) {
 			return false
 		}
 		led = led || report.Leading
 	}
 	return led
+}
+
+// leftOut reports whether a failing node's replica runs, but has never heard from the shard's leader.
+// The node may be cut off from the others, which takes longer to establish than that it is failing.
+func (v *View) leftOut(s *pb.Shard, r *pb.Replica) bool {
+	if !v.Failing(r.Node) {
+		return false
+	}
+	_, leading := v.Leader(s)
+	return v.Report(s, r).GetTerm() < leading.GetTerm()
 }
 
 // Voters counts the members of a shard that could ever vote again, leaving out one node if it is named.
