@@ -11,10 +11,12 @@ import (
 	"slices"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/node/fromdisk"
+	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
@@ -39,7 +41,7 @@ func (e diskExport) run(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, folders.Close()) }()
-	tables := folders.Tables(env.keptTableNames(ctx, folders), names)
+	tables := diskTables(folders, env.keptCatalog(ctx, folders), names)
 	if err := globs.CheckMatched(slices.Values(namesWhere(tables, func(fromdisk.Table) bool { return true }))); err != nil {
 		return fmt.Errorf("%w; --list shows what the folders hold", err)
 	}
@@ -69,9 +71,9 @@ func (e diskExport) run(ctx context.Context, env *environment) (err error) {
 	return out.Finish(printDiskTables(ctx, out, folders, tables))
 }
 
-// keptTableNames returns the names, by id, in the latest copy of the catalog that the folders have.
-func (env *environment) keptTableNames(ctx context.Context, folders *fromdisk.Folders) map[uint64]string {
-	latest, names := catalog.New(), map[uint64]string{}
+// keptCatalog returns the latest copy of the catalog that the folders have, or an empty one.
+func (env *environment) keptCatalog(ctx context.Context, folders *fromdisk.Folders) *catalog.Catalog {
+	latest := catalog.New()
 	for dir, disk := range folders.Disks {
 		if kept, err := coordinator.KeptCatalog(ctx, disk, folders.Lineage); err != nil {
 			env.logf("Warning: the copy of the catalog in %s cannot be read: %v.", dir, err)
@@ -79,10 +81,24 @@ func (env *environment) keptTableNames(ctx context.Context, folders *fromdisk.Fo
 			latest = kept
 		}
 	}
-	for name, id := range latest.NamesFrom("") {
+	return latest
+}
+
+// diskTables lists the folders' tables under the catalog's names, or else the given ones. A table whose restore had not
+// finished is not whole, although a shard covers its keys.
+func diskTables(folders *fromdisk.Folders, kept *catalog.Catalog, given map[uint64]string) []fromdisk.Table {
+	names := map[uint64]string{}
+	for name, id := range kept.NamesFrom("") {
 		names[id] = name
 	}
-	return names
+	tables := folders.Tables(names, given)
+	for i, t := range tables {
+		record := kept.Table(t.ID)
+		if t.Held == fromdisk.Whole && record != nil && (record.State == pb.TableRecord_RESTORING || record.State == pb.TableRecord_FAILED) {
+			tables[i].Held, tables[i].Missing = fromdisk.Partial, []keys.Span{keys.TableSpan(t.ID)}
+		}
+	}
+	return tables
 }
 
 func namesWhere(tables []fromdisk.Table, wanted func(fromdisk.Table) bool) (names []string) {

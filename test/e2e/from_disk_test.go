@@ -114,3 +114,15 @@ func TestACrashedClusterIsExportedFromItsFolders(t *testing.T) {
 		t.Errorf("the folder was\n%q\nand is\n%q", before, after)
 	}
 }
+
+func TestATableWhoseRestoreFailedIsNotExportedFromDiskAsWhole(t *testing.T) {
+	o := newOperator(t)
+	s := o.importData("b", tiny)
+	o.edit(s.path(s.files["orders"][0]), remove)
+	o.up(3)
+	o.fail("restore", s.url)
+	o.run("down", "--dir", o.dir)
+	folder := o.processes().DataDir("node-1")
+	o.fail("export", "--from-disk", folder).says("lack keys of orders")
+	o.checkExport(tiny.only("users"), "--from-disk", folder, "--tables", "users")
+}
