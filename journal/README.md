@@ -40,6 +40,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Nodes that go away and come back](restore/absent-nodes.md)
 - [Nodes that are up but get little done](restore/failing-nodes.md)
 - [First tables, rate limits and jobs side by side](restore/steering.md)
+- [Opening tables before every copy has loaded](restore/early-open.md)
 - [Tables that are wanted first](restore/first-tables.md)
 - [Groups, ranks and a time for each table](restore/groups-and-ranks.md)
 - [Saying when a restore will end](restore/expected-time.md)

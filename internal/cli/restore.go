@@ -65,8 +65,7 @@ attaches to its unfinished job, also with the URL of another copy of the backup.
 	flags.BoolVar(&request.Emergency, "emergency", false, "let this restore fill disks to 93% instead of 85%, leaving little room for writes and repair, and end unbalanced if small disks force that")
 	flags.BoolVar(&request.Plaintext, "plaintext", false, "accept a backup that is not encrypted, although the coordinators have a backup key")
 	addPointFlags(command, &point)
-	flags.Uint32Var(&request.ReadyCopies, "ready-copies", 0, "open each table once it has this many copies, and load the others afterwards: 1, 2 or 3")
-	flags.Lookup("ready-copies").Hidden = true
+	flags.Uint32Var(&request.ReadyCopies, "ready-copies", 0, "open each table once it has this `number` of copies, and load the others afterwards: 1, 2 or 3 (default 2)")
 	follow.add(command)
 	follow.addWait(command)
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")

@@ -20,7 +20,7 @@ import (
 )
 
 // defaultReadyCopies is how many replicas hold a table when it opens, unless the request says.
-const defaultReadyCopies = 3
+const defaultReadyCopies = 2
 
 // Restore implements api.AdminServer. It changes nothing until the whole
 // manifest has been checked, every node can read the backup, the names are

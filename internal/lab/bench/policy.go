@@ -21,7 +21,6 @@ var policies = map[string]func(r *api.RestoreRequest, tokens uint32){
 		r.Policy.ScatterByCount, r.Policy.StayPut, r.Policy.VerifyAtEnd, r.Policy.AttachTinyFiles = true, true, true, true
 	},
 	"one-copy":         func(r *api.RestoreRequest, _ uint32) { r.ReadyCopies = 1 },
-	"two-copies":       func(r *api.RestoreRequest, _ uint32) { r.ReadyCopies = 2 },
 	"three-copies":     func(r *api.RestoreRequest, _ uint32) { r.ReadyCopies = 3 },
 	"direct":           func(r *api.RestoreRequest, _ uint32) { r.Source = api.Source_SOURCE_STORE },
 	"shared":           func(r *api.RestoreRequest, _ uint32) { r.Source = api.Source_SOURCE_PEERS },
