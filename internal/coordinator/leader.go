@@ -111,7 +111,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	l.view = health.New(c.catalog, time.Now())
 	l.decider = &decide.Decider{View: l.view, Balancer: l.balancer, Clock: time.Now}
 	c.catalog.Watch(l)
-	for _, job := range c.catalog.Running() {
+	for _, job := range append(c.catalog.Running(), l.view.CancelledWithLate()...) {
 		l.startRun(job.Number, nil)
 	}
 	for _, job := range c.catalog.Jobs() {

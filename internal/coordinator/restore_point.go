@@ -129,7 +129,7 @@ func (l *leader) releaseWhenDone(job *pb.JobRecord) {
 	l.tasks.Go(func() {
 		var urls []string
 		err := l.await(l.ctx, func() bool {
-			done := cannotGoOn(job)
+			done := cannotGoOn(job) && !l.view.NeedsBackup(job)
 			if done {
 				urls = job.URLs()
 			}

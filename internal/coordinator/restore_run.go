@@ -59,7 +59,7 @@ func (l *leader) startRun(number uint64, m *manifest.Manifest) {
 func (l *leader) keepRun(number uint64, r *restoreRun) bool {
 	unlock := l.lock()
 	job, m := r.job, r.manifest
-	if job.State == pb.JobRecord_RUNNING && l.ctx.Err() == nil {
+	if l.view.NeedsBackup(job) && l.ctx.Err() == nil {
 		unlock()
 		return true
 	}

@@ -173,7 +173,7 @@ func (l *leader) nextChange(r *api.ChangeTableRequest) (commands []*pb.Command, 
 	}
 	for _, s := range shards {
 		name := cmp.Or(r.Name, names[s.Id])
-		if s.Published && v.Lost(s) && !s.Lost {
+		if s.Published && v.MayNeverCommit(s) && !s.Lost {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
 		} else if v.Down(s) && !s.Lost {
 			stuck = fmt.Errorf("shard %d of table %q cannot commit (%s); bring its nodes back, "+

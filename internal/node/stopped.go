@@ -23,7 +23,14 @@ type Contents struct {
 	// Copies may overlap, where one shard's log has taken over another's keys.
 	Copies []Copy
 	// Writes has, in order of key, the last write to each key that the stored pairs may lack.
-	Writes []*pb.ShardWrite
+	Writes   []*pb.ShardWrite
+	LateLogs []LateLog
+}
+
+// A LateLog is a late replica's. It has every write since its shard was restored, and so brings any earlier copy up to date.
+type LateLog struct {
+	Copy
+	Writes []*pb.ShardWrite // as in Contents
 }
 
 // A Copy is a span of which the node has every pair, as of some point in a shard's log.
@@ -59,8 +66,12 @@ func ReadContents(db *pebble.DB) (*Contents, error) {
 	}
 	maps.Copy(r.writes, r.afterMerge)
 	r.Cluster, r.Lineage = b.cluster, b.lineage.ID
-	r.Writes = slices.SortedFunc(maps.Values(r.writes), func(a, b *pb.ShardWrite) int { return bytes.Compare(a.Key, b.Key) })
+	r.Writes = inKeyOrder(r.writes)
 	return &r.Contents, nil
+}
+
+func inKeyOrder(writes map[string]*pb.ShardWrite) []*pb.ShardWrite {
+	return slices.SortedFunc(maps.Values(writes), func(a, b *pb.ShardWrite) int { return bytes.Compare(a.Key, b.Key) })
 }
 
 func (r *contentsReader) readRemnants(claimed *keys.Set) error {
@@ -103,9 +114,25 @@ func (r *contentsReader) readReplicas(claimed *keys.Set) error {
 	return replication.ReadStopped(r.db, func(log replication.StoppedLog) error {
 		if state := states[name{log.Group, log.Replica}]; state != nil {
 			return r.replay(log, state)
+		} else if log.LogOnly && !log.Broken {
+			return r.readLateLog(log)
 		}
 		return nil
 	})
+}
+
+func (r *contentsReader) readLateLog(log replication.StoppedLog) error {
+	first, err := shard.Unmarshal(log.State)
+	if err != nil {
+		return err
+	}
+	writes := map[string]*pb.ShardWrite{}
+	last, _, err := first.Replay(log.Group, log.Commands, func(w *pb.ShardWrite, _ uint64) error {
+		writes[string(w.Key)] = w
+		return nil
+	})
+	r.LateLogs = append(r.LateLogs, LateLog{Copy{State: last, Shard: log.Group, Term: log.Term, Index: log.Index}, inKeyOrder(writes)})
+	return err
 }
 
 func (r *contentsReader) replay(log replication.StoppedLog, stored *shard.State) error {

@@ -1939,7 +1939,9 @@ type JobOrder struct {
 	// The job's replicas may fill the disk to space.Emergency, not only to space.Loads.
 	Emergency bool `protobuf:"varint,30,opt,name=emergency,proto3" json:"emergency,omitempty"`
 	// The recovery point, if the URLs are those of a repository.
-	Point         string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
+	// The job was cancelled. Nodes load only the late replicas whose shards have no data to copy.
+	Cancelled     bool `protobuf:"varint,480,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2063,6 +2065,13 @@ func (x *JobOrder) GetPoint() string {
 		return x.Point
 	}
 	return ""
+}
+
+func (x *JobOrder) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
 }
 
 // Probe asks a node to read a backup's root and check its digest.
@@ -3306,7 +3315,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04gone\x18\x04 \x01(\bR\x04gone\x12\x12\n" +
 	"\x04disk\x18\x05 \x01(\x06R\x04disk\x12\x16\n" +
-	"\x06epochs\x18\x06 \x03(\x06R\x06epochs\"\x9d\x03\n" +
+	"\x06epochs\x18\x06 \x03(\x06R\x06epochs\"\xbc\x03\n" +
 	"\bJobOrder\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x19\n" +
@@ -3321,7 +3330,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x06digest\x18\f \x01(\fR\x06digest\x120\n" +
 	"\x06prefer\x182 \x01(\x0e2\x18.longshore.v1.PreferenceR\x06prefer\x12\x1c\n" +
 	"\temergency\x18\x1e \x01(\bR\temergency\x12\x15\n" +
-	"\x05point\x18\xea\x03 \x01(\tR\x05point\"\xe7\x01\n" +
+	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12\x1d\n" +
+	"\tcancelled\x18\xe0\x03 \x01(\bR\tcancelled\"\xe7\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +

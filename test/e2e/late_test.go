@@ -53,6 +53,12 @@ func (e early) write(value string) {
 	}
 }
 
+// lateShard returns a shard that has a late replica.
+func (e early) lateShard() shard {
+	shards := e.shards()
+	return shards[slices.IndexFunc(shards, func(s shard) bool { return s.Leader != "" && strings.Contains(s.Note, "yet to load") })]
+}
+
 func (e early) checkOpen() {
 	e.Helper()
 	var flags []string
@@ -75,7 +81,7 @@ func (e early) finish() {
 // awaitFilled waits until the open tables have three copies, and compares those.
 func (e early) awaitFilled() {
 	e.Helper()
-	e.awaitJob("j", func(j job) bool { return j.Late == 0 })
+	e.eventually(func() error { return unless(e.job("j").Late == 0, "some replicas are still late") })
 	e.checkOpen()
 	e.run("verify").says("on every replica;")
 	if listed := e.run("tables").stdout.String(); strings.Contains(listed, "copies") {
@@ -96,8 +102,7 @@ func TestOpenTablesOutliveANodeAndItsDisk(t *testing.T) {
 		if listed := e.run("tables", "--tables", e.largest()).stdout.String(); !strings.Contains(listed, "has "+copies+" of 3 copies") {
 			e.Fatal(listed)
 		}
-		shards := e.shards()
-		e.loseDisks(shards[slices.IndexFunc(shards, func(s shard) bool { return strings.Contains(s.Note, "yet to load") })].Leader)
+		e.loseDisks(e.lateShard().Leader)
 		if copies == "1" {
 			e.run("job", "resume", "j")
 		}
@@ -155,8 +160,7 @@ func TestOpenTablesOutliveACrashOfEverything(t *testing.T) {
 
 func TestALateReplicaAndTheBackupOutliveTwoDisks(t *testing.T) {
 	e := betweenPasses(newOperator(t), 3, "2")
-	shards := e.shards()
-	late, _, _ := strings.Cut(shards[slices.IndexFunc(shards, func(s shard) bool { return strings.Contains(s.Note, "yet to load") })].Note, " ")
+	late, _, _ := strings.Cut(e.lateShard().Note, " ")
 	others := slices.DeleteFunc(nodeNames(3), func(name string) bool { return name == late })
 	e.run("verify") // by now every member has the writes
 	e.loseDisks(others...)
@@ -224,4 +228,37 @@ func TestTablesChangeAndAreBackedUpBetweenThePasses(t *testing.T) {
 	o.run("table", "wait", "copy/renamed")
 	e.add("copy/", e.only("renamed"))
 	e.finish()
+}
+
+func TestACancelledJobStillLoadsShardsThatHaveLostTheirOnlyCopy(t *testing.T) {
+	e := betweenPasses(newOperator(t), 6, "1")
+	e.loseDisks(e.lateShard().Leader)
+	e.up(6)
+	e.run("job", "cancel", "j")
+	e.kill(e.leadingCoordinator())
+	e.awaitFilled()
+}
+
+func TestATableWithNeitherACopyNorItsBackupCanBeDropped(t *testing.T) {
+	e := betweenPasses(newOperator(t), 3, "1")
+	e.must(os.RemoveAll(e.sample.dir))
+	e.loseDisks("node-1")
+	e.up(3)
+	e.run("job", "cancel", "j")
+	e.eventually(func() error {
+		return unless(e.start("table", "drop", e.largest(), "--yes").status() == 0, "the drop fails")
+	})
+}
+
+func TestExportFromDisksReadsALateReplicasLog(t *testing.T) {
+	e := betweenPasses(newOperator(t), 3, "2")
+	e.run("repair", "limit", "1kB/s")
+	e.kill("node-2")
+	e.write("without node-2")
+	e.kill(slices.Concat(allCoordinators, []string{"node-1", "node-3"})...)
+	flags := []string{"--tables", e.largest()}
+	for _, name := range append([]string{"node-2", "node-3"}, allCoordinators...) {
+		flags = append(flags, "--from-disk", e.processes().DataDir(name))
+	}
+	e.checkExport(e.open.only(e.largest()), flags...)
 }

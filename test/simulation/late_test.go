@@ -22,7 +22,8 @@ func (w *world) fill(n *node, s *pb.Shard, member *pb.Replica, r *replica, budge
 		r.state, r.logOnly = pb.ReplicaReport_RUNNING, true
 	}
 	running := w.running(s)
-	fromBackup := w.ordered(s.Job) && n.trouble == ""
+	cancelled := w.catalog.Job(s.Job).State == pb.JobRecord_CANCELLED
+	fromBackup := w.ordered(s.Job) && n.trouble == "" && (!cancelled || member.Urgency == pb.Urgency_URGENCY_NOW)
 	mayWait := w.catalog.Job(s.Job).GetHeld() && member.Urgency == pb.Urgency_URGENCY_LATER
 	if r.logOnly && s.Loads(member) && (fromBackup || !mayWait && len(running) >= 2 && len(w.withData(s, running)) > 0) {
 		take := max(0, min(*budget, s.StoredBytes-r.fetched, w.roomOn(n, s)))

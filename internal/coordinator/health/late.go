@@ -28,16 +28,35 @@ func (v *View) mayHaveData(s *pb.Shard, r *pb.Replica) bool {
 	return (!r.Late || report.GetFilled()) && !v.Unrecoverable(s, r) && report.GetState() != pb.ReplicaReport_JOINING
 }
 
-// awaitsBackup reports whether a shard has a late replica that its restore will yet load.
+// awaitsBackup reports whether a shard has a late replica that can be loaded from its backup.
 func (v *View) awaitsBackup(s *pb.Shard) bool {
-	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Late && !v.Unrecoverable(s, r) }) &&
-		v.Job(s.Job) != nil && v.Job(s.Job).State == pb.JobRecord_RUNNING
+	return slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return r.Late && !v.Unrecoverable(s, r) }) && v.Job(s.Job) != nil
 }
 
-// dataGone reports whether only late replicas are left of a shard, and no restore will load them.
-func (v *View) dataGone(s *pb.Shard) bool {
+// NeedsBackup reports whether a restore may yet read its backup: it runs, or was cancelled and has left late replicas.
+func (v *View) NeedsBackup(job *pb.JobRecord) bool {
+	return job.State == pb.JobRecord_RUNNING || v.Flow(job.Number).Late > 0
+}
+
+// CancelledWithLate returns the restores that have ended, and still need their backups.
+func (v *View) CancelledWithLate() (jobs []*pb.JobRecord) {
+	for number, flow := range v.jobs {
+		if job := v.Job(number); flow.Late > 0 && job.GetState() == pb.JobRecord_CANCELLED {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+// MayNeverCommit reports whether a drop should not wait for a shard: it is lost, or depends on the backup of a job that was cancelled.
+func (v *View) MayNeverCommit(s *pb.Shard) bool {
+	return v.Lost(s) || v.onlyLateLeft(s) && v.Job(s.Job).GetState() == pb.JobRecord_CANCELLED
+}
+
+// onlyLateLeft reports whether no member that had a shard's data can ever work again.
+func (v *View) onlyLateLeft(s *pb.Shard) bool {
 	unheard := func(r *pb.Replica) bool { return v.Report(s, r) == nil && !v.Unrecoverable(s, r) }
-	return s.HasLate() && !v.awaitsBackup(s) && !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return v.mayHaveData(s, r) || unheard(r) })
+	return s.HasLate() && !slices.ContainsFunc(s.Members(), func(r *pb.Replica) bool { return v.mayHaveData(s, r) || unheard(r) })
 }
 
 // Reloading reports whether a lost shard has no last copy yet, and will have one once a late replica has loaded.

@@ -103,7 +103,7 @@ func (v *View) Lost(s *pb.Shard) bool {
 			voters++
 		}
 	}
-	few := voters <= catalog.Copies/2 || v.noQuorumLeft(s) || v.dataGone(s)
+	few := voters <= catalog.Copies/2 || v.noQuorumLeft(s) || v.onlyLateLeft(s) && !v.awaitsBackup(s)
 	return s.State == pb.Shard_SEALED && few && !v.ledAlone(s)
 }
 

@@ -13,7 +13,8 @@ import (
 var shardChecks = []check{{
 	kind:  "shard_unavailable",
 	title: "Shards that are unavailable",
-	next:  "Bring back the nodes that `longshore shards` names. For one that will never return, run `longshore recover --gone NAME`.",
+	next: "Bring back the nodes that `longshore shards` names. For one that will never return, run `longshore recover --gone NAME`. " +
+		"If it names a job that loads another copy, keep that job running and its backup in place.",
 	count: shardsIn(health.IsStopped, nil),
 }, {
 	kind:  "shard_last_copy",

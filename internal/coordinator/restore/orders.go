@@ -7,10 +7,10 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// Orders returns what every node should know of the running jobs. A job has
+// Orders returns what every node should know of the jobs that need their backups. A job has
 // no order until its plan is complete, so no data moves before then.
 func Orders(v *health.View) (orders []*pb.JobOrder) {
-	for _, job := range v.Running() {
+	for _, job := range append(v.Running(), v.CancelledWithLate()...) {
 		if !catalog.Planned(job) {
 			continue
 		}
@@ -26,6 +26,9 @@ func Orders(v *health.View) (orders []*pb.JobOrder) {
 			// Under a rate limit, a node that waited would waste its part.
 			FirstPending: job.RateLimit == 0 && v.FirstPending(job.Number),
 		})
+		if order := orders[len(orders)-1]; job.State == pb.JobRecord_CANCELLED {
+			order.Cancelled, order.Paused, order.RateLimit = true, false, 0
+		}
 	}
 	return orders
 }

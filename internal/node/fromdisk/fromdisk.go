@@ -53,14 +53,14 @@ func Open(dirs []string) (_ *Folders, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(d.Copies) == 0 {
+		if len(d.Copies)+len(d.LateLogs) == 0 {
 			continue
 		}
 		if first = cmp.Or(first, d); d.Cluster != first.Cluster || d.Lineage != first.Lineage {
 			return nil, fmt.Errorf("%s and %s have followed different catalogs, so their data cannot be merged; export them apart", first.dir, dir)
 		}
 	}
-	if first == nil {
+	if !slices.ContainsFunc(f.disks, func(d *disk) bool { return len(d.Copies) > 0 }) {
 		return nil, errors.New("no shard's data is there; give the data folders of nodes that held some")
 	}
 	f.chooseCopies()
@@ -120,11 +120,28 @@ func rank(offers []offer) {
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Or(broken[a.Broken]-broken[b.Broken], cmp.Compare(gen(b), gen(a))) })
 }
 
+// updated returns the offer with the writes of the latest of its shard's late logs, if that is ahead of its own.
+func (o offer) updated(logs []node.LateLog) offer {
+	for _, log := range logs {
+		if cmp.Or(cmp.Compare(log.Term, o.Term), cmp.Compare(log.Index, o.Index)) > 0 {
+			o.State, o.Term, o.Index = log.State.Part(o.State.Span), log.Term, log.Index
+			o.disk = &disk{Stopped: o.disk.Stopped, Contents: &node.Contents{Writes: log.Writes}, dir: o.disk.dir}
+		}
+	}
+	return o
+}
+
 func (f *Folders) chooseCopies() {
 	var offers []offer
+	late := map[uint64][]node.LateLog{} // by shard
+	for _, d := range f.disks {
+		for _, log := range d.LateLogs {
+			late[log.Shard] = append(late[log.Shard], log)
+		}
+	}
 	for _, d := range f.disks {
 		for _, c := range d.Copies {
-			offers = append(offers, offer{c, d})
+			offers = append(offers, offer{c, d}.updated(late[c.Shard]))
 		}
 	}
 	rank(offers)

@@ -63,6 +63,11 @@ func (r *replica) urgency() pb.Urgency { return r.shard.Member(r.id).GetUrgency(
 
 func (r *replica) awaitsSnapshot() bool { return r.givenUp && r.urgency() != pb.Urgency_URGENCY_NOW }
 
+// sparesBackup reports whether a replica has asked for a snapshot, or will when its turn comes.
+func (r *replica) sparesBackup() bool {
+	return (r.givenUp || r.job.order.GetCancelled()) && r.urgency() != pb.Urgency_URGENCY_NOW
+}
+
 // listLate adds a replica to the late ones, if it is one.
 func (l *Loader) listLate(r *replica) {
 	if r.sealed() {
@@ -118,7 +123,7 @@ func (r *replica) unsupplied(now time.Time) bool {
 			}
 		}
 	}
-	return j.shares() || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
+	return j.order.Cancelled || j.shares() || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
 }
 
 // choosePasses has a job that shares downloads load its late replicas together with their shards' others. The store is

@@ -76,7 +76,7 @@ func (r *replica) loaded() bool {
 
 // active reports whether the replica may be worked on.
 func (r *replica) active() bool {
-	return !r.dropped && !r.taken && r.job != nil && r.job.runs() && !r.awaitsSnapshot()
+	return !r.dropped && !r.taken && r.job != nil && r.job.runs() && !r.sparesBackup()
 }
 
 // readsBack reports whether an active replica should read its content back.
