@@ -180,14 +180,10 @@ func (r *backupRun) storeRoot(ctx context.Context, store objstore.PatientStore) 
 
 // releaseAttempts deletes the holds of the job's attempts, once none of them can store a root.
 func (r *backupRun) releaseAttempts(ctx context.Context, store objstore.PatientStore) error {
-	b, last := r.job.Backup, r.job.Backup.Attempt
-	if !b.Request.Repository {
+	if !r.job.Backup.Request.Repository {
 		return nil
 	}
-	if r.job.State != pb.JobRecord_RUNNING {
-		last++ // an attempt takes its hold before the catalog counts it
-	}
-	return r.addition(store, last).Release(ctx)
+	return r.addition(store, r.job.Backup.Attempt).Release(ctx)
 }
 
 // checkKeysAgree refuses a backup while another coordinator is known to have another key. Otherwise one that was

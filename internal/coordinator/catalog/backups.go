@@ -123,7 +123,8 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
 		c.end(job, pb.JobRecord_SUCCEEDED)
 	case *pb.StepBackup_Fail:
-		b.Failure, b.Written = step.Fail, mayHaveObjects(b)
+		b.Failure = step.Fail
+		countHeldAttempt(b)
 		c.dropCut(job)
 		c.end(job, pb.JobRecord_FAILED)
 	}
@@ -156,13 +157,16 @@ func (c *Catalog) dropCut(job *pb.JobRecord) {
 	job.PlannedMs, job.LoadedMs, job.Files, job.Verified = 0, 0, 0, nil
 }
 
-// mayHaveObjects reports whether a backup that ends now leaves anything to delete. In a repository, its hold comes before its cut.
-func mayHaveObjects(b *pb.BackupRecord) bool {
-	return b.Written || b.Request.GetRepository() && b.Left == ""
+// countHeldAttempt is for a backup that ends early. In a repository, an attempt takes its hold before the catalog
+// counts it, so the next one may have a hold to release, and its number must not be used again.
+func countHeldAttempt(b *pb.BackupRecord) {
+	if b.Request.GetRepository() && b.Left == "" {
+		b.Attempt, b.Written = b.Attempt+1, true
+	}
 }
 
 func (c *Catalog) cancelBackup(job *pb.JobRecord) {
-	job.Backup.Written = mayHaveObjects(job.Backup)
+	countHeldAttempt(job.Backup)
 	if b := job.Backup; b.Phase == pb.BackupRecord_COMMITTING {
 		b.Written, b.Left = false, "its root may have been written, and if `longshore inspect` finds one, the backup is whole"
 	}

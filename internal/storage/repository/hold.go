@@ -74,13 +74,10 @@ func (h Hold) Take(ctx context.Context, store Store, point *backup.Backup) error
 	return err
 }
 
-// Stands reports whether the hold is in the store.
+// Stands reports whether the hold is in the store, and has not been marked as released.
 func (h Hold) Stands(ctx context.Context, store Store) (bool, error) {
-	_, err := store.Size(ctx, h.object())
-	if absent(err) {
-		return false, nil
-	}
-	return err == nil, err
+	holds, err := Holds(ctx, store)
+	return slices.Contains(holds, h) && !slices.ContainsFunc(holds, func(mark Hold) bool { return mark.Kind == releaseMark && mark.covers(h) }), err
 }
 
 // Release deletes the owner's holds of h's attempt and of earlier ones, whatever their points.

@@ -268,3 +268,14 @@ func TestAWriterThatMayNotDeleteStillReleasesItsHolds(t *testing.T) {
 	}
 	checkTidy(t, s, nil)
 }
+
+func TestAHoldThatIsMarkedAsReleasedNoLongerStands(t *testing.T) {
+	s := newStore().with(func(verb, _ string) error { return map[string]error{"delete": objstore.ErrDenied}[verb] })
+	released := repository.Hold{Kind: repository.BackupHold, Owner: backup.NewID(), Attempt: 1}
+	next := released
+	next.Attempt++
+	must(0, errors.Join(released.Take(t.Context(), s, nil), released.Release(t.Context(), s), next.Take(t.Context(), s, nil)))
+	if must(released.Stands(t.Context(), s)) || !must(next.Stands(t.Context(), s)) {
+		t.Errorf("the holds are %v, and only the second should stand", must(repository.Holds(t.Context(), s)))
+	}
+}
