@@ -22,25 +22,28 @@ const (
 
 // patience says how long an absent or failing node keeps each replica.
 type patience struct {
-	least time.Duration
-	jobs  []*pb.JobRecord          // that are not paused
-	spare map[uint64]time.Duration // by job: how long it can wait at no cost
+	least  time.Duration
+	jobs   []*pb.JobRecord          // that are not paused
+	spare  map[uint64]time.Duration // by job: how long it can wait at no cost
+	hidden map[uint64]time.Duration // the same for its first pass, which its hidden tables wait for
 }
 
 func (r *Round) newPatience() patience {
 	crowd := time.Duration(max(len(r.View.Absent())-1, 0)) * timeoutPerAbsentNode
-	p := patience{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}}
+	p := patience{least: min(JobAbsenceTimeout+crowd+r.View.Lag(), AbsenceTimeout), spare: map[uint64]time.Duration{}, hidden: map[uint64]time.Duration{}}
 	for _, job := range r.View.Running() {
 		if job.Held {
 			continue
 		}
 		p.jobs = append(p.jobs, job)
-		var left, speed float64
+		var left, later, speed float64
 		for name, own := range r.speeds {
 			left, speed = left+float64(r.View.Status(name).Left[job.Number]), speed+own
+			later += float64(r.View.Status(name).SecondPassLeft(job.Number))
 		}
 		if speed > 0 {
 			p.spare[job.Number] = time.Duration(min(idleShare*left/speed, AbsenceTimeout.Seconds()) * float64(time.Second))
+			p.hidden[job.Number] = time.Duration(min(idleShare*(left-later)/speed, hiddenTimeout.Seconds()) * float64(time.Second))
 		}
 	}
 	return p
@@ -60,7 +63,7 @@ func (p patience) with(s *pb.Shard) time.Duration {
 		case s.Content.GetPriority() == 0:
 			return p.least
 		default:
-			wait = min(wait, min(p.spare[job.Number], hiddenTimeout))
+			wait = min(wait, p.hidden[job.Number])
 		}
 	}
 	return max(wait, p.least)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -15,6 +16,8 @@ const (
 	// snapshotsAhead is how many of a job's late replicas may wait for snapshots at once. The store may have recovered
 	// by the time that the others are due.
 	snapshotsAhead = 16
+	// Only snapshotsBeside of them do so beside a first pass that gets on, since they take from its link.
+	snapshotsBeside = 2
 	// giveUpAfter is how long a late replica waits while its job stands still on this node, or for a file that the store has failed.
 	giveUpAfter = 5 * time.Second
 )
@@ -95,8 +98,8 @@ func (l *Loader) reviewLate(now time.Time) {
 		if bytes := j.storeBytes.Load() + j.peerBytes.Load(); bytes != j.moved.bytes || l.behind.shards > 0 {
 			j.moved.at, j.moved.bytes = now, bytes
 		}
-		for _, r := range late[:min(len(late), snapshotsAhead)] {
-			if r.loaded() || r.awaitsSnapshot() || r.givenUp && r.damage == nil || !r.unsupplied(now) {
+		for place, r := range late[:min(len(late), snapshotsAhead)] {
+			if r.loaded() || r.awaitsSnapshot() || r.givenUp && r.damage == nil || !r.unsupplied(place, now) {
 				continue
 			}
 			if r.givenUp, r.damage = true, nil; r.awaitsSnapshot() {
@@ -110,8 +113,8 @@ func (l *Loader) reviewLate(now time.Time) {
 	}
 }
 
-// unsupplied reports whether a late replica should not wait for the backup.
-func (r *replica) unsupplied(now time.Time) bool {
+// unsupplied reports whether the late replica at a place among its job's should not wait for the backup.
+func (r *replica) unsupplied(place int, now time.Time) bool {
 	j := r.job
 	if !j.runs() {
 		return j.order == nil || r.urgency() != pb.Urgency_URGENCY_LATER
@@ -123,13 +126,18 @@ func (r *replica) unsupplied(now time.Time) bool {
 			}
 		}
 	}
-	return j.order.Cancelled || j.shares() || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
+	return j.order.Cancelled || j.storeLimits() && (place < snapshotsBeside || j.ending()) || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
+}
+
+// storeLimits reports whether a job shares downloads, and not only for a trial.
+func (j *job) storeLimits() bool {
+	return j.shares() && (j.mode() == pace.Shared || j.chooser.Sharing())
 }
 
 // choosePasses has a job that shares downloads load its late replicas together with their shards' others. The store is
 // the limit then, and copies from peers take nothing from it, so a second pass would only end later.
 func (l *Loader) choosePasses(j *job) {
-	if !j.runs() || j.onePass == j.shares() {
+	if !j.runs() || j.onePass == j.storeLimits() {
 		return
 	}
 	j.onePass, j.unsorted = !j.onePass, true

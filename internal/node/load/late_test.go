@@ -3,9 +3,11 @@ package load
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -28,5 +30,17 @@ func TestLateReplicasThatClientsWaitForLoadFirst(t *testing.T) {
 	}
 	if want := []uint64{4, 3, 2, 1}; !slices.Equal(order, want) || !slices.Equal(j.queue, l.late[1]) {
 		t.Errorf("shards load in the order %v, want %v", order, want)
+	}
+}
+
+func TestATrialOfSharingKeepsBothPasses(t *testing.T) {
+	j := &job{order: &pb.JobOrder{}}
+	for j.mode() != pace.Trying {
+		j.chooser.Tick(pace.Sample{Time: time.Second, Store: 1 << 20, Hungry: true, Reading: true, Left: 1 << 30})
+	}
+	j.moved.at = time.Now()
+	r := &replica{id: 1, job: j, shard: &pb.Shard{State: pb.Shard_SEALED, Replicas: []*pb.Replica{{Id: 1, Late: true}}}}
+	if new(Loader).choosePasses(j); j.onePass || r.unsupplied(0, j.moved.at) {
+		t.Error("a trial was taken for a store that is the limit")
 	}
 }

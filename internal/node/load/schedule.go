@@ -233,7 +233,8 @@ func (l *Loader) nextShared(j *job, now time.Time) (other *download) {
 		if d.replica.leads() || d.resumes() || d.replica.urgency() == pb.Urgency_URGENCY_NOW {
 			return d
 		}
-		if other == nil && l.mayReadForOthers(d, now) && d.joinReading() {
+		// No peer has the files of a sealed shard.
+		if other == nil && (d.replica.sealed() && !j.storeLimits() || l.mayReadForOthers(d, now) && d.joinReading()) {
 			other = d
 		}
 	}
