@@ -172,7 +172,7 @@ func (w *Worker) findTaker(takers []*Worker, allowed func(Move) bool) (Move, boo
 		if !to.hasPassed(w.Queue[0]) {
 			break // nor have the takers after it
 		}
-		if w.MayGiveTo != nil && !w.MayGiveTo(to) {
+		if !w.mayGain(to) || w.MayGiveTo != nil && !w.MayGiveTo(to) {
 			continue
 		}
 		// Tasks that are begun come last, since moving one wastes what is done of it.
@@ -192,6 +192,14 @@ func (w *Worker) findTaker(takers []*Worker, allowed func(Move) bool) (Move, boo
 
 func (w *Worker) hasPassed(t Task) bool { return w.Idle() || t.Order.Compare(w.next.Order) < 0 }
 
+// mayGain is false if gains is for every task. It spares a round among equal workers from trying each.
+func (w *Worker) mayGain(to *Worker) bool {
+	return w.Stalled || seconds(to.busy, to.Speed)+w.delay() < w.finish[len(w.Queue)-1] && (to.freeFor(w.Queue[0]) || w.farBehind(to))
+}
+
+// freeFor reports whether a worker has nothing left to begin of a task's rank.
+func (w *Worker) freeFor(t Task) bool { return w.Idle() || t.Order.Rank > w.next.Order.Rank }
+
 // gains reports whether the task at position i of w's queue should go to a taker that has passed it.
 func (w *Worker) gains(i int, to *Worker) bool {
 	if w.Stalled {
@@ -200,7 +208,7 @@ func (w *Worker) gains(i int, to *Worker) bool {
 	t := w.Queue[i]
 	done := seconds(to.busy+t.Size, to.Speed) + w.delay()
 	// A taker's time is free if it has nothing left of the same rank. Only then is it worth repeating work.
-	if free := to.Idle() || t.Order.Rank > to.next.Order.Rank; !free {
+	if !to.freeFor(t) {
 		// Equal workers pass each other by chance, so work goes only to one that will also end clearly sooner.
 		sooner := (1+SpeedError)*seconds(to.Backlog+t.Size, to.Usual) < seconds(w.Backlog-t.Size, w.Usual)
 		return !w.begun[i] && done < w.finish[i] && sooner && w.farBehind(to)

@@ -199,7 +199,8 @@ func (r *run) strike(ctx context.Context, kind EventKind) error {
 		return nil
 	case SlowNode, DestroyNode, CutFromStore:
 	}
-	name := r.victims[len(r.exempt)]
+	name := r.victims[r.struck]
+	r.struck++
 	r.exempt = append(r.exempt, name)
 	if kind == DestroyNode {
 		if r.Network != nil {

@@ -76,6 +76,7 @@ type run struct {
 	backup   rig.Backup
 	real     realData
 	victims  []string // the nodes, in the order in which faults choose them
+	struck   int      // how many of them events have hit
 	exempt   []string // nodes that the scenario has slowed or stopped
 	usage    usage
 	timed    map[string]time.Duration // figures that events measure, while the restore runs

@@ -49,7 +49,7 @@ func addManyShards(add adder) {
 func (r *run) endureOutages() error {
 	const aftermath = 15 * time.Second
 	r.degraded = true
-	destroyed := r.victims[len(r.exempt)-r.scenario.count(DestroyNode) : len(r.exempt)]
+	destroyed := r.victims[:r.struck]
 	all := slices.DeleteFunc(slices.Clone(r.Cluster.Processes()), func(p local.Process) bool { return slices.Contains(destroyed, p.Name) })
 	away := r.process(r.victims[0]).Zone
 	zone := slices.DeleteFunc(slices.Clone(all), func(p local.Process) bool { return p.Role != local.Node || p.Zone != away })
