@@ -43,6 +43,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Opening tables before every copy has loaded](restore/early-open.md)
 - [Tables that are wanted first](restore/first-tables.md)
 - [Groups, ranks and a time for each table](restore/groups-and-ranks.md)
+- [Replacing live tables, and verifying without keeping](restore/replace-and-verify.md)
 - [Saying when a restore will end](restore/expected-time.md)
 - [Reading from S3](restore/store-client.md)
 - [Google Cloud Storage and Azure](restore/other-clouds.md)

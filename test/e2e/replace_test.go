@@ -3,6 +3,9 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -192,4 +195,30 @@ func TestAReplacementThatFailsOrIsCancelledLeavesTheOldTables(t *testing.T) {
 	o.restore(repo, "--replace")
 	o.checkData(want)
 	o.awaitShape()
+}
+
+func TestAnEncryptedPointIsVerifiedAndPutBackFromAMirror(t *testing.T) {
+	h := newHistory(newOperator(t), 1, 3)
+	h.useKey(3)
+	h.run("backup", "--repo", h.repo.url)
+	h.write("large", map[string]string{historyKey(1): "good", historyKey(2): ""})
+	h.run("backup", "--repo", h.repo.url)
+	mirror := h.store.url("mirror")
+	h.run("backups", "copy", h.repo.url, mirror)
+	good := contents{}
+	for name, pairs := range h.now {
+		good[name] = maps.Clone(pairs)
+	}
+	h.write("large", map[string]string{historyKey(1): "bad"})
+	h.must(filepath.Walk(h.repo.dir, func(path string, file fs.FileInfo, err error) error {
+		if err == nil && file.Size() > 200_000 {
+			h.edit(path, flipABit)
+		}
+		return err
+	}))
+
+	h.fail("restore", h.repo.url, "--verify-only", "--id", "alone").says("large")
+	h.restore(h.repo.url, "--verify-only", "--id", "both", "--mirror", mirror)
+	h.restore(h.repo.url, "--replace", "--keep-old", "bad/", "--mirror", mirror)
+	h.checkExport(good.add("bad/", h.now))
 }

@@ -121,6 +121,10 @@ func TestASwapWaitsForEveryOldShardAndACancelTakesItBack(t *testing.T) {
 	if sibling := w.catalog.Named("a/0000000:1"); sibling.Job != old.Number || job.TablesReplaced != 2 {
 		t.Fatalf("%d tables are replaced, and the group that must wait has %v", job.TablesReplaced, sibling)
 	}
+	before := w.catalog.ShardReads()
+	if restore.Report(w.view); w.catalog.ShardReads()-before > job.Shards/2+2 {
+		t.Errorf("a decision about a group that waits read %d shards", w.catalog.ShardReads()-before)
+	}
 	if _, waits := restore.Census(w.view, w.balancer); !strings.Contains(waits[job.Number], fmt.Sprintf("shard %d ", w.deaf)) {
 		t.Errorf("the job waits for %q", waits[job.Number])
 	}
@@ -132,6 +136,33 @@ func TestASwapWaitsForEveryOldShardAndACancelTakesItBack(t *testing.T) {
 	w.rest()
 	if last := w.catalog.Named("a/0000000:0"); last.State != pb.TableRecord_READY || last.Job != old.Number || w.catalog.TableCount() != 4 {
 		t.Errorf("%d tables are left, with %v", w.catalog.TableCount(), last)
+	}
+}
+
+func TestNoSwapBeginsWhileTheJobIsPausedOrTheNewShardIsDown(t *testing.T) {
+	w := newWorld(t, 1, 6, 1)
+	w.finish(w.submit("a", []int64{100}))
+	job := w.replace([]int64{100}, "")
+	w.until("the publishing", func() bool { return w.catalog.Reporting(job) })
+	w.control(job, api.ControlJobRequest_ACTION_PAUSE)
+	w.step()
+	if old := w.catalog.Named("a/0000000"); len(w.view.Reportable()) != 1 || old.State != pb.TableRecord_READY {
+		t.Fatalf("a paused job with the reportable units %v has left %v", w.view.Reportable(), old)
+	}
+	shards := slices.Collect(w.catalog.ShardsFrom(nil))
+	for _, r := range shards[1].Replicas {
+		w.stop(w.nodes[r.Node])
+	}
+	w.hear()
+	w.control(job, api.ControlJobRequest_ACTION_RESUME)
+	if commands := restore.Report(w.view); !w.view.Serves(shards[0]) || len(commands) > 0 {
+		t.Fatalf("with the shards %v, the job orders %v", shards, commands)
+	}
+	for _, name := range w.names {
+		w.start(w.nodes[name])
+	}
+	if w.finish(job); job.TablesReplaced != 1 {
+		t.Fatal(job)
 	}
 }
 

@@ -31,6 +31,8 @@ type View struct {
 	// Unplaced holds the shards with a replica that must move and that no disk has room for, each
 	// with that replica's node. Package balance renews it in every sweep of repair.
 	Unplaced map[uint64]string
+	// SwapBlockers holds, by unit, the shards that hold up all its swaps. Its tables need no new look until one of them is ready.
+	SwapBlockers map[uint64][]uint64
 
 	grace  time.Time // until when nodes may still be finding this leader
 	nodes  map[string]*Status

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
@@ -15,34 +16,81 @@ const swapTables = 2048
 
 // swap returns the commands that begin to swap in the groups of these units. A swap stops its old tables until all their
 // shards have committed a fence, so it begins only when they can do that at once. A lost shard is not waited for.
-func swap(v *health.View, units []*pb.Unreported) (commands []*pb.Command) {
-	begin, tables := &pb.BeginSwaps{}, 0
-	ready := map[uint64]bool{} // by shard
+// The new tables' shards must serve too.
+func swap(v *health.View, units []*pb.Unreported) []*pb.Command {
+	w := &swapping{View: v, ready: map[uint64]bool{}}
+	blockers := map[uint64][]uint64{}
 	for _, u := range units {
-		for group := range v.AwaitingSwap(u) {
-			if tables >= swapTables {
-				break
-			}
-			fenceable := true
-			for _, s := range oldShards(v, group) {
-				if _, seen := ready[s.Id]; !seen {
-					if ready[s.Id] = canFence(v, s); s.Published && v.Lost(s) && !s.Lost {
-						commands = append(commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
-					}
-				}
-				fenceable = fenceable && ready[s.Id]
-			}
-			if fenceable && v.CheckSwap(group) == nil {
-				first, last := group[0].Id, group[len(group)-1].Id
-				begin.Groups = append(begin.Groups, &pb.GroupSpan{FirstTable: first, Tables: last + 1 - first})
-				tables += len(group)
-			}
+		known := v.SwapBlockers[u.FirstTable]
+		switch {
+		case len(known) > 0 && !slices.ContainsFunc(known, w.isReady):
+			blockers[u.FirstTable] = known
+		case w.tables < swapTables && !v.Job(u.Job).Held:
+			blockers[u.FirstTable] = w.begin(u)
 		}
 	}
-	if tables > 0 {
-		commands = append(commands, &pb.Command{Kind: &pb.Command_BeginSwaps{BeginSwaps: begin}})
+	if v.SwapBlockers = blockers; len(w.groups) > 0 {
+		w.commands = append(w.commands, &pb.Command{Kind: &pb.Command_BeginSwaps{BeginSwaps: &pb.BeginSwaps{Groups: w.groups}}})
 	}
-	return commands
+	return w.commands
+}
+
+// swapping gathers the swaps that one decision begins.
+type swapping struct {
+	*health.View
+	ready    map[uint64]bool // by shard: see isReady
+	groups   []*pb.GroupSpan
+	tables   int
+	commands []*pb.Command
+}
+
+// isReady reports whether a shard is in no swap's way. For a lost one, it orders what makes it so.
+func (w *swapping) isReady(id uint64) bool {
+	ready, known := w.ready[id]
+	if !known {
+		s := w.Shard(id)
+		ready = s == nil || canFence(w.View, s)
+		if w.ready[id] = ready; !ready && s.Published && w.Lost(s) {
+			w.commands = append(w.commands, &pb.Command{Kind: &pb.Command_Waive{Waive: catalog.At(s)}})
+		}
+	}
+	return ready
+}
+
+// begin adds those of a unit's groups that can be swapped now. If shards hold up every one, it returns those shards.
+func (w *swapping) begin(u *pb.Unreported) []uint64 {
+	blockers, allBlocked := map[uint64]struct{}{}, true
+	for group := range w.AwaitingSwap(u) {
+		if w.tables >= swapTables {
+			return nil
+		}
+		waits := slices.DeleteFunc(oldShards(w.View, group), func(s *pb.Shard) bool { return w.isReady(s.Id) })
+		for _, s := range waits {
+			blockers[s.Id] = struct{}{}
+		}
+		if len(waits) > 0 {
+			continue
+		}
+		allBlocked = false
+		ids := &pb.GroupSpan{FirstTable: group[0].Id, Tables: group[len(group)-1].Id + 1 - group[0].Id}
+		if w.CheckSwap(group) == nil && notServing(w.View, keys.TablesSpan(ids.FirstTable, ids.Tables)) == nil {
+			w.groups, w.tables = append(w.groups, ids), w.tables+len(group)
+		}
+	}
+	if !allBlocked {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(blockers))
+}
+
+// notServing returns a shard in span that does not serve, or nil.
+func notServing(v *health.View, span keys.Span) *pb.Shard {
+	for s := range v.ShardsIn(span) {
+		if !v.Serves(s) {
+			return s
+		}
+	}
+	return nil
 }
 
 // oldShards returns the shards of the tables that a group replaces. One may come more than once.
@@ -55,14 +103,17 @@ func oldShards(v *health.View, group []*pb.TableRecord) (shards []*pb.Shard) {
 	return shards
 }
 
-// canFence reports whether a fence in s would count soon. A new one must not outdate an order that clients wait for.
+// canFence reports whether a fence in s would count soon. It must not share an order with earlier fences: clients
+// may be waiting for those, and tombstones take time to carry out.
 func canFence(v *health.View, s *pb.Shard) bool {
-	awaited := slices.ContainsFunc(s.Fences, func(f *pb.Fence) bool { return !f.Waived })
-	return s.Lost || !awaited && v.Serves(s) && !v.LacksRoomForOrders(s)
+	return s.Lost || len(s.Fences) == 0 && !s.Reshaping() && v.Serves(s) && !v.LacksRoomForOrders(s)
 }
 
 // swapObstacle says what keeps a group of a unit from being swapped in, or is empty.
 func swapObstacle(v *health.View, u *pb.Unreported) string {
+	if s := notServing(v, catalog.UnreportedSpan(u)); s != nil {
+		return fmt.Sprintf("shard %d: %s", s.Id, note(v, s))
+	}
 	for t := range v.TablesIn(catalog.UnreportedSpan(u)) {
 		for _, s := range oldShards(v, []*pb.TableRecord{t}) {
 			if !canFence(v, s) {
