@@ -13,6 +13,20 @@ and no value was wrong, but life afterwards had seven faults. The sizes under "S
 | It kept 1.86 times the mean while a node filled | The empty node lowered the mean, so all others seemed full | A node's share of leaders is at most its replicas, and the others share the rest | At most 110, against 161 |
 | A backup's holds took 0.67 and 0.79 s, and end at 0.75 s | Each shard was held until the node's last mark had committed | Each hold ends at its own mark | Not timed |
 
+## On a small cluster
+
+These are single runs of `dense` cut down to its writes, drop and backup, on four cores of a busy machine, so only the counts mean anything.
+The first three changes were turned off and on together.
+
+| | Off | On |
+|---|---|---|
+| 5.4 GB a node, 25,000 puts: rewritten in the 20 s after the drop | 554 MB | Nothing |
+| The same: replicas copied, as the balancer evened the nodes out again | 1.3 GB | 1.7 GB |
+| 9 GB a node, 60,000 puts sent: all that the nodes wrote during the drop and the backup | 7.7 GB | 2.7 GB, but a quarter of the puts had failed |
+
+The study also saw nodes peak at 3.4 GB in a backup. The collector has since stopped doubling a heap of buffers, and nothing more was changed for that.
+At 9 GB a node the peak was 673 MB, and 751 MB with the collector as it was. The cache was then at 28% of its full size, so this does not settle it.
+
 ## Options that were not taken
 
 - **Leave every table above the bottom level to Pebble.** That was the study's suggestion. But attached files can land above the bottom, and a bottom file can lie under
