@@ -63,7 +63,8 @@ func Shortlist(self Candidate, all []Candidate) []Candidate {
 
 // ShortlistWithSubstitutes returns the Shortlist, and after it the candidates that would be on it but for the absent
 // ones, whose names must be in order. So a host can replace a dead witness however many of its first choices are dead too.
-// The absent ones stay on the list, since only the host can tell whether they answer it.
+// The absent ones stay on the list, since only the host can tell whether they answer it. They come last, so that of two silent
+// witnesses a host keeps the one that has just returned.
 func ShortlistWithSubstitutes(self Candidate, all []Candidate, absent []string) []Candidate {
 	isAbsent := func(c Candidate) bool {
 		_, found := slices.BinarySearch(absent, c.Name)
@@ -78,7 +79,8 @@ func ShortlistWithSubstitutes(self Candidate, all []Candidate, absent []string) 
 			list = append(list, c)
 		}
 	}
-	return list
+	present := slices.DeleteFunc(slices.Clone(list), isAbsent)
+	return append(present, slices.DeleteFunc(list, func(c Candidate) bool { return !isAbsent(c) })...)
 }
 
 // scramble spreads the bits of a hash. FNV alone ranks names that differ in their last letter alike for every host.

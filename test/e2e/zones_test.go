@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/internal/lab/gen"
@@ -77,6 +78,11 @@ func TestEachZoneMayBeLostInTurnAfterANodeWasDestroyed(t *testing.T) {
 		o.eventually(func() error {
 			troubled := slices.DeleteFunc(o.shards(), func(s shard) bool { return s.State == "serving" && s.Note == "" })
 			return unless(len(troubled) == 0, "after %s returned, some shards are %v", zone, troubled)
+		})
+		o.eventually(func() error {
+			status := o.start("status", "--json")
+			status.status()
+			return unless(!strings.Contains(status.stdout.String(), "zone_needed"), "after %s returned, %s", zone, status)
 		})
 	}
 	o.checkData(s.contents)
