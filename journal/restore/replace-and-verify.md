@@ -31,7 +31,7 @@ These are single runs of 4 nodes and 3 coordinators on 4 cores of a heavily shar
 | The same at 8 MB/s | 15.1 | 0.28 |
 
 So replacing everything on saturated cores missed the goal of a second. One guess was that fences shared orders with earlier groups' tombstones, and they no longer do.
-The runs after that change gave 1.5 to 1.7 s at three times the machine's load, which shows nothing either way.
+With that and the cheaper decisions, three runs gave 1.10, 1.15 and 1.43 s. So neither was the main cause, which has not been found.
 
 Dropping 1,000 tables that lie apart took 0.8 to 1.4 s, and 62,000 took 3.6 s. Each run of neighbouring tables costs each replica one durable excise.
 

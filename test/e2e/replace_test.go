@@ -220,5 +220,7 @@ func TestAnEncryptedPointIsVerifiedAndPutBackFromAMirror(t *testing.T) {
 	h.fail("restore", h.repo.url, "--verify-only", "--id", "alone").says("large")
 	h.restore(h.repo.url, "--verify-only", "--id", "both", "--mirror", mirror)
 	h.restore(h.repo.url, "--replace", "--keep-old", "bad/", "--mirror", mirror)
+	h.run("job", "cancel", "alone")
 	h.checkExport(good.add("bad/", h.now))
+	h.awaitShape()
 }
