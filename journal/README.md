@@ -34,6 +34,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Direct, shared or adaptive downloads](restore/shared-downloads.md)
 - [A source for each file](restore/file-sources.md)
 - [Keeping the disk's queue short](restore/disk-queue.md)
+- [Pacing on weak machines](restore/weak-machines.md)
 - [Proving damage, and checking a store before a restore](restore/proving-damage.md)
 - [One rule for moving work](restore/one-scheduling-rule.md)
 - [Nodes that only looked slow](restore/false-slow-nodes.md)

@@ -1,0 +1,87 @@
+# Pacing on weak machines
+
+## The problem
+
+On 150 real one-core machines with 55 MiB/s disks and a few clients, a restore took 1.36 times the floor. Where processors were the limit, clients waited
+six to nine times as long as usual. No row of the lab showed either, so `weak/*` and `cpu-bound/busy` were added first.
+
+**A wrong start.** The first `weak/small` gave 1.11, where a prototype's script had given 1.48. The contender ran at nice -20, but the kernel shares a core among
+sessions first, and each node has its own. With the session's priority raised too, the row gave 1.63 and 2.03.
+
+Figures are single runs unless several are given. "Quiet" means a 32-core machine that ran only the variants being compared, side by side on separate cores. Others are from a busy one.
+
+## The governor
+
+[The earlier one](disk-queue.md) took a late goroutine for a late disk: timers woke up to 96 ms late while the disks were under half busy. It then measured under its own
+limit and took 95% of that again. One node found 69, 55, 52, 26, 44 and 41 MB/s on a disk of 57.7.
+
+It now measures only while unpaced, over a stretch in which the disk never idles, and holds the result for a minute. Lateness alone never lowers the rate. Back-off, two
+kinds of growth and doubt are gone. The prototype's trials, as time over floor:
+
+| Change by itself | Without | With |
+|---|---|---|
+| The new governor | 1.49 | 1.17 |
+| The meter makes up 50 ms, not 25 | 1.17 | 1.13 |
+| No limit of two requests beside a read-back, while paced | 1.13, 1.12 | 1.11, 1.09 |
+| Requested bytes count in the disk's backlog | p99 263, 294 ms | 210, 223 ms |
+
+| Tried there and dropped | Result |
+|---|---|
+| No governor | 1.04, but puts took 249 ms at the median |
+| Back off on delay, bounded by a windowed maximum | 1.31 to 1.76: the maximum follows the paced rate down |
+| The old governor with 100 ms of slack | 1.39 |
+| One capacity for reads and writes | `disk/busy/restore` took 1.11 and 1.73 |
+| A write-behind queue; a zero-filled log; read-back at nice 10, or paced | No consistent gain |
+
+### The two rows that the prototype made worse
+
+**`busy/fifo`.** A trace showed that the link's capacity was found correctly. The median rose from 28 to 53 ms because the link really ran at 96% of it, where the old governor
+had erred low. A write reaches the disk when the meter lets it, but a store's answer comes when it will, and such arrivals queue well below the capacity. So
+work that is not evenly spaced gets 89%.
+
+**`disk/busy/verify`.** Readers paid for the bytes that they walked, which are decompressed and often cached. Two nodes with disks of 40 MB/s were held to 83 and 140. They now
+pay for what the process has read from the device, which includes clients' reads. That found the true capacity, but did not help the p99. The rest was the kernel's read-ahead:
+2.5 MB at once, or 60 ms of this disk, for each of up to 16 readers. Every reader of a pack already reads ahead by 128 KiB to 1 MiB, so the kernel is now told not to.
+
+| `disk/busy/verify`, at a half or a quarter of its size | Time over floor | p99 |
+|---|---|---|
+| The old governor | 2.40 | 93 ms |
+| The new one | 1.23, 2.11 | 236, 226 ms |
+| And paying for the device's reads | 1.49 | 269 ms |
+| And no read-ahead in the kernel | 1.34 | 32 ms |
+
+## The processors
+
+Go runs goroutines in turn for up to 10 ms, and while any is ready it polls the network only as often. A request thus waited for all the downloads at every hop.
+`runtime.Gosched` does not poll. More threads leave the choice to the kernel, but the downloads fill those too.
+
+So between slices of 128 KiB, background work waits for the network poller itself, on a pipe that is already readable. The scheduler asks the poller only when a core has nothing else to
+run, and finds the waiting requests in the same call. That is a lowest priority with no rate to measure, and it leaves no core idle. Beside a goroutine that never waits,
+it left background work 0.6% of a core, so after each wait the work runs on for a third as long.
+
+| Quiet; latencies as median / p99 in ms | `cpu-bound/busy` (idle: 1.4 / 2) | `weak/small` (idle: 20 / 130) | `weak/large` |
+|---|---|---|---|
+| Before | 9.07, 9.08 s; 74 / 202, 81 / 186 | 1.63; 37 / 454 | 1.31; 29 / 335 |
+| The new governor | | 1.12; 112 / 619 | 1.14; 43 / 399 |
+| That, and four spare threads | 8.62 s; 9.5 / 71 | 1.14; 31 / 255 | 1.12; 23 / 207 |
+| The governor and turns | 9.40, 9.52, 9.40 s; 3.4 / 11 to 13 | 1.11; 60 / 301 | 1.12; 31 / 275 |
+| Those, and one spare thread | 8.98, 8.99 s; 3.2 / 12 to 14 | 1.08; 40 / 284 | 1.13; 26 / 261 |
+| Those, and four | 9.10 s; 3.0 / 19 | 1.14; 30 / 210 | 1.12; 23 / 267 |
+
+Turns give the latency where the node has its cores to itself. Spare threads give it on a contested core, and win back the 4% of speed that turns cost, so there are two.
+A goroutine in a system call keeps its thread's place until the runtime notices, and with no spare the core idles meanwhile. That may be why the real one-core machines
+were slow without clients too, since their disks make every direct write wait, and the lab's do not. It has not been tested there.
+
+## Given rates
+
+Backups, repair and the background check each had a limiter of their own, of two kinds. All three now use `budget.Limit`, which is the restores' `pace.Meter` with a wait.
+
+## A node trapped in shared downloads
+
+A node that shared and fell behind never read the store again, since its peers had every file, and so could not measure it. A verdict that no trial has borne out for a minute is
+now dropped. In a simulation of half an hour, that takes the node from 50% of the store's rate to over 96%. The opposite trap, never trying peers again after one slow trial, ends likewise.
+
+## The cost of a byte: not cut
+
+On two cores in RAM, writing takes 33% of a node's time, SHA-256 25% and the read-back 23%. Hashing on one replica in place of three would save 17% at most, and the others
+would need a second checksum, which the manifest lacks. Two interleaved streams of SHA-256 would save about 8%, in assembly. Neither was built.
