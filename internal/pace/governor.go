@@ -45,8 +45,8 @@ type Load struct {
 	Idle time.Duration
 	// Backlog says that background work waited for the resource itself.
 	Backlog bool
-	// Even says that the work reaches the resource just when the rate lets it start, as a write does. An answer from
-	// a store comes when it will, and so does a read that fills a read-ahead buffer.
+	// Even says that the work reaches the resource just when the rate lets it start, as it does a disk.
+	// Bytes on a link come when the other end sends them.
 	Even bool
 }
 

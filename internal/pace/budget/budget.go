@@ -337,6 +337,7 @@ func (b *Budget) count(now time.Time, n int64) {
 			b.reading = false
 		} else if b.read > 0 {
 			b.step.Bytes, b.step.Backlog, b.reading = b.step.Bytes+b.read, true, true
+			b.step.Even = b.DeviceReads != nil
 		}
 		b.rate = pace.Smooth(b.rate, float64(b.step.Bytes)/b.step.Time.Seconds(), b.step.Time, pace.GovernorStep)
 		b.governor().Tick(b.step)

@@ -23,8 +23,8 @@ type speed struct {
 
 // measure runs so many workers for a moment, or until they return after about most bytes in all.
 func measure(ctx context.Context, workers int, most int64, work func(context.Context, *counter) error) (speed, error) {
-	c, used := &counter{from: time.Now()}, processorTime()
-	limited, cancel := context.WithTimeout(ctx, warmUp+measured)
+	c, used := &counter{from: time.Now(), until: time.Now().Add(warmUp + measured)}, processorTime()
+	limited, cancel := context.WithDeadline(ctx, c.until)
 	defer cancel()
 	defer time.AfterFunc(warmUp, func() { c.restart(most) }).Stop()
 	group, limited := errgroup.WithContext(limited)
@@ -34,28 +34,31 @@ func measure(ctx context.Context, workers int, most int64, work func(context.Con
 	err := errors.Join(group.Wait(), ctx.Err())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return speed{float64(c.bytes-c.early) / time.Since(c.from).Seconds(), (processorTime() - used).Seconds() / float64(max(c.bytes, 1))}, err
+	took := min(time.Since(c.from), c.until.Sub(c.from))
+	return speed{float64(c.timed) / took.Seconds(), (processorTime() - used).Seconds() / float64(max(c.bytes, 1))}, err
 }
 
 // counter counts the bytes that are written to it.
 type counter struct {
 	mu           sync.Mutex
-	from         time.Time
-	bytes, early int64 // in all, and before from
+	from, until  time.Time
+	bytes, timed int64 // in all, and between those times
 }
 
 // restart forgets the warm-up, unless the work is already near its end.
 func (c *counter) restart(most int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.bytes < most/4 {
-		c.from, c.early = time.Now(), c.bytes
+	if now := time.Now(); c.bytes < most/4 && now.Before(c.until) {
+		c.from, c.timed = now, 0
 	}
 }
 
 func (c *counter) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.bytes += int64(len(p))
+	if c.bytes += int64(len(p)); time.Now().Before(c.until) {
+		c.timed += int64(len(p))
+	}
 	return len(p), nil
 }
