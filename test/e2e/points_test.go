@@ -212,6 +212,11 @@ func TestEveryKeptRecoveryPointRestoresExactly(t *testing.T) {
 					h.checkRestore(p.ID, copied, "--as-of", p.Time, "--source", "peers")
 				}
 			}
+			h.run("restore", h.repo.url, "--verify-only")
+			h.restore(h.repo.url, "--point", kept[0].ID, "--replace")
+			for name := range h.points[kept[0].ID] {
+				h.checkExport(h.points[kept[0].ID].only(name), "--tables", name)
+			}
 			restart()
 			h.run("verify")
 		})
