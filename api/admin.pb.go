@@ -997,7 +997,9 @@ type BackupRequest struct {
 	// Do not encrypt, although the coordinators have a backup key.
 	Plaintext bool `protobuf:"varint,492,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
 	// Globs for tables to leave out. They need not match any.
-	Exclude       []string `protobuf:"bytes,500,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	Exclude []string `protobuf:"bytes,500,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	// Add the point even if the last one is from another cluster, whose tables this one has not restored.
+	TakeOver      bool `protobuf:"varint,493,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *BackupRequest) GetExclude() []string {
 		return x.Exclude
 	}
 	return nil
+}
+
+func (x *BackupRequest) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
 }
 
 // MissingTables lists the tables that a partial backup was asked for and does not hold.
@@ -4501,7 +4510,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
 	"leaderSkew\x12\x1b\n" +
-	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xa9\x02\n" +
+	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xc7\x02\n" +
 	"\rBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -4516,7 +4525,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"repository\x12\x13\n" +
 	"\x04full\x18\xeb\x03 \x01(\bR\x04full\x12\x1d\n" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\x12\x19\n" +
-	"\aexclude\x18\xf4\x03 \x03(\tR\aexclude\";\n" +
+	"\aexclude\x18\xf4\x03 \x03(\tR\aexclude\x12\x1c\n" +
+	"\ttake_over\x18\xed\x03 \x01(\bR\btakeOver\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"\xfd\r\n" +

@@ -36,6 +36,7 @@ everything, and later ones store only what has changed. If the coordinators have
 	flags.StringVar(&request.Url, "to", "", "`URL` of the new backup")
 	flags.StringVar(&repo, "repo", "", "`URL` of a repository to add a recovery point to; it is made if need be")
 	flags.BoolVar(&request.Full, "full", false, "with --repo, store everything anew and share nothing with earlier points")
+	flags.BoolVar(&request.TakeOver, "take-over", false, "with --repo, follow another cluster's points although this one has not restored their tables")
 	flags.BoolVar(&request.Plaintext, "plaintext", false, "do not encrypt, although the coordinators have a backup key")
 	command.MarkFlagsMutuallyExclusive("to", "repo")
 	command.MarkFlagsMutuallyExclusive("to", "full")

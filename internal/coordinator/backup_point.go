@@ -52,6 +52,9 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.PatientSt
 	if !b.Request.Repository {
 		return "", fatalIf(backup.CheckAbsent(ctx, store), backup.ErrExists)
 	}
+	if err := r.checkTakeOver(ctx, store); err != nil {
+		return "", err
+	}
 	parent, err = r.addition(store, b.Attempt+1).Begin(ctx, time.Now(), b.Request.Full)
 	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) {
 		return "", fatal{err}

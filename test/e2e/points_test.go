@@ -253,6 +253,17 @@ func TestAPointStoresLittleAfterARenameOrARestore(t *testing.T) {
 	h.dir += "-new"
 	h.up(3)
 	h.client = h.operator.client()
+	other := filepath.Join(h.work, "other")
+	h.run("backups", "copy", h.repo.url, other)
+	for name := range h.now { // as applications might
+		h.run("table", "create", name)
+	}
+	h.run("restore", h.repo.url, "--verify-only")
+	h.fail("backup", "--repo", h.repo.url).says("another cluster", "--take-over")
+	h.fail("backup", "--repo", h.repo.url, "--full").says("another cluster")
+	h.run("backup", "--repo", other, "--take-over")
+	h.run("backup", "--repo", other)
+	h.run("table", "drop", "--tables", "*", "--yes")
 	h.now = contents{}.add(h.checkRestore(last.ID, h.repo.url), h.now)
 	last = checkSmall("a restore into a new cluster, under a prefix")
 	if again := h.addPoint(nil, "--full"); again.AddedBytes < again.Bytes {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -54,4 +55,20 @@ func PieceWith(held []*Held, table uint64, f *backup.File) *Held {
 		return nil
 	}
 	return held[i]
+}
+
+// NotRestored returns the names of a point's tables that have pairs, and whose name and totals no restored table has.
+func NotRestored(point []backup.Table, layout *catalog.Catalog) (lacking []string) {
+	names, totals := map[string]bool{}, map[backup.Totals]bool{}
+	for t := range layout.TablesIn(allTables) {
+		if t.Job != 0 {
+			names[t.Name], totals[t.Totals().Plain()] = true, true
+		}
+	}
+	for _, t := range point {
+		if t.Keys > 0 && !names[t.Name] && !totals[t.Totals] {
+			lacking = append(lacking, t.Name)
+		}
+	}
+	return lacking
 }
