@@ -69,7 +69,7 @@ func maintainProgress(name string, reply *api.ChangeNodeResponse) string {
 	if shards == 0 {
 		return neededByBackups(name, reply.Backups)
 	}
-	return fmt.Sprintf("Do not stop %s yet: %s could stop serving. Waiting for %s to run, and for any maintenance there to end.",
+	return fmt.Sprintf("Do not stop %s yet: %s could stop serving. Waiting for %s to run and have their copies, and for any maintenance there to end.",
 		name, counted(shards, "shard"), printable(units.Some(reply.WaitingFor)))
 }
 

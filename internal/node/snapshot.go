@@ -80,6 +80,9 @@ func (r *replica) stage(ctx context.Context, stored []byte, body io.Reader, limi
 	if _, err := r.inTheWay(state.Span, state); err != nil {
 		return nil, err
 	}
+	if !r.n.repairLimit.IsSet() {
+		defer r.n.loader.YieldToSnapshot()()
+	}
 	data, err := r.n.engine.Stage(ctx, incomingCopy{ctx, r.n, body}, limit)
 	if err != nil {
 		return nil, err

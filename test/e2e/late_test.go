@@ -262,3 +262,19 @@ func TestExportFromDisksReadsALateReplicasLog(t *testing.T) {
 	}
 	e.checkExport(e.open.only(e.largest()), flags...)
 }
+
+func TestDamageThatKeepsAShardFromLoadingAgainIsNamed(t *testing.T) {
+	e := betweenPasses(newOperator(t), 3, "1")
+	var undo []func()
+	for _, file := range e.sample.files[e.largest()] {
+		undo = append(undo, e.edit(e.path(file), flipABit))
+	}
+	e.loseDisks("node-1")
+	e.up(3)
+	e.run("job", "resume", "j")
+	e.awaitJob("j", pausedFor("has the SHA-256"))
+	for _, putBack := range undo {
+		putBack()
+	}
+	e.finish()
+}

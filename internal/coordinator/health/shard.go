@@ -237,7 +237,7 @@ func (v *View) Note(s *pb.Shard) string {
 		case slices.Contains(leading.GetLagging(), r.Node):
 			notes = append(notes, r.Node+" is catching up")
 		case r.Late && s.State == pb.Shard_SEALED:
-			notes = append(notes, r.Node+" has yet to load its copy")
+			notes = append(notes, strings.TrimSuffix(r.Node+" has yet to load its copy: "+report.GetNote(), ": "))
 		}
 	}
 	if v.LacksData(s) && s.State == pb.Shard_SEALED && v.awaitsBackup(s) {

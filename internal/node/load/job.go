@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -101,7 +102,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 		if j := l.jobs[id]; j.order != nil && id != noJob {
 			now := time.Now()
 			reports = append(reports, &pb.JobReport{
-				Job: id, Trouble: j.trouble(now), StoreError: j.storeError(now), Limit: j.limit(), Yielded: l.yielded(j), CopyLeft: l.copyLeft(j),
+				Job: id, Trouble: cmp.Or(l.lateTrouble(id), j.trouble(now)), StoreError: j.storeError(now), Limit: j.limit(), Yielded: l.yielded(j), CopyLeft: l.copyLeft(j),
 				Unserved: j.unserved(now),
 				Traffic: &api.Traffic{
 					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),

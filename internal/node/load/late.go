@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	snapshotsBeside = 2
 	// giveUpAfter is how long a late replica waits while its job stands still on this node, or for a file that the store has failed.
 	giveUpAfter = 5 * time.Second
+	// flawRest is how long one that has no other source waits before it reads a damaged file again.
+	flawRest = 20 * time.Second
 )
 
 // Late is how a late replica of a sealed shard stands.
@@ -27,6 +30,8 @@ type Late struct {
 	Fetched int64
 	// Loaded says that Take would succeed, and GivenUp that the replica needs a snapshot.
 	Loaded, GivenUp bool
+	// Flaw is the damage in the backup that keeps it from loading, if its shard has had no other data.
+	Flaw string
 }
 
 // WantLate is Want for a late replica of a sealed shard. Repeating it causes no report.
@@ -37,7 +42,7 @@ func (l *Loader) WantLate(shard *pb.Shard, id uint64) Late {
 		l.want(shard, id)
 	}
 	r := l.replicas[shard.Id]
-	return Late{Fetched: r.reported, Loaded: r.loaded(), GivenUp: r.awaitsSnapshot() && !r.loaded()}
+	return Late{Fetched: r.reported, Flaw: r.flaw, Loaded: r.loaded(), GivenUp: r.awaitsSnapshot() && !r.loaded()}
 }
 
 // Demand says that a client has asked for a key that the node does not hold. If that is because the key's shard waits for
@@ -59,6 +64,13 @@ func (l *Loader) Demand(key []byte) {
 			}
 		}
 	}
+}
+
+// YieldToSnapshot has second passes send one request at a time until done is called. A snapshot has one connection, and
+// would get little of a link beside many. Yet a table may wait for it, or a shard that is short of a vote.
+func (l *Loader) YieldToSnapshot() (done func()) {
+	l.locked(func() { l.snapshots++ })
+	return func() { l.locked(func() { l.snapshots--; l.poke() }) }
 }
 
 func (r *replica) sealed() bool        { return r.shard.GetState() == pb.Shard_SEALED }
@@ -99,7 +111,7 @@ func (l *Loader) reviewLate(now time.Time) {
 			j.moved.at, j.moved.bytes = now, bytes
 		}
 		for place, r := range late[:min(len(late), snapshotsAhead)] {
-			if r.loaded() || r.awaitsSnapshot() || r.givenUp && r.damage == nil || !r.unsupplied(place, now) {
+			if r.loaded() || r.awaitsSnapshot() || r.givenUp && r.damage == nil || now.Sub(r.flawed) < flawRest || !r.unsupplied(place, now) {
 				continue
 			}
 			if r.givenUp, r.damage = true, nil; r.awaitsSnapshot() {
@@ -127,6 +139,17 @@ func (r *replica) unsupplied(place int, now time.Time) bool {
 		}
 	}
 	return j.order.Cancelled || j.storeLimits() && (place < snapshotsBeside || j.ending()) || j.cutOff(now) != nil || r.damage != nil || r.failures.lasts(now) || now.Sub(j.moved.at) > giveUpAfter
+}
+
+// lateTrouble names the damage that keeps one of a job's shards from having any data, or is empty.
+func (l *Loader) lateTrouble(job uint64) string {
+	late := l.late[job]
+	for _, r := range late[:min(len(late), snapshotsAhead)] {
+		if r.flaw != "" && !r.loaded() {
+			return fmt.Sprintf("shard %d needs the backup, in which %s; put the right file back", r.shardID, r.flaw)
+		}
+	}
+	return ""
 }
 
 // storeLimits reports whether a job shares downloads, and not only for a trial.

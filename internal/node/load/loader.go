@@ -64,11 +64,12 @@ type Loader struct {
 	longReadBack   int64 // bytes, for all the cores
 	maxConnections int   // to stores
 
-	mu       sync.Mutex
-	replicas map[uint64]*replica // by shard; dropped ones are gone from here at once
-	jobs     map[uint64]*job
-	late     map[uint64][]*replica // by job: those of sealed shards, in loading order
-	requests map[*request]struct{}
+	mu        sync.Mutex
+	replicas  map[uint64]*replica // by shard; dropped ones are gone from here at once
+	jobs      map[uint64]*job
+	snapshots int                   // that are arriving, and that second passes yield to
+	late      map[uint64][]*replica // by job: those of sealed shards, in loading order
+	requests  map[*request]struct{}
 	// behind counts the downloads that are complete and wait for the disk or the CPU, and those of them
 	// that are in a long read-back.
 	behind struct{ shards, bytes, long int64 }

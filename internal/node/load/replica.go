@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -33,6 +34,9 @@ type replica struct {
 	givenUp bool
 	// demanded says that a client waits for it.
 	demanded bool
+	// flaw is the damage in the backup that last kept it from giving its shard any data, and flawed when that was.
+	flaw   string
+	flawed time.Time
 
 	// What exists. The worker changes these with the Loader locked, and reads them without.
 	download *download

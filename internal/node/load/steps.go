@@ -190,7 +190,9 @@ func (l *Loader) blame(ctx context.Context, r *replica, damage []*pb.Damage) {
 	defer l.mu.Unlock()
 	if damage != nil && ctx.Err() == nil {
 		l.Log.Error("the backup is damaged", "shard", r.shardID, "tables", len(damage), "first", damage[0].Reason)
-		r.damage = damage
+		if r.damage = damage; r.urgency() == pb.Urgency_URGENCY_NOW {
+			r.flaw, r.flawed = damage[0].Reason, time.Now()
+		}
 		l.report(r)
 	}
 }

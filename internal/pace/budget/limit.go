@@ -28,6 +28,13 @@ func (l *Limit) Set(rate int64, paused bool) {
 	l.rate, l.paused = float64(rate), paused
 }
 
+// IsSet reports whether there is a rate to keep to.
+func (l *Limit) IsSet() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.rate > 0
+}
+
 // Wait pays for n bytes, and returns once the rate has covered them.
 func (l *Limit) Wait(ctx context.Context, n int64) error {
 	for wait := l.pay(n); wait > 0 && parallel.Sleep(ctx, min(wait, queueTime)); {
