@@ -81,7 +81,9 @@ func (r *replica) stage(ctx context.Context, stored []byte, body io.Reader, limi
 		return nil, err
 	}
 	if !r.n.repairLimit.IsSet() {
-		defer r.n.loader.YieldToSnapshot()()
+		var done func()
+		body, done = r.n.loader.YieldToSnapshot(body, r.status().LogOnly)
+		defer done()
 	}
 	data, err := r.n.engine.Stage(ctx, incomingCopy{ctx, r.n, body}, limit)
 	if err != nil {

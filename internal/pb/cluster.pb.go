@@ -1320,7 +1320,9 @@ type JobReport struct {
 	// Why the node cannot read the store, while it copies from its peers instead.
 	StoreError string `protobuf:"bytes,52,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// Some of the files that the node keeps failing to get from the store.
-	Unserved      []*UnservedFile `protobuf:"bytes,140,rep,name=unserved,proto3" json:"unserved,omitempty"`
+	Unserved []*UnservedFile `protobuf:"bytes,140,rep,name=unserved,proto3" json:"unserved,omitempty"`
+	// The bytes of repair that the node's second passes have yielded to in this run. They count towards its speed.
+	RepairBytes   int64 `protobuf:"varint,480,opt,name=repair_bytes,json=repairBytes,proto3" json:"repair_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1409,6 +1411,13 @@ func (x *JobReport) GetUnserved() []*UnservedFile {
 		return x.Unserved
 	}
 	return nil
+}
+
+func (x *JobReport) GetRepairBytes() int64 {
+	if x != nil {
+		return x.RepairBytes
+	}
+	return 0
 }
 
 // UnservedFile describes a request that keeps failing, so that the coordinator can repeat it.
@@ -3251,7 +3260,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vindivisible\x18\x04 \x01(\bR\vindivisible\"6\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9f\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x03\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12/\n" +
 	"\atraffic\x18\x02 \x01(\v2\x15.longshore.v1.TrafficR\atraffic\x12\x18\n" +
@@ -3261,7 +3270,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x05limit\x183 \x01(\x0e2#.longshore.internal.JobReport.LimitR\x05limit\x12\x1f\n" +
 	"\vstore_error\x184 \x01(\tR\n" +
 	"storeError\x12=\n" +
-	"\bunserved\x18\x8c\x01 \x03(\v2 .longshore.internal.UnservedFileR\bunserved\"W\n" +
+	"\bunserved\x18\x8c\x01 \x03(\v2 .longshore.internal.UnservedFileR\bunserved\x12\"\n" +
+	"\frepair_bytes\x18\xe0\x03 \x01(\x03R\vrepairBytes\"W\n" +
 	"\x05Limit\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +

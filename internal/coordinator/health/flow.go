@@ -115,6 +115,9 @@ func (v *View) takeJobs(n *Status, reports []*pb.JobReport) {
 	jobs := make(map[uint64]*pb.JobReport, len(reports))
 	for _, r := range reports {
 		jobs[r.Job] = r
+		if last := n.Jobs[r.Job]; last != nil && n.SecondPassLeft(r.Job) > 0 {
+			n.load(r.Job).gained += r.RepairBytes - last.RepairBytes
+		}
 		f, now, was := v.flow(r.Job), r.Traffic, n.Jobs[r.Job].GetTraffic()
 		if now.GetRequests() < was.GetRequests() {
 			was = nil // the job was resumed, and the node counts afresh

@@ -24,9 +24,18 @@ func (j *job) firsts() []*download {
 	return j.fetching
 }
 
+// firstPass returns the downloads that come before the second pass.
+func (j *job) firstPass() []*download {
+	if i := slices.IndexFunc(j.fetching, func(d *download) bool { return d.replica.order().SecondPass() }); i >= 0 {
+		return j.fetching[:i]
+	}
+	return j.fetching
+}
+
 // pressing returns the downloads that may be worked on. While tables that are wanted first arrive,
 // those are only theirs, even with all their bytes asked for, since later ones would compete for
 // whatever is the limit. If that is the store, it concerns all nodes, and the coordinator decides.
+// The second pass waits for the first likewise.
 func (j *job) pressing() []*download {
 	firsts := j.firsts()
 	only := len(firsts) > 0 && j.precedence.still < firstTimeout
@@ -35,6 +44,9 @@ func (j *job) pressing() []*download {
 	}
 	if only {
 		return firsts
+	}
+	if pass := j.firstPass(); len(pass) > 0 && j.passing.still < firstTimeout {
+		return pass
 	}
 	return j.fetching
 }

@@ -32,7 +32,7 @@ type job struct {
 	lists    pace.Lists  // of the replicas that wait for their file entries
 	fetching []*download // in the order of queue
 
-	precedence precedence
+	precedence, passing precedence // of firsts and firstPass
 	// moved is when reviewLate last saw the job get on, and how many bytes it had received by then.
 	moved struct {
 		at    time.Time
@@ -103,7 +103,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 			now := time.Now()
 			reports = append(reports, &pb.JobReport{
 				Job: id, Trouble: cmp.Or(l.lateTrouble(id), j.trouble(now)), StoreError: j.storeError(now), Limit: j.limit(), Yielded: l.yielded(j), CopyLeft: l.copyLeft(j),
-				Unserved: j.unserved(now),
+				Unserved: j.unserved(now), RepairBytes: l.repairBytes.Load(),
 				Traffic: &api.Traffic{
 					StoreBytes: j.storeBytes.Load(), PeerBytes: j.peerBytes.Load(),
 					Requests: j.requests.Load(), Retries: j.retries, Throttled: j.throttled, Hedged: j.hedged,

@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -68,9 +69,12 @@ func (l *Loader) Demand(key []byte) {
 
 // YieldToSnapshot has second passes send one request at a time until done is called. A snapshot has one connection, and
 // would get little of a link beside many. Yet a table may wait for it, or a shard that is short of a vote.
-func (l *Loader) YieldToSnapshot() (done func()) {
-	l.locked(func() { l.snapshots++ })
-	return func() { l.locked(func() { l.snapshots--; l.poke() }) }
+// It returns the body to read. Its bytes are reported, unless it fills a late replica, which is progress already.
+func (l *Loader) YieldToSnapshot(body io.Reader, late bool) (_ io.Reader, done func()) {
+	if l.locked(func() { l.snapshots++ }); !late {
+		body = new(watch).reader(body, &l.repairBytes)
+	}
+	return body, func() { l.locked(func() { l.snapshots--; l.poke() }) }
 }
 
 func (r *replica) sealed() bool        { return r.shard.GetState() == pb.Shard_SEALED }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/longshore-db/longshore/backup"
@@ -60,6 +61,8 @@ type Loader struct {
 	wake    parallel.Signal
 	reading slots // read-backs and inspections, which are bound by CPU
 	tidying slots
+
+	repairBytes atomic.Int64 // as in a JobReport
 
 	longReadBack   int64 // bytes, for all the cores
 	maxConnections int   // to stores

@@ -80,6 +80,7 @@ func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	j.ticked.store, j.ticked.peers = store, peers
 
 	j.precedence.tick(dt, j.firsts())
+	j.passing.tick(dt, j.firstPass())
 	j.throttle.Tick(dt)
 	s.Throttled = j.throttle.Rate() > 0
 	s.Failing, s.Backlog = j.failing(time.Now()), len(j.copies) > 0
