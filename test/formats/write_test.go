@@ -100,6 +100,8 @@ func (c *cluster) fill() contents {
 	c.backUp(&api.BackupRequest{Url: urlOf(partialBackup), Id: partialBackup, AllowPartial: true})
 	want.Backups["live"], want.Backups[partialBackup] = clone(now), clone(now)
 	edit(loggedValue, 1) // deletes a key that was written before the restart
+	now["created"]["in pieces"] = strings.Repeat("a large log entry is stored in pieces. ", 10_000)
+	c.write("created", "in pieces", now["created"]["in pieces"])
 	c.change(now, api.ChangeTableRequest_ACTION_RENAME, "rewritten", "rewritten, renamed")
 	c.wantTables("the cluster", c.scan(), now)
 	want.Held = c.addHeldJob()
@@ -221,7 +223,7 @@ func (c *cluster) checkForms() {
 	want(nodes, "writes in its write-ahead log", bytes.Contains(c.files(c.dir, nodes, "data", "*.log"), []byte(loggedValue)))
 	want(nodes, "writes in its Raft log", bytes.Contains(log, []byte(loggedValue)))
 	for _, name := range slices.Concat(coordinators, c.nodes) {
-		_, err := os.Stat(filepath.Join(c.dir, name, "FORMAT-3"))
+		_, err := os.Stat(filepath.Join(c.dir, name, "FORMAT-4"))
 		want(name, "format file", err == nil)
 	}
 	for _, name := range coordinators {
