@@ -31,7 +31,7 @@ store, expected 91 s for a restore of about 30 s and blamed the nodes. The lone 
 the store was still paying for 384 abandoned requests. With the lone node first, two dry runs both expected 31 s.
 
 The probe writes nothing. From a local folder it expected under 0.1 s for a restore that took 1.2 s, so the output says that
-it leaves out disks and processors. Timing the disks too is the next step.
+it leaves out disks and processors. They are [now timed too](weak-machines.md#the-dry-run).
 
 ## Time left
 

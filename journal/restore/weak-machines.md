@@ -37,7 +37,7 @@ kinds of growth and doubt are gone. The prototype's trials, as time over floor:
 
 **`busy/fifo`.** A trace showed that the link's capacity was found correctly. The median rose from 28 to 53 ms because the link really ran at 96% of it, where the old governor
 had erred low. A write reaches the disk when the meter lets it, but a store's answer comes when it will, and such arrivals queue well below the capacity. So
-work that is not evenly spaced gets 89%.
+a link's work gets 89%. On the quiet machine the row then took 1.18 floors with a median of 33 ms, against 1.34 and 28 ms before. Its p99 is still over 200 ms.
 
 **`disk/busy/verify`.** Readers paid for the bytes that they walked, which are decompressed and often cached. Two nodes with disks of 40 MB/s were held to 83 and 140. They now
 pay for what the process has read from the device, which includes clients' reads. That found the true capacity, but did not help the p99. The rest was the kernel's read-ahead:
@@ -49,6 +49,10 @@ pay for what the process has read from the device, which includes clients' reads
 | The new one | 1.23, 2.11 | 236, 226 ms |
 | And paying for the device's reads | 1.49 | 269 ms |
 | And no read-ahead in the kernel | 1.34 | 32 ms |
+| And 96% of the capacity, where the last two rows had 89% | 1.18 | 12 ms |
+
+`disk/busy/backup` pays for this in time. It takes 1.21 and 1.29 floors with a p99 of 12 and 44 ms. Just before, it took 1.10 with 201 ms, and the third release takes 1.44 with 258 ms.
+Cold reads from a fast disk were not timed.
 
 ## The processors
 
@@ -71,6 +75,34 @@ it left background work 0.6% of a core, so after each wait the work runs on for 
 Turns give the latency where the node has its cores to itself. Spare threads give it on a contested core, and win back the 4% of speed that turns cost, so there are two.
 A goroutine in a system call keeps its thread's place until the runtime notices, and with no spare the core idles meanwhile. That may be why the real one-core machines
 were slow without clients too, since their disks make every direct write wait, and the lab's do not. It has not been tested there.
+
+## As built
+
+| Quiet | The third release | Now | Now, with `GOGC=100` |
+|---|---|---|---|
+| `weak/small`; puts' p99 | 1.47; 480 ms | 1.09, 1.09, 1.14; 341 to 446 ms | 1.13; 355 ms |
+| `weak/large` | | 1.07, 1.07; 167, 414 ms | |
+| `disk/busy/restore`, at half; p99 | 1.085; 22 ms | 1.094, 1.110; 10, 12 ms | |
+| `uncapped/ram` at a fifth, in turns; CPU-s/GB | 1.11 to 1.17 s; 2.74 to 2.84 | 1.09 to 1.21 s; 2.85 to 3.06 | 1.08 to 1.14 s; 2.86 to 2.96 |
+| `request-bound`, at a fifth | | 1.055 | 1.079 |
+
+So the [collector's pacing](../cluster/large-writes.md) costs a restore nothing that these runs can show. The rise in CPU since the release was not traced.
+`disk/iops` is slower than in the release, 1.08 to 1.10 against 1.03 to 1.05, but took 1.12 just before this work.
+
+Two worse runs: six variants of `weak/small` all took 1.23 to 1.27 at 9 CPU-s/GB, where 5.4 is usual, probably in memory that the virtual machine had never touched. And `disk/busy/restore`
+at 0.35 of its size had a p99 of 180 ms against 69 before, probably because the first measurement, which saturates the disk, was over 1% of so short a run.
+
+On `weak/large`, 150 ms of slack changed nothing (1.07). With 93% of the capacity it took 1.15, and with 98% it took 1.06 at a median of 31 ms, not 24.
+**The goal for puts' p99 is missed in nearly every run.** The contender and the node together keep the core over 90% busy.
+
+## The dry run
+
+After reading the store together, all nodes hash and write scratch packs for two seconds. Writing what they read would have been simpler, but a slow store would hide the disks, which
+must take three times its bytes. The processors' rate is the cores over the CPU time that a byte cost in both steps. A second hash stands for the read-back, so data
+that compresses well is given too little time.
+
+Expected over real time is 0.97 in `disk/many`, 0.93 in `weak/large`, and 0.92 in `disk/iops`, where the release gave 0.12. It is 0.80 in `cpu-bound/busy` on a busy machine.
+At first `disk/large` gave 0.83, with the writes that ended after the time was up counted too.
 
 ## Given rates
 
