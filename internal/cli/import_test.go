@@ -59,3 +59,21 @@ func TestInspectCheckNamesADamagedFile(t *testing.T) {
 	transcribe(t.Context(), t, "inspect", to).want(0, "the manifest only")
 	transcribe(t.Context(), t, "inspect", to, "--check").want(exitFailure, "0000007.sst", "1 file of 30")
 }
+
+func TestImportOfRecords(t *testing.T) {
+	sheet := saveInput(t, "a.csv", []byte("\ufeffname;colour\r\npear;green\r\napple;brown\r\n;\r\n"))
+	array := saveInput(t, "b.json", []byte("[\n"+`{"name":"apple","colour":"red"},{"name":"fig","colour":""}]`))
+	ragged := saveInput(t, "c.tsv", []byte("name\tcolour\nplum\tblue\nlime\n"))
+	to := t.TempDir()
+	run := func(args ...string) transcript {
+		return transcribe(t.Context(), t, append([]string{"import", "--to", to, sheet}, args...)...)
+	}
+	run().want(exitFailure, "a.csv: line 1", "--table and --key")
+	run("--key", "name").want(exitUsage, "--table and --key")
+	run("--on-duplicate", "both").want(exitUsage, "fail, first or last")
+	run(ragged, "--table", "fruit", "--key", "name").want(exitFailure, "c.tsv: line 3")
+	run(array, "--table", "fruit", "--key", "name").want(exitFailure, "b.json: line 2", "line 3 of "+sheet)
+	transcribe(t.Context(), t, "inspect", to).want(exitFailure, "found no backup")
+	run(array, "--table", "fruit", "--key", "name", "--value", "colour", "--on-duplicate", "last", "--json").want(0).
+		wantFields(map[string]any{"keys": 3.0, "checksum": "4b4f0be1de342b52"})
+}

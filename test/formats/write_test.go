@@ -148,7 +148,7 @@ func (c *cluster) importTables(name string, all tables, fileSize int64) {
 			add(jsonl.Record{Table: table, Key: []byte(key), Value: []byte(value)})
 		}
 	}
-	_, err := importer.Import(c.ctx, bytes.NewReader(lines), c.openBackup(name), importer.Options{FileSize: fileSize})
+	_, err := importer.Import(c.ctx, []importer.Input{{Name: "lines", Reader: bytes.NewReader(lines)}}, c.openBackup(name), importer.Options{FileSize: fileSize})
 	c.must(err)
 }
 

@@ -80,7 +80,7 @@ func importUntil(t *testing.T, store objstore.PatientStore, text, at string) {
 	t.Helper()
 	var dead atomic.Bool
 	errKilled := errors.New("killed")
-	_, err := Import(t.Context(), strings.NewReader(text), interrupted{store, func(verb, name string) error {
+	_, err := Import(t.Context(), stream(strings.NewReader(text)), interrupted{store, func(verb, name string) error {
 		if verb == "put" && strings.Contains(name, at) || dead.Load() {
 			dead.Store(true)
 			return errKilled
@@ -94,7 +94,7 @@ func importUntil(t *testing.T, store objstore.PatientStore, text, at string) {
 
 func mustImport(t *testing.T, store Store, text string) {
 	t.Helper()
-	if _, err := Import(t.Context(), strings.NewReader(text), store, Options{FileSize: 50, Warn: func(err error) { t.Error(err) }}); err != nil {
+	if _, err := Import(t.Context(), stream(strings.NewReader(text)), store, Options{FileSize: 50, Warn: func(err error) { t.Error(err) }}); err != nil {
 		t.Error(err)
 	}
 }
@@ -140,7 +140,7 @@ func TestAnImportThatIsOvertakenFailsAndLeavesNothing(t *testing.T) {
 	for _, at := range []string{"0000003.sst", "/files", backup.RootName} {
 		store, dir := openFolder(t)
 		overtake := sync.OnceFunc(func() { mustImport(t, store, winning) })
-		_, err := Import(t.Context(), strings.NewReader(losing), interrupted{store, func(_, name string) error {
+		_, err := Import(t.Context(), stream(strings.NewReader(losing)), interrupted{store, func(_, name string) error {
 			if strings.Contains(name, at) {
 				overtake()
 			}
@@ -160,7 +160,7 @@ func TestAnImportWhoseFilesWereSweptSendsNoRoot(t *testing.T) {
 		mustImport(t, store, text)
 		return os.Remove(root)
 	})
-	_, err := Import(t.Context(), strings.NewReader(text), interrupted{store, func(_, name string) error {
+	_, err := Import(t.Context(), stream(strings.NewReader(text)), interrupted{store, func(_, name string) error {
 		if strings.Contains(name, "/files") || strings.Contains(name, "/tables") {
 			return overtake()
 		}
@@ -177,7 +177,7 @@ func TestAStoreThatForbidsDeletingTakesABackupAndNamesWhatIsLeft(t *testing.T) {
 	importUntil(t, store, text, "0000003.sst")
 	killed := attempts(dir)[0]
 	var warning error
-	_, err := Import(t.Context(), strings.NewReader(text), interrupted{store, func(verb, _ string) error {
+	_, err := Import(t.Context(), stream(strings.NewReader(text)), interrupted{store, func(verb, _ string) error {
 		if verb == "delete" {
 			return objstore.ErrDenied
 		}
@@ -241,7 +241,7 @@ func TestAnImportThatMayNotListStillChecksItsFiles(t *testing.T) {
 	want, text := shuffled(8, 40)
 	for _, lose := range []bool{false, true} {
 		store, dir := openFolder(t)
-		_, err := Import(t.Context(), strings.NewReader(text), unlisted{interrupted{store, func(_, name string) error {
+		_, err := Import(t.Context(), stream(strings.NewReader(text)), unlisted{interrupted{store, func(_, name string) error {
 			if lose && name == backup.RootName {
 				return store.Delete(t.Context(), backup.DataName(filepath.Base(attempts(dir)[0]), 0))
 			}
@@ -258,7 +258,7 @@ func TestARerunDeletesWhatAFailedCheckLeft(t *testing.T) {
 	_, text := shuffled(9, 40)
 	errDown := errors.New("down")
 	down := unlisted{interrupted{store, func(string, string) error { return nil }}, errDown}
-	if _, err := Import(t.Context(), strings.NewReader(text), down, Options{FileSize: 50}); !errors.Is(err, errDown) {
+	if _, err := Import(t.Context(), stream(strings.NewReader(text)), down, Options{FileSize: 50}); !errors.Is(err, errDown) {
 		t.Fatalf("the import gave %v", err)
 	}
 	mustImport(t, store, text)
@@ -281,7 +281,7 @@ func (s secretive) Get(ctx context.Context, name string) (io.ReadCloser, error) 
 func TestAnImportThatCannotSeeAMissingRootNamesItsRightsAndStoresNothing(t *testing.T) {
 	store, dir := openFolder(t)
 	_, text := shuffled(8, 40)
-	_, err := Import(t.Context(), strings.NewReader(text), secretive{store}, Options{})
+	_, err := Import(t.Context(), stream(strings.NewReader(text)), secretive{store}, Options{})
 	if !errors.Is(err, objstore.ErrDenied) || !strings.Contains(err.Error(), "needs s3:GetObject and s3:ListBucket") || len(attempts(dir)) > 0 {
 		t.Errorf("the import gave %v, and left %v", err, attempts(dir))
 	}

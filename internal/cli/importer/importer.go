@@ -1,6 +1,6 @@
-// Package importer builds a backup from JSON Lines, sorted or not, in bounded memory.
+// Package importer builds a backup from JSON Lines, CSV, TSV or JSON records, sorted or not, in bounded memory.
 //
-// It is an external merge sort. Chunks of the input are parsed and sorted in
+// It is an external merge sort. Chunks of the input (read.go) are sorted in
 // parallel and spilled as runs (sort.go). The runs are merged (merge.go), and the
 // merged stream is cut into data files, which are written in parallel (output.go).
 // Nothing is stored before the whole input has parsed. A failed import deletes what it
@@ -12,10 +12,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/limits"
+	"github.com/longshore-db/longshore/internal/cli/importer/records"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
@@ -35,6 +35,12 @@ type Store interface {
 
 // Options adjusts an import. The zero value is the default.
 type Options struct {
+	// Table, if set, receives a pair for each record of the inputs, made of its Columns.
+	// Otherwise the inputs are in the form of package jsonl.
+	Table   string
+	Columns records.Columns
+	// OnDuplicate settles repeated keys.
+	OnDuplicate OnDuplicate
 	// FileSize is the most key and value bytes in a data file, unless one pair is larger.
 	FileSize int64
 	// TempDir holds the sorted runs, about the size of the compressed input. They
@@ -49,10 +55,10 @@ type Options struct {
 	chunkSize, fanIn int
 }
 
-// Import reads every record of in and stores them as a new backup. A bad record
-// or a repeated key is a [*jsonl.LineError], and a backup that is already there is
+// Import reads every record of the inputs and stores them as a new backup. A bad record
+// or a refused duplicate is a [*jsonl.LineError], and a backup that is already there is
 // [backup.ErrExists].
-func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.Backup, error) {
+func Import(ctx context.Context, inputs []Input, store Store, o Options) (*backup.Backup, error) {
 	if o.FileSize < 0 || o.FileSize > MaxFileSize {
 		return nil, fmt.Errorf("the file size must be from 1 to %d bytes", MaxFileSize)
 	}
@@ -67,13 +73,16 @@ func Import(ctx context.Context, in io.Reader, store Store, o Options) (*backup.
 
 	sorted := &sorter{dir: o.TempDir, chunkSize: cmp.Or(o.chunkSize, chunkSize), fanIn: cmp.Or(o.fanIn, fanIn)}
 	defer sorted.close()
-	if err := sorted.read(ctx, in); err != nil {
+	if err := sorted.read(ctx, inputs, o); err != nil {
 		return nil, err
 	}
 	if err := a.begin(ctx); err != nil {
 		return nil, err
 	}
-	out := &output{store: store, key: o.Key.ObjectKey(), manifest: manifest, id: a.id, fileSize: limits.Buffer(cmp.Or(o.FileSize, DefaultFileSize))}
+	out := &output{
+		inputs: inputs, onDuplicate: o.OnDuplicate,
+		store: store, key: o.Key.ObjectKey(), manifest: manifest, id: a.id, fileSize: limits.Buffer(cmp.Or(o.FileSize, DefaultFileSize)),
+	}
 	err = out.write(ctx, sorted)
 	if err == nil && out.totals != sorted.totals {
 		err = fmt.Errorf("sorting changed the data (%v became %v); check the disk that holds temporary files", sorted.totals, out.totals)

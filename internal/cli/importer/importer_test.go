@@ -22,6 +22,8 @@ import (
 
 type contents = map[string]map[string]string
 
+func stream(in io.Reader) []Input { return []Input{{Name: "input", Reader: in}} }
+
 // shuffled returns random tables, with names that are prefixes of each other, and
 // their records in random order.
 func shuffled(seed uint64, count int) (contents, string) {
@@ -53,7 +55,7 @@ func TestAnyOrderAndAnyNumberOfPassesGiveTheInput(t *testing.T) {
 		o.TempDir = t.TempDir()
 		want, text := shuffled(uint64(seed), 1500)
 		var store memory
-		b, err := Import(t.Context(), strings.NewReader(text), &store, o)
+		b, err := Import(t.Context(), stream(strings.NewReader(text)), &store, o)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -81,7 +83,7 @@ func TestLargestPairs(t *testing.T) {
 		text, _ = jsonl.Append(text, jsonl.Record{Table: name, Key: []byte(key), Value: []byte(value)})
 	}
 	var store memory
-	if _, err := Import(t.Context(), bytes.NewReader(text), &store, Options{}); err != nil {
+	if _, err := Import(t.Context(), stream(bytes.NewReader(text)), &store, Options{}); err != nil {
 		t.Fatal(err)
 	}
 	if !reflect.DeepEqual(backuptest.Read(t, &store), want) {
@@ -98,7 +100,7 @@ func TestRefusedInputLeavesNothing(t *testing.T) {
 		"no records": "\n \n",
 	} {
 		var store memory
-		_, err := Import(t.Context(), strings.NewReader(input), &store, Options{FileSize: 50, chunkSize: 300, fanIn: 4})
+		_, err := Import(t.Context(), stream(strings.NewReader(input)), &store, Options{FileSize: 50, chunkSize: 300, fanIn: 4})
 		if err == nil || !strings.Contains(err.Error(), want) || len(store.Objects()) > 0 {
 			t.Errorf("want %q and no objects, got %v and %d", want, err, len(store.Objects()))
 		}
@@ -160,7 +162,7 @@ func TestStoreFailures(t *testing.T) {
 	errFull := errors.New("the store is full")
 	run := func(suffix string, hook func(*memory) error) (*memory, error) {
 		kept := new(memory)
-		_, err := Import(t.Context(), strings.NewReader(text), hookedStore{kept, func(name string) error {
+		_, err := Import(t.Context(), stream(strings.NewReader(text)), hookedStore{kept, func(name string) error {
 			if strings.HasSuffix(name, suffix) {
 				return hook(kept)
 			}
@@ -197,7 +199,7 @@ func (s carelessStore) PutNew(ctx context.Context, name string, body io.ReadSeek
 func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
 	store := carelessStore{new(memory)}
 	_, text := shuffled(3, 10)
-	_, err := Import(t.Context(), strings.NewReader(text), store, Options{})
+	_, err := Import(t.Context(), stream(strings.NewReader(text)), store, Options{})
 	if err == nil || !strings.Contains(err.Error(), "ignores If-None-Match") || len(store.Objects()) > 0 {
 		t.Errorf("the import gave %v and left %d objects", err, len(store.Objects()))
 	}
@@ -207,7 +209,7 @@ func TestABackupMadeDuringAnImportIsKept(t *testing.T) {
 	kept, winner := new(memory), contents{"t": {"k": "v"}}
 	overtake := sync.OnceFunc(func() { backuptest.Write(t, kept, winner, 1) })
 	_, text := shuffled(3, 10)
-	_, err := Import(t.Context(), strings.NewReader(text), hookedStore{kept, func(string) error { overtake(); return nil }}, Options{})
+	_, err := Import(t.Context(), stream(strings.NewReader(text)), hookedStore{kept, func(string) error { overtake(); return nil }}, Options{})
 	if !errors.Is(err, backup.ErrExists) || !reflect.DeepEqual(backuptest.Read(t, kept), winner) {
 		t.Errorf("the import gave %v, or replaced the other backup", err)
 	}
@@ -220,7 +222,7 @@ func FuzzImport(f *testing.F) {
 	f.Add("\ufeff" + `{"table":"t", "key":"\ud83d\ude00", "value_base64":"/w=="}` + "\r\n\n" + `{"table":"u"}`)
 	f.Fuzz(func(t *testing.T, input string) {
 		var store memory
-		_, err := Import(t.Context(), strings.NewReader(input), &store, Options{chunkSize: 40, fanIn: 2})
+		_, err := Import(t.Context(), stream(strings.NewReader(input)), &store, Options{chunkSize: 40, fanIn: 2})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad || (err != nil && strings.Contains(err.Error(), "no records")) {
 			return
 		} else if err != nil {

@@ -25,7 +25,7 @@ func merge(ctx context.Context, runs []*io.SectionReader, use func(*record) erro
 		if err != nil {
 			return err
 		}
-		next = record{line: reader.head.line, sortKey: reader.head.sortKey, value: value}
+		next = record{rank: reader.head.rank, sortKey: reader.head.sortKey, value: value}
 		if err := use(&next); err != nil {
 			return err
 		}

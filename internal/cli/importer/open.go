@@ -5,11 +5,50 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
 )
+
+// An Input is a file or a stream to import.
+type Input struct {
+	// Name stands for it in errors, and its extensions tell the compression and hint at the format.
+	Name string
+	// Reader holds the contents. If it is nil, Name is the path of a file that does.
+	Reader io.Reader
+}
+
+// read calls use with the decompressed contents, and names the input in any error.
+func (in Input) read(use func(io.Reader) error) error {
+	if in.Reader == nil {
+		file, err := os.Open(in.Name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		in.Reader = file
+	}
+	text, err := Decompress(in.Reader, in.Name)
+	if err != nil {
+		return err
+	}
+	defer text.Close()
+	if err := use(text); err != nil {
+		return fmt.Errorf("%s: %w", in.Name, err)
+	}
+	return nil
+}
+
+// extension returns the name's extension, before that of any compression and in lower case.
+func (in Input) extension() string {
+	name := strings.ToLower(in.Name)
+	for _, compression := range []string{".gz", ".zst", ".zstd"} {
+		name = strings.TrimSuffix(name, compression)
+	}
+	return filepath.Ext(name)
+}
 
 // Decompress returns the contents of a file whose name ends in .gz, .zst or
 // .zstd, and any other file as it is. Closing the result leaves file open.

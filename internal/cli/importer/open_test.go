@@ -44,7 +44,7 @@ func TestCompressedInputThatIsNotReadIsExplained(t *testing.T) {
 	} {
 		in, err := Decompress(strings.NewReader(c.input), c.name)
 		if err == nil {
-			_, err = Import(t.Context(), in, new(memory), Options{})
+			_, err = Import(t.Context(), stream(in), new(memory), Options{})
 			in.Close()
 		}
 		if err == nil || !strings.Contains(err.Error(), c.want) {

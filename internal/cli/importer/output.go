@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/limits"
-	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
 const (
@@ -22,19 +20,21 @@ const (
 
 // An output cuts the sorted records into tables and files.
 type output struct {
-	store    Store
-	key      backup.ObjectKey
-	manifest *backup.Writer
-	id       string
-	fileSize int64
+	store       Store
+	key         backup.ObjectKey
+	manifest    *backup.Writer
+	id          string
+	fileSize    int64
+	inputs      []Input
+	onDuplicate OnDuplicate
 
 	files  int64         // data files started
-	totals backup.Totals // of the tables ended
+	totals backup.Totals // of the tables ended and the duplicates dropped
 
 	table       []byte // as in a sort key; nil before the first record
 	tableTotals backup.Totals
 	lastKey     []byte
-	lastLine    int64
+	lastRank    int64
 	batch       batch
 
 	workers *errgroup.Group
@@ -78,9 +78,13 @@ func (o *output) add(ctx context.Context, r *record) error {
 		return nil
 	}
 	if bytes.Equal(key, o.lastKey) {
-		return &jsonl.LineError{Line: r.line, Err: fmt.Errorf("duplicate key %.64q in table %q, first given on line %d; keep one of the two", key, tableName(table), o.lastLine)}
+		if o.onDuplicate == Fail {
+			return duplicateError(o.inputs, tableName(table), key, o.lastRank, r.rank)
+		}
+		o.totals.AddPair(key, r.value)
+		return nil
 	}
-	o.lastKey, o.lastLine = append(o.lastKey[:0], key...), r.line
+	o.lastKey, o.lastRank = append(o.lastKey[:0], key...), r.rank
 	if o.batch.bytes+int64(len(key)+len(r.value)) > o.fileSize {
 		if err := o.endFile(ctx); err != nil {
 			return err

@@ -15,9 +15,9 @@ import (
 // runBlock is small because a merge holds one block of every run.
 const runBlock = 64 << 10
 
-// A record is a line of the input, in the form that is sorted.
+// A record is a pair or a declaration, in the form that is sorted.
 type record struct {
-	line int64
+	rank int64 // see [OnDuplicate.rank]
 	// sortKey is the table name with 1 added to each byte, a zero, and the key.
 	// UTF-8 has no byte 0xff, so the name has no zero, and bytewise order is by
 	// table and then by key. A declaration has no key and leads its table.
@@ -51,12 +51,12 @@ func (r *record) compare(other *record) int {
 	if order := bytes.Compare(r.sortKey, other.sortKey); order != 0 {
 		return order
 	}
-	return cmp.Compare(r.line, other.line)
+	return cmp.Compare(r.rank, other.rank)
 }
 
 // A run is a compressed, checksummed stream of records. Each has this header,
 // then its sort key and its value.
-const headerSize = 8 + 4 + 4 // line, sort key length, value length
+const headerSize = 8 + 4 + 4 // rank, sort key length, value length
 
 type runWriter struct {
 	out    *s2.Writer
@@ -68,7 +68,7 @@ func newRunWriter(w io.Writer) *runWriter {
 }
 
 func (w *runWriter) add(r *record) error {
-	binary.LittleEndian.PutUint64(w.header[:], uint64(r.line))
+	binary.LittleEndian.PutUint64(w.header[:], uint64(r.rank))
 	binary.LittleEndian.PutUint32(w.header[8:], uint32(len(r.sortKey)))
 	binary.LittleEndian.PutUint32(w.header[12:], uint32(len(r.value)))
 	for _, part := range [...][]byte{w.header[:], r.sortKey, r.value} {
@@ -101,7 +101,7 @@ func (r *runReader) advance() (bool, error) {
 	} else if err != nil {
 		return false, spillError(err)
 	}
-	r.head.line = int64(binary.LittleEndian.Uint64(r.header[:]))
+	r.head.rank = int64(binary.LittleEndian.Uint64(r.header[:]))
 	r.valueSize = int(binary.LittleEndian.Uint32(r.header[12:]))
 	var err error
 	r.head.sortKey, err = r.read(r.head.sortKey, int(binary.LittleEndian.Uint32(r.header[8:])))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"runtime"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/limits"
-	"github.com/longshore-db/longshore/internal/storage/jsonl"
 )
 
 const (
@@ -29,75 +27,86 @@ type sorter struct {
 	dir              string
 	chunkSize, fanIn int
 
-	mu     sync.Mutex
-	spill  *spillFile
-	runs   []*io.SectionReader
-	totals backup.Totals // of every pair read, to prove that none is lost
-	bad    *jsonl.LineError
+	mu       sync.Mutex
+	spill    *spillFile
+	runs     []*io.SectionReader
+	totals   backup.Totals // of every pair read, to prove that none is lost
+	err      error         // of the earliest chunk that failed
+	errChunk int
+
+	sorts   *errgroup.Group
+	budget  int64
+	memory  *semaphore.Weighted
+	started int // chunks
 }
 
-// read sorts all of in. Of several bad records, it reports the first.
-func (s *sorter) read(ctx context.Context, in io.Reader) (err error) {
+// A chunk holds the records of one run, before they are sorted.
+type chunk struct {
+	records []record
+	arena   []byte // their keys and values
+	totals  backup.Totals
+}
+
+func (c *chunk) add(rank int64, table string, key, value []byte) {
+	start := len(c.arena)
+	c.arena = appendSortKey(c.arena, table, key)
+	split := len(c.arena)
+	c.arena = append(c.arena, value...)
+	c.records = append(c.records, record{rank: rank, sortKey: c.arena[start:split], value: c.arena[split:]})
+	if len(key) > 0 {
+		c.totals.AddPair(key, value)
+	}
+}
+
+// read sorts all of the inputs. Of several bad records, it reports the first.
+func (s *sorter) read(ctx context.Context, inputs []Input, o Options) (err error) {
 	if s.spill, err = createSpill(s.dir); err != nil {
 		return err
 	}
-	sorts, sortCtx := errgroup.WithContext(ctx)
-	budget := limits.Buffer(int64(s.chunkSize * (min(runtime.GOMAXPROCS(0), maxSorters) + 1)))
-	memory := semaphore.NewWeighted(budget)
-	for reader := jsonl.NewReader(in); err == nil; {
-		var chunk jsonl.Chunk
-		if chunk, err = reader.Next(s.chunkSize); err != nil {
-			break
-		}
-		cost := min(int64(chunk.Size()), budget)
-		if err = memory.Acquire(sortCtx, cost); err == nil {
-			sorts.Go(func() error {
-				defer memory.Release(cost)
-				return s.sortChunk(chunk)
-			})
-		}
+	s.sorts, ctx = errgroup.WithContext(ctx)
+	s.budget = limits.Buffer(int64(s.chunkSize * (min(runtime.GOMAXPROCS(0), maxSorters) + 1)))
+	s.memory = semaphore.NewWeighted(s.budget)
+	if o.Table == "" {
+		err = s.readPairs(ctx, inputs, o)
+	} else {
+		err = s.readRecords(ctx, inputs, o)
 	}
-	sortErr := sorts.Wait()
-	switch {
-	case s.bad != nil:
-		return s.bad
-	case sortErr != nil:
-		return sortErr
-	case !errors.Is(err, io.EOF):
-		return fmt.Errorf("read the input: %w", err)
-	case s.spill.size == 0:
+	if s.sorts.Wait() != nil {
+		return s.err
+	}
+	if err == nil && s.spill.size == 0 {
+		if len(inputs) == 1 {
+			return errors.New(inputs[0].Name + ": the input has no records")
+		}
 		return errors.New("the input has no records")
 	}
+	return err
+}
+
+// start waits for memory for a chunk of this size, and then builds and sorts it in the background.
+func (s *sorter) start(ctx context.Context, size int, build func() (*chunk, error)) error {
+	cost, number := min(int64(size), s.budget), s.started
+	if err := s.memory.Acquire(ctx, cost); err != nil {
+		return err
+	}
+	s.started++
+	s.sorts.Go(func() error {
+		defer s.memory.Release(cost)
+		c, err := build()
+		if err == nil && len(c.records) > 0 {
+			err = s.sortChunk(c.records, c.totals)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err != nil && (s.err == nil || number < s.errChunk) {
+			s.err, s.errChunk = err, number
+		}
+		return err
+	})
 	return nil
 }
 
-func (s *sorter) sortChunk(chunk jsonl.Chunk) error {
-	var (
-		records []record
-		totals  backup.Totals
-		arena   = make([]byte, 0, chunk.Size())
-	)
-	err := chunk.Records(func(line int64, r jsonl.Record) error {
-		start := len(arena)
-		arena = appendSortKey(arena, r.Table, r.Key)
-		split := len(arena)
-		arena = append(arena, r.Value...)
-		records = append(records, record{line: line, sortKey: arena[start:split], value: arena[split:]})
-		if len(r.Key) > 0 {
-			totals.AddPair(r.Key, r.Value)
-		}
-		return nil
-	})
-	if bad, ok := errors.AsType[*jsonl.LineError](err); ok {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.bad == nil || bad.Line < s.bad.Line {
-			s.bad = bad
-		}
-	}
-	if err != nil || len(records) == 0 {
-		return err
-	}
+func (s *sorter) sortChunk(records []record, totals backup.Totals) error {
 	slices.SortFunc(records, func(a, b record) int { return a.compare(&b) })
 	var run bytes.Buffer
 	w := newRunWriter(&run)

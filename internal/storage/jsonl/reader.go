@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
 
 	"github.com/longshore-db/longshore/backup"
 )
@@ -38,22 +35,22 @@ func (e *LineError) Unwrap() error { return e.Err }
 // A Reader cuts its input into chunks of whole lines, which can be parsed in
 // parallel. It takes CRLF, blank lines and byte-order marks, UTF-16's included.
 type Reader struct {
-	in      *bufio.Reader
-	started bool
-	utf16   bool
-	lines   int64 // in the chunks so far
-	open    int   // opening marks less closing ones, so that exports may be joined or sorted
+	source   io.Reader
+	in       *bufio.Reader // the decoded source; nil before the first chunk
+	encoding Encoding
+	lines    int64 // in the chunks so far
+	open     int   // opening marks less closing ones, so that exports may be joined or sorted
 }
 
 // A Chunk is a run of whole lines.
 type Chunk struct {
 	text      []byte
 	firstLine int64
-	utf16     bool
+	encoding  Encoding
 }
 
 // NewReader returns a Reader of in.
-func NewReader(in io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(in, 64<<10)} }
+func NewReader(in io.Reader) *Reader { return &Reader{source: in} }
 
 // Read calls each with every record of in, in order. The record's slices last
 // only for the call.
@@ -74,24 +71,16 @@ func Read(in io.Reader, each func(Record) error) error {
 // Next returns the next size bytes and the rest of their last line, or io.EOF.
 // In place of that, input that has been cut short ends with [ErrCut].
 func (r *Reader) Next(size int) (Chunk, error) {
-	if !r.started {
-		r.started = true
-		mark, err := r.in.Peek(2)
-		if err != nil && !errors.Is(err, io.EOF) {
+	if r.in == nil {
+		var err error
+		if r.in, r.encoding, err = Decode(r.source); err != nil {
 			return Chunk{}, err
-		}
-		// The first bytes of gzip and of Zstandard, with which no JSON begins.
-		if string(mark) == "\x1f\x8b" || string(mark) == "\x28\xb5" {
-			return Chunk{}, &LineError{1, errors.New("the input is compressed; pipe it through `gzip -dc` or `zstd -dc`, or give a file whose name ends in .gz or .zst")}
-		}
-		if r.utf16 = string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"; r.utf16 {
-			r.in = bufio.NewReader(unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(r.in))
 		}
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, size+r.in.Size()))
 	_, err := io.CopyN(buffer, r.in, int64(size))
 	text := buffer.Bytes()
-	chunk := Chunk{firstLine: r.lines + 1, utf16: r.utf16}
+	chunk := Chunk{firstLine: r.lines + 1, encoding: r.encoding}
 	r.lines += int64(bytes.Count(text, []byte("\n"))) + 1
 	lastLine := bytes.LastIndexByte(text, '\n') + 1
 	for more := err == nil; more; more = errors.Is(err, bufio.ErrBufferFull) {
@@ -129,9 +118,8 @@ func (c Chunk) Records(each func(line int64, record Record) error) error {
 		if len(line) == 0 {
 			continue
 		}
-		// The UTF-16 decoder puts U+FFFD in place of what it cannot read.
-		if c.utf16 && bytes.ContainsRune(line, utf8.RuneError) {
-			return &LineError{number, errors.New("the UTF-16 text is damaged or holds U+FFFD; save the file as UTF-8")}
+		if err := c.encoding.Check(line); err != nil {
+			return &LineError{number, err}
 		}
 		record, err := p.parse(line)
 		if err != nil {

@@ -1,0 +1,143 @@
+package records
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// separatorLine is the first line with which some programs tell Excel their separator.
+var separatorLine = regexp.MustCompile(`^"?sep=([\t !#-~])"?[\r\n]`)
+
+// readTable reads a header and the rows under it.
+func readTable(rows *rowReader, separators string, columns Columns, each func(Pair) error) error {
+	names, err := readHeader(rows, separators, columns.Key)
+	if errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	h, err := newHeader(names, columns)
+	if err != nil {
+		return lineError(rows.line, err)
+	}
+	for {
+		if err := rows.next(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		value, err := h.valueOf(rows)
+		if err != nil {
+			return lineError(rows.line, err)
+		}
+		if err := each(Pair{Line: rows.line, Key: rows.cell(h.key), Value: value}); err != nil {
+			return err
+		}
+	}
+}
+
+// readHeader returns the first row, and sets the separator of rows: the one that gives a column
+// named key, then the one that gives most columns, then the earliest.
+func readHeader(rows *rowReader, separators, key string) ([]string, error) {
+	rows.keeping = true
+	defer func() { rows.keeping = false }()
+	first, err := rows.nextLine()
+	if err != nil {
+		return nil, err
+	}
+	var skip int64
+	if match := separatorLine.FindSubmatch(first); match != nil {
+		separators, skip = string(match[1]), 1
+	}
+	read := func(separator byte) (names []string, err error) {
+		rows.lines, rows.separator = skip, separator
+		if err := rows.next(); err != nil {
+			return nil, err
+		}
+		for i := range rows.ends {
+			names = append(names, string(rows.cell(i)))
+		}
+		return names, nil
+	}
+	best, bestScore := separators[0], 1
+	for _, separator := range []byte(separators) {
+		names, _ := read(separator) // if none fits, the last read reports the error
+		score := len(names)
+		if indexOf(names, key) >= 0 {
+			score += maxColumns
+		}
+		if score > bestScore {
+			best, bestScore = separator, score
+		}
+	}
+	return read(best)
+}
+
+// indexOf finds a column by its exact name, or else by its name without the spaces around it.
+func indexOf(names []string, name string) int {
+	if i := slices.Index(names, name); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(names, func(s string) bool { return strings.TrimSpace(s) == name })
+}
+
+// A header says where a row has its key and value.
+type header struct {
+	key, value int      // indexes of cells; value is -1 for the whole row
+	labels     [][]byte // `"name":` for each column, or nil for one that JSON values leave out
+	object     []byte   // reused from row to row
+}
+
+func newHeader(names []string, columns Columns) (*header, error) {
+	for _, name := range []string{columns.Key, cmp.Or(columns.Value, columns.Key)} {
+		if indexOf(names, name) < 0 {
+			return nil, fmt.Errorf("there is no column %q; the first row must name the columns, and it begins %.40q", name, names[:min(len(names), 20)])
+		}
+	}
+	h := &header{key: indexOf(names, columns.Key), value: -1, labels: make([][]byte, len(names))}
+	if columns.Value != "" {
+		h.value = indexOf(names, columns.Value)
+	}
+	seen := map[string]int{}
+	for i, name := range names {
+		// Spreadsheets save unused columns with no name. Data frames save their index so, in the first.
+		if name == "" && i > 0 {
+			continue
+		}
+		if j, twice := seen[name]; twice && (h.value < 0 || j == h.key || j == h.value) {
+			return nil, fmt.Errorf("columns %d and %d are both named %.40q; rename one", j+1, i+1, name)
+		}
+		seen[name] = i
+		label, _ := jsontext.AppendQuote(nil, name) // fails only for invalid UTF-8
+		h.labels[i] = append(label, ':')
+	}
+	return h, nil
+}
+
+// valueOf returns the value of the current row, which lasts until the next.
+func (h *header) valueOf(row *rowReader) ([]byte, error) {
+	if len(row.ends) != len(h.labels) {
+		return nil, fmt.Errorf("the header has %d columns and this row has %d; every row needs them all, with quotes around a cell that holds %q or a line break", len(h.labels), len(row.ends), row.separator)
+	}
+	if h.value >= 0 {
+		return row.cell(h.value), nil
+	}
+	h.object = append(h.object[:0], '{')
+	for i, label := range h.labels {
+		if label != nil {
+			h.object, _ = jsontext.AppendQuote(append(h.object, label...), row.cell(i)) // fails only for invalid UTF-8
+			h.object = append(h.object, ',')
+		} else if len(row.cell(i)) > 0 {
+			return nil, fmt.Errorf("column %d holds %.40q and has no name; name it in the header", i+1, row.cell(i))
+		}
+	}
+	h.object[len(h.object)-1] = '}'
+	return h.object, nil
+}
