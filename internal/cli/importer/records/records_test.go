@@ -38,6 +38,7 @@ func TestEveryWayToSaveATableReadsTheSame(t *testing.T) {
 		"id,name\n007,\"Zoë, \"\"Z\"\"\"\n12345678901234567890,",
 		"\n\"id\";\"name\"\n\"007\";\"Zoë, \"\"Z\"\"\"\n\n12345678901234567890;\"\"\n;\n \n",
 		"id\tname\t\t\n007\tZoë, \"Z\"\t\t\n12345678901234567890\t\t\t\n\t\t\t\n",
+		"id, name\n007, \"Zoë, \"\"Z\"\"\"\n12345678901234567890, \n",
 		"id|name\n007|Zoë, \"Z\"\n12345678901234567890|\n",
 		"sep=:\nid:name\n007:Zoë, \"Z\"\n12345678901234567890:\n",
 		first + "\n\n" + second + "\n",
@@ -57,7 +58,7 @@ func TestEveryWayToSaveATableReadsTheSame(t *testing.T) {
 func TestTextIsKeptAsWritten(t *testing.T) {
 	for _, c := range []struct{ extension, text, value, want string }{
 		{"", "id,v\n1,\"a\r\n\nb\r\"\n", "v", "1=a\r\n\nb\r"},
-		{"", "v, id\n=1+1, 1e5 \n", "v", " 1e5 ==1+1"},
+		{"", " V , ID \n=1+1, 1e5 \n", "v", " 1e5 ==1+1"},
 		{"", "\"a\nb\";x, y, z;id\n1;2,5;3\n", "", `3={"a\nb":"1","x, y, z":"2,5","id":"3"}`},
 		{"", ",id\n0,a\n", "", `a={"":"0","id":"a"}`},
 		{"", "id,x,x,,v\n1,2,3,4,5\n", "v", "1=5"},
@@ -80,7 +81,8 @@ func TestBadInputNamesItsLine(t *testing.T) {
 		line int64
 		want string
 	}{
-		{"\nID;v\n1;2\n", 2, `["ID" "v"]`},
+		{"\nkey;v\n1;2\n", 2, `["key" "v"]`},
+		{"ID,Id\n1,2\n", 1, "no column"},
 		{"id,v,v\n", 1, "both named"},
 		{"\"id,v\n1,2\n", 1, "never closed"},
 		{"\"id,v\n" + strings.Repeat("1,2\n", 2*maxHeaderLines), 1, "never closed"},

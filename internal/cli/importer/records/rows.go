@@ -26,6 +26,7 @@ type rowReader struct {
 	scanner   *bufio.Scanner
 	encoding  jsonl.Encoding
 	separator byte
+	padded    bool  // a space after a separator is part of it
 	searched  int   // bytes of the scanner's unfinished line that hold no line end
 	lines     int64 // read so far
 	// kept holds every line scanned while keeping is set, so that lowering lines reads them again.
@@ -115,6 +116,9 @@ func (r *rowReader) readRow() error {
 		cell, after, more := bytes.Cut(rest, []byte{r.separator})
 		if !more {
 			cell = bytes.TrimRight(cell, "\r\n")
+		}
+		if r.padded {
+			after = bytes.TrimPrefix(after, []byte(" "))
 		}
 		r.text, rest = append(r.text, cell...), after
 		if r.ends = append(r.ends, len(r.text)); !more {

@@ -77,15 +77,24 @@ func readHeader(rows *rowReader, separators, key string) ([]string, error) {
 			best, bestScore = separator, score
 		}
 	}
+	// A header such as `id, name` shows that the file was written with a space after each separator.
+	names, _ := read(best)
+	unspaced := func(name string) bool { return !strings.HasPrefix(name, " ") }
+	rows.padded = len(names) > 1 && unspaced(names[0]) && !slices.ContainsFunc(names[1:], unspaced)
 	return read(best)
 }
 
-// indexOf finds a column by its exact name, or else by its name without the spaces around it.
+// indexOf finds a column by its exact name, or else the only one that differs in case or in the spaces around it.
 func indexOf(names []string, name string) int {
 	if i := slices.Index(names, name); i >= 0 {
 		return i
 	}
-	return slices.IndexFunc(names, func(s string) bool { return strings.TrimSpace(s) == name })
+	similar := func(s string) bool { return strings.EqualFold(strings.TrimSpace(s), name) }
+	i := slices.IndexFunc(names, similar)
+	if slices.ContainsFunc(names[i+1:], similar) {
+		return -1
+	}
+	return i
 }
 
 // A header says where a row has its key and value.
@@ -107,6 +116,7 @@ func newHeader(names []string, columns Columns) (*header, error) {
 	}
 	seen := map[string]int{}
 	for i, name := range names {
+		name = strings.TrimSpace(name)
 		// Spreadsheets save unused columns with no name. Data frames save their index so, in the first.
 		if name == "" && i > 0 {
 			continue
