@@ -117,3 +117,14 @@ now dropped. In a simulation of half an hour, that takes the node from 50% of th
 
 On two cores in RAM, writing takes 33% of a node's time, SHA-256 25% and the read-back 23%. Hashing on one replica in place of three would save 17% at most, and the others
 would need a second checksum, which the manifest lacks. Two interleaved streams of SHA-256 would save about 8%, in assembly. Neither was built.
+
+## What remains
+
+- Nothing here has run on real machines. Comparing `GOMAXPROCS=1`, which turns the spare threads off, with the default would test the guess about them. A node under a CPU quota gets no spares.
+- The governor saturates the disk for up to 3 s at first, and checks again each minute. No timed job was long enough to show what that check costs clients.
+- The number of pacing constants has hardly fallen. The window, the throttle, the chooser and the loader's scheduler keep theirs, and deletes keep a limiter of their own.
+- Compactions, the inspection of files and serving peers do not give way on the processors. Deleting a dropped table's files pays no budget.
+- The cluster's simulation models none of the three resources. Only the tests of `pace` and `budget` do.
+- A download's class is its job's, so under `--prefer restore` even late replicas go ahead of clients.
+- The dry run ignores decryption and a volume's burst credit.
+- Untried: smaller slices for the median of `cpu-bound/busy`, and small receive buffers for `busy/fifo`.
