@@ -57,3 +57,8 @@ Smaller decisions:
 | The real leader's code against simulated keepers, with rival groups from any old state | Seeds 1,000,000 to 1,099,999 pass |
 | `TestCatalogFaults` on real processes | Seeds 1, 2 and 100 to 111 pass, with six disasters each |
 | Seven bugs planted in the real code, 3,000 seeds each | Caught: a majority as quorum (seed 826), appending in an old epoch (23), ignoring a predecessor's record (1), unconfirmed reads (5). Not caught: keeping an epoch across a change of keepers, which only the model shows, and counting a record stored in an older epoch. The run that granted an epoch twice gave no result |
+
+## Cost
+
+`disk/iops` at half size, where all three nodes are keepers, takes 1.07 to 1.10 floors against the release's 1.03 to 1.05. It writes about 2.4 records a second. At three disk
+operations for each sync, that is 3.6% of a node's 200 a second, so keepers probably explain it; this was not bisected. Spacing records by 100 ms was considered, and would save nothing at that rate.
