@@ -40,6 +40,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Proving damage, and checking a store before a restore](restore/proving-damage.md)
 - [One rule for moving work](restore/one-scheduling-rule.md)
 - [Nodes that only looked slow](restore/false-slow-nodes.md)
+- [Moving less](restore/moving-less.md)
 - [Nodes that go away and come back](restore/absent-nodes.md)
 - [Nodes that are up but get little done](restore/failing-nodes.md)
 - [First tables, rate limits and jobs side by side](restore/steering.md)
@@ -92,6 +93,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [The large benchmarks](scale/scale-results.md)
 - [Listing a million files to 150 nodes](scale/listing-files.md)
 - [The census and the coordinator's lock](scale/census-and-the-lock.md)
+- [The leader's work follows what changed](scale/work-follows-change.md)
 - [Applications that ask whether their tables are back](scale/rush-of-clients.md)
 - [A thousand nodes on one machine](scale/thousand-nodes.md)
 - [Measuring on many machines](scale/many-machines.md)
