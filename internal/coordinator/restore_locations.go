@@ -103,8 +103,12 @@ func (l *leader) checkResumeFrom(ctx context.Context, job *pb.JobRecord, r *api.
 
 // resume returns the commands that let a restore go on, from another location unless that is empty. The caller holds the lock.
 func (l *leader) resume(job *pb.JobRecord, from string) ([]*pb.Command, error) {
+	cancelled := job.State == pb.JobRecord_CANCELLED
+	if cancelled && from != "" && l.view.NeedsBackup(job) { // it stays cancelled, and its late replicas get the copy
+		return []*pb.Command{{Kind: &pb.Command_AddLocations{AddLocations: &pb.AddLocations{Job: job.Number, Urls: []string{from}}}}}, nil
+	}
 	commands, err := restore.Resume(l.view, job)
-	if err != nil || from == "" {
+	if err != nil || from == "" || cancelled {
 		return commands, err
 	}
 	move, err := readFirst(job, from)

@@ -49,3 +49,34 @@ The three rules were not measured apart. With one link at a tenth from the start
 again, so only a node with half the median speed may now take one, which brought that within 3% of one pass. Judging it by recent speed made the changing links end at 1.10.
 
 When the store is the limit, a second pass would only read it again. A node that shares downloads says so in its reports, and the seal then waits for all three.
+
+## What real processes showed that the simulation did not
+
+Single runs at a third to a half of full scale, on a busy machine. Each row adds to the one above.
+
+| Change | `dead-node` | `even` | `disk/large` |
+|---|---|---|---|
+| As above | 1.08, 1.24; and 1.03, 1.06 | 0.72, 1.04 | |
+| A trial of sharing is no verdict, and hidden tables wait for an absent node by the first pass's time | 0.91, 1.03; and 0.93, 1.04 | | |
+| The second pass keeps one request in flight while a snapshot arrives | 0.75, 1.05 | | 0.75, 1.02 |
+| It also waits for the first pass's last bytes, and repair counts towards a node's speed | 0.74, 1.04 | 0.69, 1.03 | 0.73, 1.02 |
+
+Repair lowered the nodes' rate from the store, which began trials of sharing, which gave late replicas up to more snapshots. And a snapshot, with one connection,
+got a tenth of a link beside the downloads, while a large table waited for it. Behind a full store, one run with one copy took half of a node's replicas away and ended at 1.16.
+We inferred that the forecast had taken that node for slow, so it now rests while most nodes wait for the store.
+
+An independent test found that a cancel during a reload gave up shards that the backup and two logs still held, that `export --from-disk` ignored late logs, that damage
+in a reload was never named, and that a cancelled job took no other copy and could be forgotten. A job now counts as needing its backup for as long as it has late replicas.
+
+## What remains
+
+| Gap | Design |
+|---|---|
+| A paused job does not reload a shard that has no copy | Order a paused job as a cancelled one is ordered: running, but only for such replicas |
+| Under `--prefer restore` the second pass does not yield to clients | Give the budget's class to each download, not to the job: `LoadOrder.SecondPass` says which |
+| A table waits for the whole snapshot that replaces a dead late member | Publish once two copies in different zones run. That changes P1's "the third votes" |
+| With one copy, a cancelled or store-less job sends each shard twice from one node | Let a filled follower send the second snapshot |
+| The time left was wrong by 43% in `dead-node`, against 27% in one pass | Count joiners' bytes in `Flow.Left` |
+| The Promela model has the log-only voter, but no data, so it cannot check a fill. Only the simulation of the real code does | Give each member an applied index |
+| `lab chaos` reaches the second pass by chance | A trial that pauses between the passes and then strikes, with power cuts |
+| Not measured | Full scale on a quiet machine, `weak/*`, `tallowmere`, `many-shards`, hours of writes, and the node-wide limit on logs |

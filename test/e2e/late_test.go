@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -277,4 +278,15 @@ func TestDamageThatKeepsAShardFromLoadingAgainIsNamed(t *testing.T) {
 		putBack()
 	}
 	e.finish()
+}
+
+func TestACancelledJobTakesAnotherCopyForShardsThatNeedIt(t *testing.T) {
+	e := betweenPasses(newOperator(t), 3, "1")
+	e.must(os.Rename(e.sample.dir, filepath.Join(e.store.dir, "copy")))
+	e.loseDisks("node-1")
+	e.up(3)
+	e.run("job", "cancel", "j")
+	e.run("job", "resume", "j", "--from", e.store.url("copy"))
+	e.awaitFilled()
+	e.fail("job", "resume", "j", "--from", e.store.url("copy")).says("cancelled")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -134,5 +135,30 @@ func TestBothPassesEndTogetherOnUnequalLinks(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACancelledJobIsRememberedUntilItsLateReplicasAreFilled(t *testing.T) {
+	w, job, _ := betweenPasses(t, 3, 1)
+	cancel := func(job uint64) {
+		w.must(&pb.Command{Kind: &pb.Command_ControlJob{ControlJob: &pb.ControlJob{Job: job, Action: api.ControlJobRequest_ACTION_CANCEL}}})
+	}
+	last := job.Number
+	endAnother := func() {
+		open := &pb.OpenJob{Job: &pb.JobRecord{Request: &api.RestoreRequest{}}, NamesRevision: w.catalog.NamesRevision()}
+		w.must(&pb.Command{Kind: &pb.Command_OpenJob{OpenJob: open}})
+		last++
+		cancel(last)
+	}
+	cancel(job.Number)
+	for range catalog.KeptJobs + 1 {
+		endAnother()
+	}
+	if w.catalog.Job(job.Number) == nil {
+		t.Fatal("the job was forgotten while its shards may need its backup")
+	}
+	w.until("the late replicas fill", func() bool { return !w.view.NeedsBackup(job) })
+	if endAnother(); w.catalog.Job(job.Number) != nil {
+		t.Error("the job is never forgotten")
 	}
 }

@@ -61,17 +61,18 @@ type Catalog struct {
 	unreported *btree.BTreeG[*pb.Unreported]
 
 	// Indexes, rebuilt from the records above.
-	nodeList   []*pb.NodeRecord // by name
-	names      *btree.BTreeG[name]
-	reserved   map[string]uint64 // the job of each name that a staged table reserves
-	shardByID  map[uint64]*pb.Shard
-	jobByID    map[string]*pb.JobRecord
-	holdings   map[string]*Holding
-	late       lateIndex
-	open       map[uint64]int           // by job: shards that are neither published nor damaged
-	unsealed   map[uint64]int           // by table: its pieces that are not sealed
-	unfinished map[uint64]*pb.JobRecord // restores
-	backups    map[uint64]*pb.JobRecord // those with work left
+	nodeList    []*pb.NodeRecord // by name
+	names       *btree.BTreeG[name]
+	reserved    map[string]uint64 // the job of each name that a staged table reserves
+	shardByID   map[uint64]*pb.Shard
+	jobByID     map[string]*pb.JobRecord
+	holdings    map[string]*Holding
+	late        lateIndex
+	lateMembers map[uint64]int           // by job
+	open        map[uint64]int           // by job: shards that are neither published nor damaged
+	unsealed    map[uint64]int           // by table: its pieces that are not sealed
+	unfinished  map[uint64]*pb.JobRecord // restores
+	backups     map[uint64]*pb.JobRecord // those with work left
 
 	unreportedSums map[uint64]UnreportedSum // by job
 
@@ -97,23 +98,24 @@ type name struct {
 func New() *Catalog {
 	const degree = 32
 	return &Catalog{
-		header:     &pb.Header{},
-		nodes:      map[string]*pb.NodeRecord{},
-		jobs:       map[uint64]*pb.JobRecord{},
-		tables:     btree.NewG(degree, func(a, b *pb.TableRecord) bool { return a.Id < b.Id }),
-		shards:     btree.NewG(degree, func(a, b *pb.Shard) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
-		names:      btree.NewG(degree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
-		abandoned:  map[uint64][]*pb.TableRecord{},
-		reserved:   map[string]uint64{},
-		shardByID:  map[uint64]*pb.Shard{},
-		jobByID:    map[string]*pb.JobRecord{},
-		holdings:   map[string]*Holding{},
-		late:       newLateIndex(),
-		open:       map[uint64]int{},
-		unsealed:   map[uint64]int{},
-		unfinished: map[uint64]*pb.JobRecord{},
-		backups:    map[uint64]*pb.JobRecord{},
-		followed:   map[uint64]*followedCommand{},
+		header:      &pb.Header{},
+		nodes:       map[string]*pb.NodeRecord{},
+		jobs:        map[uint64]*pb.JobRecord{},
+		tables:      btree.NewG(degree, func(a, b *pb.TableRecord) bool { return a.Id < b.Id }),
+		shards:      btree.NewG(degree, func(a, b *pb.Shard) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
+		names:       btree.NewG(degree, func(a, b name) bool { return strings.Compare(a.text, b.text) < 0 }),
+		abandoned:   map[uint64][]*pb.TableRecord{},
+		reserved:    map[string]uint64{},
+		shardByID:   map[uint64]*pb.Shard{},
+		jobByID:     map[string]*pb.JobRecord{},
+		holdings:    map[string]*Holding{},
+		late:        newLateIndex(),
+		lateMembers: map[uint64]int{},
+		open:        map[uint64]int{},
+		unsealed:    map[uint64]int{},
+		unfinished:  map[uint64]*pb.JobRecord{},
+		backups:     map[uint64]*pb.JobRecord{},
+		followed:    map[uint64]*followedCommand{},
 
 		unreported:     btree.NewG(degree, func(a, b *pb.Unreported) bool { return a.LastTable < b.LastTable }),
 		unreportedSums: map[uint64]UnreportedSum{},

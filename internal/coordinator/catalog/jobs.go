@@ -129,7 +129,7 @@ func (c *Catalog) forgetJobs() {
 	lastBackup := c.LastBackup()
 	done := slices.DeleteFunc(c.Jobs(), func(job *pb.JobRecord) bool {
 		holdsTables := job.Backup == nil && (job.State == pb.JobRecord_RUNNING || job.State == pb.JobRecord_FAILED)
-		return holdsTables || c.backups[job.Number] != nil || job == lastBackup
+		return holdsTables || c.lateMembers[job.Number] > 0 || c.backups[job.Number] != nil || job == lastBackup
 	})
 	slices.SortStableFunc(done, func(a, b *pb.JobRecord) int { return cmp.Compare(a.EndedRevision, b.EndedRevision) })
 	for _, job := range done[:max(0, len(done)-KeptJobs)] {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -72,6 +73,7 @@ func (c *Catalog) indexLate(before, after *pb.Shard) {
 	if was == now {
 		return
 	}
+	count(c.lateMembers, cmp.Or(after, before).Job, now-was)
 	if was > 0 {
 		c.late[was-1].Delete(before.Span())
 	}

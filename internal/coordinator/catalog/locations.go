@@ -23,11 +23,11 @@ func MergeLocations(lists ...[]string) (urls []string, _ error) {
 	return urls, nil
 }
 
-// addLocations gives an unfinished restore more places to read its backup from. The leader checks the limit
+// addLocations gives a restore that may still need its backup more places to read it from. The leader checks the limit
 // first. If a concurrent command has used up the room, this one is refused.
 func (c *Catalog) addLocations(cmd *pb.AddLocations) error {
 	job := c.jobs[cmd.Job]
-	if job.GetRequest() == nil || job.State != pb.JobRecord_RUNNING && job.State != pb.JobRecord_FAILED {
+	if job.GetRequest() == nil || job.State != pb.JobRecord_RUNNING && job.State != pb.JobRecord_FAILED && c.lateMembers[job.Number] == 0 {
 		return nil
 	}
 	urls, err := MergeLocations(cmd.Urls, job.URLs())

@@ -40,6 +40,10 @@ func (s *stealing) spreadSecondPass() {
 			shares = append(shares, &secondPassShare{w, float64(status.SecondPassLeft(s.job.Number)), float64(status.Left[s.job.Number])})
 		}
 	}
+	// While most nodes wait for the store, one that seems slow by itself only gets less of it.
+	if 2*len(shares) <= len(s.workers) {
+		return
+	}
 	slices.SortStableFunc(shares, func(a, b *secondPassShare) int { return cmp.Compare(a.seconds(0), b.seconds(0)) })
 	takers := slices.DeleteFunc(slices.Clone(shares), func(p *secondPassShare) bool { return !p.Takes })
 	for _, from := range slices.Backward(shares) {
