@@ -63,7 +63,8 @@ Single runs at a third to a half of full scale, on a busy machine. Each row adds
 
 Repair lowered the nodes' rate from the store, which began trials of sharing, which gave late replicas up to more snapshots. And a snapshot, with one connection,
 got a tenth of a link beside the downloads, while a large table waited for it. Behind a full store, one run with one copy took half of a node's replicas away and ended at 1.16.
-We inferred that the forecast had taken that node for slow, so it now rests while most nodes wait for the store.
+We blamed the forecast, which now rests while most nodes wait for the store, but two more runs ended at 1.07 and 1.14. With one copy in the first pass, a trial of sharing
+finds nothing to copy. Loading in one pass during such trials gave 1.04 and 1.05, and took `even` with one copy from 0.37 to 0.39.
 
 An independent test found that a cancel during a reload gave up shards that the backup and two logs still held, that `export --from-disk` ignored late logs, that damage
 in a reload was never named, and that a cancelled job took no other copy and could be forgotten. A job now counts as needing its backup for as long as it has late replicas.

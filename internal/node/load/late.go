@@ -164,7 +164,9 @@ func (j *job) storeLimits() bool {
 // choosePasses has a job that shares downloads load its late replicas together with their shards' others. The store is
 // the limit then, and copies from peers take nothing from it, so a second pass would only end later.
 func (l *Loader) choosePasses(j *job) {
-	if !j.runs() || j.onePass == j.storeLimits() {
+	// With one copy in the first pass, a trial of sharing would otherwise find nothing to copy.
+	oneCopy := len(j.queue) > 0 && j.queue[len(j.queue)-1].shard.CountLate() > 1
+	if !j.runs() || j.onePass == (j.storeLimits() || oneCopy && j.shares()) {
 		return
 	}
 	j.onePass, j.unsorted = !j.onePass, true
