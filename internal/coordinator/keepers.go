@@ -10,6 +10,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
+	"github.com/longshore-db/longshore/internal/coordinator/raftgroup/quorumpb"
 	"github.com/longshore-db/longshore/internal/keeper/keeperpb"
 	"github.com/longshore-db/longshore/internal/pb"
 )
@@ -104,9 +105,13 @@ func (l *leader) keepersNote() *string {
 	return nil
 }
 
+// keeperFacts needs the lock.
 func (l *leader) keeperFacts() problems.Keepers {
 	late, lacking := l.writer.Overdue(keeperLate)
-	return problems.Keepers{Late: keptlog.Names(late), TooFew: lacking != nil}
+	lost := slices.DeleteFunc(slices.Clone(l.kept.State.Head().GetKeepers()), func(k *keeperpb.Keeper) bool {
+		return l.view.Node(k.Name).GetDisk() == k.Disk || slices.ContainsFunc(l.quorum.Seated(), func(s *quorumpb.Seat) bool { return s.Disk == k.Disk })
+	})
+	return problems.Keepers{Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost)}
 }
 
 // giveUpKeeper lets the catalog go on without a node that it waits for, and returns the risk in that.

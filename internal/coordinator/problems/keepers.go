@@ -4,6 +4,7 @@ package problems
 type Keepers struct {
 	Late   []string // those that do not answer
 	TooFew bool     // the others are not a quorum
+	Lost   []string // those whose disks have left the cluster
 }
 
 var keeperChecks = []check{{
@@ -15,6 +16,17 @@ var keeperChecks = []check{{
 			if f.Keepers.TooFew {
 				subjects = append(subjects, subject{name: name})
 			}
+		}
+		return subjects
+	},
+}, {
+	kind:      "catalog_short_of_keeper",
+	title:     "Keepers of the catalog whose disks are lost, and which have yet to be replaced",
+	next:      "Nothing: that takes a few seconds. Stop no other process meanwhile.",
+	automatic: true,
+	find: func(f Facts) (subjects []subject) {
+		for _, name := range f.Keepers.Lost {
+			subjects = append(subjects, subject{name: name})
 		}
 		return subjects
 	},
