@@ -23,9 +23,15 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 	if err := l.informed(ctx); err != nil {
 		return nil, err
 	}
+	// A node that has just joined has yet to report its copies. If it takes longer, the plan names it.
+	limited, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	_ = l.await(limited, func() bool { return lastCopiesReported(l.view) })
 	unlock := l.rlock()
 	response, commands, err := planSalvage(l.view, r)
-	unlock()
+	if unlock(); l.ctx.Err() != nil {
+		return nil, errDeposed
+	}
 	if err != nil || r.DryRun {
 		return response, refusal(err)
 	}
@@ -35,6 +41,19 @@ func (c *coordinator) recoverShards(ctx context.Context, r *api.RecoverRequest) 
 		}
 	}
 	return response, nil
+}
+
+// lastCopiesReported reports whether every live node that has a lost shard's last copy has mentioned it.
+func lastCopiesReported(v *health.View) bool {
+	for s := range v.ShardsFrom(nil) {
+		if !v.Lost(s) {
+			continue
+		}
+		if _, err := survivorOf(v, s.Id); api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE {
+			return false
+		}
+	}
+	return true
 }
 
 func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverResponse, commands []*pb.Command, err error) {
