@@ -80,4 +80,4 @@ in a reload was never named, and that a cancelled job took no other copy and cou
 | The time left was wrong by 43% in `dead-node`, against 27% in one pass | Count joiners' bytes in `Flow.Left` |
 | The Promela model has the log-only voter, but no data, so it cannot check a fill. Only the simulation of the real code does | Give each member an applied index |
 | `lab chaos` reaches the second pass by chance | A trial that pauses between the passes and then strikes, with power cuts |
-| Not measured | Full scale on a quiet machine, `weak/*`, `tallowmere`, `many-shards`, hours of writes, and the node-wide limit on logs |
+| Not measured | Full scale on a quiet machine (but for [`even` and `busy`, later](../testing/early-open-at-full-scale.md)), `weak/*`, `tallowmere`, `many-shards`, hours of writes, and the node-wide limit on logs |
