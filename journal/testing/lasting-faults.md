@@ -91,3 +91,11 @@ Eight seeds of `--commands`, from 330000 on, passed at bd769f8.
 - `TestALateSplitLeavesAFilledChildRunning`: this looked like a handover that never came. But the test gives no orders, so nothing returned a lead that a false alarm had moved. It now uses a long heartbeat.
 - `TestANewSet` found a rewritten file's bytes still in a pack, and 40 more runs did not. A shared pack may keep a dead copy, so the test now demands only that one replica is rewritten.
   That is looser, and the cause is unproven: a pack that is never deleted would look the same. Stopped nodes in the `rot` trial also held unused packs, which was not followed up.
+
+## With tables opening early
+
+Of seeds 460001 to 460200:
+
+- **460118, slow syncs.** Every table was open, but the job did not end within its minute. A late replica owed no order, so a failing node kept its whole second pass. It now owes one there, and is replaced.
+  The seed then passed twice. A replay without the fix failed differently, on a busy machine: a key did not serve for 15 s, which is the limit for a slow leader.
+- **460074, zone outage.** For about 4 s a shard had two replicas in the zone that had been paused, one of them on the draining node. It is not diagnosed, and is a known issue.

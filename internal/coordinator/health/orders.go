@@ -113,6 +113,8 @@ func (v *View) owedWhileServing(s *pb.Shard, r *pb.Replica) (kind orderKind, byt
 		return orderCopy, bytes, !report.GetAwaitsNeighbours() && v.TakesWrites(r.Node) && !v.Unreadable(s, leader)
 	case report.GetState() != pb.ReplicaReport_RUNNING:
 		return orderRun, 0, !slices.ContainsFunc(report.GetWaitingFor(), func(node string) bool { return !v.Dependable(node) })
+	case r.Late && !report.Filled && v.Failing(r.Node):
+		return orderLoad, s.StoredBytes, true // it keeps no table waiting, but it does the job
 	case s.Freeze != nil:
 		frozen := func(o *pb.Replica) bool { return v.Report(s, o).GetFrozenGen() == s.Gen }
 		return orderFreeze, 0, !frozen(r) && (r == leader || slices.ContainsFunc(s.Replicas, frozen))
