@@ -402,6 +402,7 @@ func TestADiskFromWhenItsCoordinatorWasTheOnlyOneDoesNotAnswerAlone(t *testing.T
 	rollBack := o.copyDisk("coordinator-1")
 	listAllThree()
 	o.up(9)
+	o.keepers() // until there are six, the three processes below are a true quorum
 	o.createWithValue(want, "payroll")
 
 	o.kill()

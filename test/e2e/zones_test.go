@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/lab/gen"
 )
@@ -79,11 +80,12 @@ func TestEachZoneMayBeLostInTurnAfterANodeWasDestroyed(t *testing.T) {
 			troubled := slices.DeleteFunc(o.shards(), func(s shard) bool { return s.State == "serving" && s.Note == "" })
 			return unless(len(troubled) == 0, "after %s returned, some shards are %v", zone, troubled)
 		})
-		o.eventually(func() error {
+		o.must(o.poll(30*time.Second, func() error {
 			status := o.start("status", "--json")
 			status.status()
-			return unless(!strings.Contains(status.stdout.String(), "zone_needed"), "after %s returned, %s", zone, status)
-		})
+			said := status.stdout.String() // an answer from the leader names the destroyed node
+			return unless(strings.Contains(said, "node_away") && !strings.Contains(said, "zone_needed"), "after %s returned, %s", zone, status)
+		}))
 	}
 	o.checkData(s.contents)
 }

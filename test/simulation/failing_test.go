@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
+	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -264,5 +265,18 @@ func TestNoNodeIsBlamedForASharedOrPassingCause(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAJobEndsOrNamesANodeWhenHalfOfThemNeverFreeze(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 4, 1)
+	_, job := w.submitBesideFlaw(neverFreezes)
+	w.nodes["node-3"].flaw = neverFreezes
+	for began := w.now; job.State == pb.JobRecord_RUNNING && len(w.failing()) == 0; w.stepWithFlaws() {
+		if w.now.Sub(began) > 2*time.Minute {
+			knownbug.Expect(t, "With half of the nodes failing alike, a job may not end, and no node is named",
+				"no node is named", fmt.Errorf("the job has not ended, and no node is named: %v", w.settling(job)))
+		}
 	}
 }
