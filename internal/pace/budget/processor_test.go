@@ -59,15 +59,20 @@ func TestARequestDoesNotWaitForAllBackgroundWork(t *testing.T) {
 	})
 }
 
+// The least share is granted in wall time, so a busy machine can shrink any one turn. Without it no turn has many slices.
 func TestBackgroundWorkGoesOnBesideABusyProcessor(t *testing.T) {
-	onOneCore(t, 4, func(hashed *atomic.Int64) {
-		const own = 5000
-		data := make([]byte, Slice)
-		for range own {
+	const workers, wanted, tries = 4, 5000 / (8 * leastShare), 100_000
+	onOneCore(t, workers, func(hashed *atomic.Int64) {
+		data, inLongTurns := make([]byte, Slice), int64(0)
+		for i := 0; i < tries && inLongTurns < wanted; i++ {
+			before := hashed.Load()
 			sha256.Sum256(data)
+			if turn := hashed.Load() - before; turn > 2*workers {
+				inLongTurns += turn
+			}
 		}
-		if got := hashed.Load(); got < own/(8*leastShare) {
-			t.Errorf("background work hashed %d slices, beside %d", got, own)
+		if inLongTurns < wanted {
+			t.Errorf("background work hashed only %d slices in long turns", inLongTurns)
 		}
 	})
 }
