@@ -29,6 +29,7 @@ type job struct {
 	queue    []*replica
 	unsorted bool
 	onePass  bool        // late replicas of loading shards keep their shards' places
+	oneCopy  bool        // some shard has had only one replica in the first pass
 	lists    pace.Lists  // of the replicas that wait for their file entries
 	fetching []*download // in the order of queue
 

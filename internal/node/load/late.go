@@ -165,8 +165,8 @@ func (j *job) storeLimits() bool {
 // the limit then, and copies from peers take nothing from it, so a second pass would only end later.
 func (l *Loader) choosePasses(j *job) {
 	// With one copy in the first pass, a trial of sharing would otherwise find nothing to copy.
-	oneCopy := len(j.queue) > 0 && j.queue[len(j.queue)-1].shard.CountLate() > 1
-	if !j.runs() || j.onePass == (j.storeLimits() || oneCopy && j.shares()) {
+	// The choice reorders the queue, so it must not depend on the queue's order.
+	if !j.runs() || j.onePass == (j.storeLimits() || j.oneCopy && j.shares()) {
 		return
 	}
 	j.onePass, j.unsorted = !j.onePass, true

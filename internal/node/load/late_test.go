@@ -5,22 +5,34 @@ import (
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pace"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-func TestLateReplicasThatClientsWaitForLoadFirst(t *testing.T) {
+// idleLoader returns a Loader whose scheduler does not run, and its job number 1.
+func idleLoader(order *pb.JobOrder) (*Loader, *job) {
 	l := &Loader{Config: Config{Report: func(*pb.ReplicaReport) {}}, wake: parallel.NewSignal()}
 	l.replicas, l.jobs, l.late = map[uint64]*replica{}, map[uint64]*job{}, map[uint64][]*replica{}
-	j := l.job(1)
-	j.order = &pb.JobOrder{}
-	for i, urgency := range []pb.Urgency{pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_NOW, pb.Urgency_URGENCY_NOW} {
+	order.Job = 1
+	l.SetJob(order)
+	return l, l.job(1)
+}
+
+// wantLate orders one late replica for each urgency, of the shards numbered from 1.
+func wantLate(l *Loader, urgencies ...pb.Urgency) {
+	for i, urgency := range urgencies {
 		id := uint64(i + 1)
 		span := keys.TableSpan(id)
 		l.WantLate(&pb.Shard{Id: id, Job: 1, Start: span.Start, End: span.End, State: pb.Shard_SEALED, Replicas: []*pb.Replica{{Id: id, Late: true, Urgency: urgency}}}, id)
 	}
+}
+
+func TestLateReplicasThatClientsWaitForLoadFirst(t *testing.T) {
+	l, j := idleLoader(&pb.JobOrder{})
+	wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_NOW, pb.Urgency_URGENCY_NOW)
 	l.Demand(keys.Encode(1, []byte("served elsewhere")))
 	l.Demand(keys.Encode(4, []byte("awaited")))
 	j.sort()
@@ -42,5 +54,24 @@ func TestATrialOfSharingKeepsBothPasses(t *testing.T) {
 	r := &replica{id: 1, job: j, shard: &pb.Shard{State: pb.Shard_SEALED, Replicas: []*pb.Replica{{Id: 1, Late: true}}}}
 	if new(Loader).choosePasses(j); j.onePass || r.unsupplied(0, j.moved.at) {
 		t.Error("a trial was taken for a store that is the limit")
+	}
+}
+
+// Each change of mind ends some watches of peers and begins others, and each watch is a connection.
+func TestTheChoiceOfPassesDoesNotUndoItself(t *testing.T) {
+	l, j := idleLoader(&pb.JobOrder{Source: api.Source_SOURCE_AUTO})
+	for j.mode() != pace.Trying {
+		j.chooser.Tick(pace.Sample{Time: time.Second, Store: 1 << 20, Hungry: true, Reading: true, Left: 1 << 30})
+	}
+	for i, members := range [][]*pb.Replica{{{Id: 1, Late: true}, {Id: 3, Late: true}}, {{Id: 2}, {Id: 4, Late: true}}} {
+		id := uint64(i + 1)
+		span := keys.TableSpan(id)
+		l.Want(&pb.Shard{Id: id, Job: 1, Start: span.Start, End: span.End, State: pb.Shard_LOADING, Replicas: members}, id)
+	}
+	for round := range 3 {
+		l.choosePasses(j)
+		if j.sort(); !j.onePass {
+			t.Fatalf("round %d chose two passes", round)
+		}
 	}
 }

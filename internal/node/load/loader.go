@@ -165,6 +165,7 @@ func (l *Loader) want(shard *pb.Shard, id uint64) {
 		r.interrupt()
 	}
 	r.job = l.job(shard.Job)
+	r.job.oneCopy = r.job.oneCopy || shard.CountLate() > 1
 	r.job.unsorted = r.job.unsorted || r.shard != nil && r.order() != shard.LoadOrderOf(shard.Member(id), r.job.onePass)
 	l.unlistLate(r)
 	r.shard = shard
