@@ -76,7 +76,7 @@ func planSalvage(v *health.View, r *api.RecoverRequest) (response *api.RecoverRe
 			}
 			continue
 		}
-		if s != nil && s.Published && v.Lost(s) && v.Reloading(s) && !v.Job(s.Job).Held {
+		if s != nil && s.Published && v.Lost(s) && v.Reloading(s) {
 			response.Shards = append(response.Shards, id)
 			response.Risks = append(response.Risks, fmt.Sprintf("Shard %d goes on from the backup and the log of its last replica, "+
 				"once job %s has loaded that. Writes that only the lost replicas had received are lost.", id, v.Job(s.Job).Id))

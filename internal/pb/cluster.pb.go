@@ -1931,7 +1931,7 @@ type JobOrder struct {
 	Url   string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
 	// Other URLs of the same backup, in the order in which they are tried.
 	Mirrors []string `protobuf:"bytes,140,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
-	// Load nothing for now.
+	// Load only the late replicas whose shards have no data to serve.
 	Paused bool `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	// This node's share of the job's limit, in store bytes a second. Zero is no limit.
 	RateLimit int64       `protobuf:"varint,4,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`

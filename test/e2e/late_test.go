@@ -104,10 +104,7 @@ func TestOpenTablesOutliveANodeAndItsDisk(t *testing.T) {
 			e.Fatal(listed)
 		}
 		e.loseDisks(e.lateShard().Leader)
-		if copies == "1" {
-			e.run("job", "resume", "j")
-		}
-		e.write("after")
+		e.write("after") // with one copy, the paused job loads what was lost
 		e.checkOpen()
 		e.finish()
 	})
@@ -166,7 +163,6 @@ func TestALateReplicaAndTheBackupOutliveTwoDisks(t *testing.T) {
 	e.run("verify") // by now every member has the writes
 	e.loseDisks(others...)
 	e.launch(others...)
-	e.run("job", "resume", "j")
 	e.eventually(func() error {
 		return unless(e.start("recover", "--shard", "all", "--yes").status() == 0 && len(e.tablesIn("unavailable")) == 0, "some shards are still lost")
 	})

@@ -64,7 +64,7 @@ type job struct {
 	retries, throttled, hedged      int64
 }
 
-// SetJob starts or changes a job. Pausing it discards its unfinished downloads.
+// SetJob starts or changes a job. Pausing it discards its unfinished downloads, except those of shards that have no other data.
 func (l *Loader) SetJob(order *pb.JobOrder) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -132,14 +132,15 @@ func (l *Loader) reconcileJob(j *job) {
 			continue
 		}
 		r.job = j
-		if !j.runs() {
+		if !r.ordered() {
 			r.interrupt()
 		}
 		l.reconcile(r)
 	}
 }
 
-func (j *job) runs() bool { return j.order != nil && !j.order.Paused }
+// runs reports whether the job may use the store. A paused one has only the replicas in its queue that shards wait for.
+func (j *job) runs() bool { return j.order != nil && (!j.order.Paused || len(j.queue) > 0) }
 
 // ending reports whether the job, or its first pass, is down to its last shards.
 func (j *job) ending() bool {

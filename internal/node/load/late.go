@@ -132,7 +132,7 @@ func (l *Loader) reviewLate(now time.Time) {
 // unsupplied reports whether the late replica at a place among its job's should not wait for the backup.
 func (r *replica) unsupplied(place int, now time.Time) bool {
 	j := r.job
-	if !j.runs() {
+	if !r.ordered() {
 		return j.order == nil || r.urgency() != pb.Urgency_URGENCY_LATER
 	}
 	if r.download != nil {

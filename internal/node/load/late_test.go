@@ -75,3 +75,14 @@ func TestTheChoiceOfPassesDoesNotUndoItself(t *testing.T) {
 		}
 	}
 }
+
+func TestAPausedJobLoadsOnlyTheShardsThatHaveNoData(t *testing.T) {
+	l, j := idleLoader(&pb.JobOrder{Paused: true})
+	wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_NOW)
+	if !j.runs() || len(j.queue) != 1 || j.queue[0].shardID != 3 {
+		t.Errorf("the job has %d replicas to load, want only that of shard 3", len(j.queue))
+	}
+	if wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_LATER); j.runs() {
+		t.Error("the job goes on although the shard's copy is back")
+	}
+}

@@ -169,7 +169,9 @@ func (l *Loader) want(shard *pb.Shard, id uint64) {
 	r.job.unsorted = r.job.unsorted || r.shard != nil && r.order() != shard.LoadOrderOf(shard.Member(id), r.job.onePass)
 	l.unlistLate(r)
 	r.shard = shard
-	l.listLate(r)
+	if l.listLate(r); !r.ordered() {
+		r.interrupt()
+	}
 	l.reconcile(r)
 	l.report(r)
 }

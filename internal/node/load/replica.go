@@ -78,9 +78,14 @@ func (r *replica) loaded() bool {
 	return r.record != nil && !r.suspect && (r.shard == nil || r.record.Epoch == r.epoch())
 }
 
+// ordered reports whether the replica's job is to load it now. No pause holds up a shard that has no data to serve.
+func (r *replica) ordered() bool {
+	return r.job != nil && r.job.order != nil && (!r.job.order.Paused || r.urgency() == pb.Urgency_URGENCY_NOW)
+}
+
 // active reports whether the replica may be worked on.
 func (r *replica) active() bool {
-	return !r.dropped && !r.taken && r.job != nil && r.job.runs() && !r.sparesBackup()
+	return !r.dropped && !r.taken && r.ordered() && !r.sparesBackup()
 }
 
 // readsBack reports whether an active replica should read its content back.
