@@ -8,12 +8,14 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/lab/gen"
+	"github.com/longshore-db/longshore/internal/plan/manifest"
 	"github.com/longshore-db/longshore/internal/storage/objstore/objstoretest"
 )
 
@@ -132,7 +134,13 @@ func TestSixtyFourThousandTables(t *testing.T) {
 		t.Errorf("the plan is %+v", planned)
 	}
 	o.up(12, "--zones", "3")
-	o.restore(s.url)
+	restore := o.startRestore(s.url)
+	o.succeeds(restore)
+	if made := decodeOne[struct {
+		Shards int `json:"shards"`
+	}](restore).Shards; made != planned.Shards || made < 12 {
+		t.Errorf("the job made %d shards, and the plan had %d", made, planned.Shards)
+	}
 	slowNodes := len(o.exempt) > 0
 	o.checkShape()
 	zoneOf := map[string]string{}
@@ -157,17 +165,40 @@ func TestSixtyFourThousandTables(t *testing.T) {
 	} else {
 		o.must(inThreeZones())
 	}
-	shards := o.shards()
-	for _, s := range shards {
-		if min(s.StoredBytes, s.LogicalBytes) < mib {
-			t.Errorf("%+v is small", s)
-		}
-	}
-	if len(shards) != planned.Shards || len(shards) < 12 {
-		t.Errorf("there are %d shards, and the plan had %d", len(shards), planned.Shards)
-	}
+	o.checkPlannedShards(s, 12)
 	o.checkTotals(s.contents)
 	o.checkData(s.contents)
+}
+
+// checkPlannedShards checks that a new cluster has exactly the shards of a backup's plan, none of them small.
+// The exception is a shard of tiny files, which shrinks when its nodes rewrite it. It is measured again if a
+// snapshot fills its leader's replica, as on a busy machine, and then merges with a neighbour if it is small.
+func (o *operator) checkPlannedShards(s sample, nodes int) {
+	o.Helper()
+	request := manifest.Request{URL: "file://" + s.dir}
+	request.Split.Nodes = nodes
+	m, err := manifest.Load(o.ctx, request)
+	o.must(err)
+	planned := m.Split.Shards
+	rewritten := func(i int) bool {
+		return i >= 0 && planned[i].Files >= 32 && planned[i].Stored < planned[i].Files*(16<<10)
+	}
+	listed := map[uint64]shard{}
+	for _, s := range o.shards() {
+		listed[s.ID] = s
+	}
+	for i := range planned {
+		id := uint64(i + 1)
+		if s := listed[id]; !rewritten(i) && !rewritten(i-1) && min(s.StoredBytes, s.LogicalBytes) < mib {
+			o.Errorf("shard %d of the plan is small or gone: %+v", id, s)
+		}
+		delete(listed, id)
+	}
+	o.must(unless(len(listed) == 0, "the plan lacks the shards %v", listed))
+	o.eventually(func() error {
+		small := slices.DeleteFunc(o.shards(), func(s shard) bool { return min(s.StoredBytes, s.LogicalBytes) >= mib })
+		return unless(len(small) == 0, "%+v are small", small)
+	})
 }
 
 // TestAPollingClient checks P2: each table goes from absent, to being restored, to whole, and never back.
