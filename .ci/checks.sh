@@ -62,12 +62,25 @@ check_race() {
 
 check_processes() { test_with_race -p 1 "${processes[@]}"; }
 
-check_e2e() { test_with_race ./test/e2e; }
+# concurrent_e2e prints a pattern for the tests of test/e2e that run a node, or clients in several goroutines,
+# inside the test's own program. In the others, the race detector would only watch data being made and compared.
+concurrent_e2e() {
+  local signs='upCramped|restoreAsOneDiskFills|keepBusy|failNoRequest|recordRequests|newHistory|catalogHistory|errgroup|WaitGroup'
+  awk -F '[ (]' -v signs="$signs" 'FNR == 1 || /^func / { name = $2 } name ~ /^Test/ && $0 ~ signs { print "^" name "$" }' test/e2e/*_test.go |
+    sort -u | paste -s -d '|' -
+}
+
+# measuring_e2e matches the tests of test/e2e that measure memory, which check_large runs.
+measuring_e2e='StaysNearTheBudget|StayWithinASmall'
+
+check_e2e() { go test -timeout 30m ./test/e2e -skip "$(concurrent_e2e)|$measuring_e2e"; }
+
+check_e2e_race() { go test -race -parallel 4 -timeout 30m ./test/e2e -run "$(concurrent_e2e)"; }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
 # It also runs the tests that measure memory, and two of the engine, which cannot run under the race detector.
 check_large() {
   go test ./internal/lab/chaos -run '^TestLarge$' -large
   go test ./internal/storage/engine -run 'RecordsNoSizesIsRewritten|AnAbsurdSizeMisleadsNothing'
-  go test ./test/e2e -parallel 1 -run 'StaysNearTheBudget|StayWithinASmall'
+  go test ./test/e2e -parallel 1 -run "$measuring_e2e"
 }

@@ -84,6 +84,7 @@ func TestAnOutageOfReadsBesideAnOldDiskLosesNothing(t *testing.T) {
 }
 
 func TestEmptyingADiskWithABadSectorEndsTheWaitForIt(t *testing.T) {
+	t.Parallel()
 	for _, victim := range []string{"node-1", "coordinator-1"} {
 		t.Run(victim, func(t *testing.T) {
 			o := newOperator(t)
@@ -101,6 +102,7 @@ func TestEmptyingADiskWithABadSectorEndsTheWaitForIt(t *testing.T) {
 }
 
 func TestABadSectorIsRepairedAfterEverythingHasCrashed(t *testing.T) {
+	t.Parallel()
 	for _, victim := range []string{"node-1", "coordinator-1"} {
 		t.Run(victim, func(t *testing.T) {
 			o := newOperator(t)

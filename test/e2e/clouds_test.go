@@ -28,6 +28,7 @@ func spoiled(change func([]byte) []byte) objstoretest.Answer {
 // TestEveryCloudUnderFaults imports, restores, backs up and restores again through a gateway that fails every
 // fifth request. A node and the leading coordinator are killed in the first restore, and that leader in the backup.
 func TestEveryCloudUnderFaults(t *testing.T) {
+	t.Parallel()
 	faults := []objstoretest.Answer{
 		objstoretest.Page(http.StatusInternalServerError), objstoretest.LoseAnswer, objstoretest.Page(http.StatusServiceUnavailable),
 		objstoretest.Page(http.StatusOK), spoiled(cutInHalf), objstoretest.Page(http.StatusNotFound), objstoretest.Page(http.StatusTooManyRequests),

@@ -25,6 +25,7 @@ func (o *operator) finishHeld() {
 
 // TestKillInMidRestore checks P3. A write to a table that is already reported must outlive whatever is loaded again.
 func TestKillInMidRestore(t *testing.T) {
+	t.Parallel()
 	for name, victims := range map[string]func(*operator) []string{
 		"a node":                  func(*operator) []string { return []string{"node-2"} },
 		"the leading coordinator": func(o *operator) []string { return []string{o.leadingCoordinator()} },

@@ -18,6 +18,7 @@ func (o *operator) copyToFolder(s sample) sample {
 }
 
 func TestAJobGoesOnFromAnotherCopyOfALostBackup(t *testing.T) {
+	t.Parallel()
 	for name, move := range map[string]func(url string) []string{
 		"job resume":       func(url string) []string { return []string{"job", "resume", "j", "--from", url} },
 		"repeated restore": func(url string) []string { return []string{"restore", url, "--detach"} },

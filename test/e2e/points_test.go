@@ -174,6 +174,7 @@ func (h *history) checkRestore(id, url string, flags ...string) (prefix string) 
 }
 
 func TestEveryKeptRecoveryPointRestoresExactly(t *testing.T) {
+	t.Parallel()
 	for seed, encrypted := range []bool{false, true} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			const nodes = 4

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAnUnreliableStore(t *testing.T) {
+	t.Parallel()
 	for _, source := range []string{"store", "peers"} {
 		t.Run(source, func(t *testing.T) {
 			o := newOperator(t)
