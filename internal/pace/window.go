@@ -92,6 +92,9 @@ func (w *Window) Open() bool {
 	return w.requests < streams || w.requests < maxRequests && w.bytes < int64(streams-w.large)*w.share()
 }
 
+// HasStream reports whether the requests in flight come to one stream's share of the window.
+func (w *Window) HasStream() bool { return w.large > 0 || w.bytes > w.share() }
+
 // A Cost is what a request holds of the window: its bytes, or if zero a whole stream.
 type Cost int64
 

@@ -86,6 +86,18 @@ func (n *network) run(length time.Duration) (used, inFlight float64) {
 	return used / n.rate / length.Seconds(), inFlight / float64(length/step)
 }
 
+func TestAStreamIsOneLargeRequestOrManySmallOnes(t *testing.T) {
+	for size, want := range map[int64]int{100 << 20: 1, 400 << 10: 7} {
+		w := Window{rate: 100e6, latency: 50 * time.Millisecond}
+		for !w.HasStream() {
+			w.Take(size)
+		}
+		if got := w.InFlight(); got != want {
+			t.Errorf("%d requests of %d bytes make a stream, want %d", got, size, want)
+		}
+	}
+}
+
 func TestWindowFillsTheBottleneckWithoutFloodingIt(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const ms = time.Millisecond

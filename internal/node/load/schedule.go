@@ -187,7 +187,7 @@ func (l *Loader) nextDownload(j *job, now time.Time) *download {
 	}
 	j.sort()
 	next := l.nextInOrder(j, now)
-	if next != nil && l.snapshots > 0 && len(l.requests) > 0 && next.replica.order().SecondPass() {
+	if next != nil && l.snapshots > 0 && l.window.HasStream() && next.replica.order().SecondPass() {
 		return nil
 	}
 	// Requests are scarce in an outage. They are spread over the shards, so that the store's failing of a few cannot keep it going.

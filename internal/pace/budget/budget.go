@@ -77,6 +77,7 @@ type Budget struct {
 	forWrites, forReads pace.Governor
 	reading             bool // which of them applies
 	meter, preempting   pace.Meter
+	overtaking          pace.Meter // of the reads that go ahead of writes
 
 	inFlight     int64
 	waiting      []*waiter // for the window, oldest first
@@ -133,7 +134,7 @@ func (b *Budget) observe(began, now time.Time) {
 // Begin waits until a bulk write of n bytes may start. The caller calls end once the disk has the bytes.
 func (b *Budget) Begin(ctx context.Context, n int64) (end func()) {
 	b.enter(n)
-	b.pace(ctx, n)
+	b.pace(ctx, n, false)
 	began := time.Now()
 	return func() {
 		b.mu.Lock()
@@ -167,7 +168,7 @@ func (b *Budget) Wait(ctx context.Context, n int64) error {
 		b.read += n
 	}
 	b.mu.Unlock()
-	b.pace(ctx, n)
+	b.pace(ctx, n, true)
 	return ctx.Err()
 }
 
@@ -300,12 +301,19 @@ func (b *Budget) enter(n int64) {
 }
 
 // pace waits until the rate has room for n more bytes, or until ctx ends.
-func (b *Budget) pace(ctx context.Context, n int64) {
+//
+// Writes book a whole window ahead, and a reader one small operation. In turn with them it would get a fiftieth of the
+// rate, so reads go ahead of writes for up to half of it.
+func (b *Budget) pace(ctx context.Context, n int64, read bool) {
 	class := classOf(ctx)
 	b.mu.Lock()
 	now := time.Now()
 	wait := b.meter.Due().Sub(now)
 	b.meter.CatchUp(now, float64(n), b.limit(), queueTime)
+	if sooner := b.overtaking.Due().Sub(now); read && b.inFlight > 0 && sooner < wait {
+		wait = sooner
+		b.overtaking.CatchUp(now, float64(n), b.limit()/2, queueTime)
+	}
 	switch {
 	case class == Idle && now.Sub(b.workedAt) < idleGap:
 		wait = maxIdleWait

@@ -91,6 +91,28 @@ func TestTheDiskStaysBusyAndItsQueueShort(t *testing.T) {
 	}
 }
 
+func TestAReaderAndPacedWritersShareTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const piece = 64 << 10
+		var b Budget
+		var read float64
+		var reader sync.WaitGroup
+		ctx, stop := context.WithCancel(t.Context())
+		reader.Go(func() {
+			time.Sleep(10 * time.Second) // by when the writes are paced
+			for end := time.Now().Add(40 * time.Second); time.Now().Before(end) && b.Wait(ctx, piece) == nil; time.Sleep(piece * time.Second / (4 * capacity)) {
+				read += piece / capacity / 40
+			}
+		})
+		written, _ := write(t.Context(), &b, true)
+		stop()
+		reader.Wait()
+		if read < 0.4 || read > 0.55 || written < 0.55 {
+			t.Errorf("the reader got %.2f of the disk for 40 s, and the writers %.2f over a minute", read, written)
+		}
+	})
+}
+
 func TestIdleWorkStandsBackForOtherWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Budget
