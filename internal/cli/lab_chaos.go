@@ -54,7 +54,7 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 	flags.StringVar(&options.Binary, "program", "", "the longshore `program` that the cluster runs (default: this one)")
 	flags.BoolVar(&options.Plain, "plain", false, "leave out the extras that a seed may choose, such as tiny files and a slow link")
 	flags.BoolVar(&options.Large, "large", false, "also restore 500 to 800 MiB in files of up to 100 MiB")
-	flags.Uint32Var(&options.ReadyCopies, "ready-copies", 0, "open tables once they have this many copies (default: as for restore)")
+	flags.Uint32Var(&options.ReadyCopies, "ready-copies", 0, "open tables once they have this many copies (default: the seed chooses; 0 is as for restore)")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which to put the data (default: the temporary folder)")
 	flags.BoolVar(&options.Keep, "keep", false, "keep the history and logs of runs that pass too")
 	flags.BoolVar(&external, "external", false, "use a running cluster, and inject no faults")
@@ -73,6 +73,9 @@ Inject faults yourself, and end them all within --duration. The run leaves its t
 			if !slices.Contains(chaos.FaultKinds(), name) {
 				return usagef("unknown fault %q: use %s", name, strings.Join(chaos.FaultKinds(), ", "))
 			}
+		}
+		if !flags.Changed("ready-copies") && !options.Plain {
+			options.ReadyCopies = chaos.AnyReadyCopies
 		}
 		if !slices.Contains(trials, options.Trial) {
 			return usagef("unknown trial %q: use %s", options.Trial, strings.Join(trials, ", "))
@@ -134,6 +137,9 @@ func describeChaos(r chaos.Result) string {
 	if c := r.Commands; c != nil {
 		text = fmt.Sprintf("seed %d %s in %.0f s: %d faults, %d commands: %d changes, %d refusals, %d of unknown outcome",
 			r.Seed, verdict, r.Seconds, c.Faults, c.Commands, c.Changed, c.Refused, c.Uncertain)
+	}
+	if r.ReadyCopies > 0 {
+		text += fmt.Sprint("; ready copies: ", r.ReadyCopies)
 	}
 	if r.Trial != "" {
 		text += "; trial: " + r.Trial

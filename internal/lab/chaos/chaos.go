@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -28,6 +29,9 @@ import (
 
 // DefaultDuration is how long the faults of a run last, at least.
 const DefaultDuration = 12 * time.Second
+
+// AnyReadyCopies is the value of Options.ReadyCopies that leaves the choice to the seed.
+const AnyReadyCopies = math.MaxUint32
 
 // Options describes a run.
 type Options struct {
@@ -46,7 +50,7 @@ type Options struct {
 	Trial string
 	// Large adds restores of files and shards so large that the loader treats them differently.
 	Large bool
-	// ReadyCopies is that of every restore, or zero for the cluster's default.
+	// ReadyCopies is that of every restore: zero for the cluster's default, or AnyReadyCopies.
 	ReadyCopies uint32
 	// Commands races operators' commands against each other, instead of the usual workload and faults.
 	Commands bool
@@ -72,6 +76,8 @@ type Result struct {
 	Passed  bool    `json:"passed"`
 	Seconds float64 `json:"seconds"`
 	Trial   string  `json:"trial,omitempty"`
+	// ReadyCopies is zero for the cluster's default.
+	ReadyCopies uint32 `json:"ready_copies,omitempty"`
 	history.Tally
 	Peaks
 	workload.Paths
@@ -97,9 +103,9 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	record := workload.NewRecorder()
 	record.Addf(history.Note, "seed %d, time 0 is %s", o.Seed, record.Began.Format(time.RFC3339Nano))
-	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Large: o.Large, ReadyCopies: o.ReadyCopies, Record: record}
+	config := workload.Config{Seed: o.Seed, Duration: o.Duration, Scale: o.Scale, Large: o.Large, ReadyCopies: o.readyCopies(), Record: record}
 	var paths workload.Paths
-	var r Result
+	r := Result{ReadyCopies: config.ReadyCopies}
 	if config.Paths = &paths; o.Cluster != "" {
 		err = runExternal(ctx, o, config)
 	} else {
@@ -121,6 +127,14 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	}
 	r.Dir = dir
 	return r, keep(dir, events)
+}
+
+// readyCopies gives half of the seeds the default, and a quarter each 1 and 3.
+func (o Options) readyCopies() uint32 {
+	if o.ReadyCopies != AnyReadyCopies {
+		return o.ReadyCopies
+	}
+	return []uint32{0, 0, 1, 3}[rand.New(rand.NewPCG(o.Seed, 24)).IntN(4)]
 }
 
 func (o Options) extras(nodes int) extras {
@@ -177,7 +191,7 @@ func runLocal(ctx context.Context, o Options, config workload.Config, dir string
 	defer w.Close()
 
 	n := &nemesis{
-		cluster: c, schedule: s, extras: e, trial: t, admin: w.Admin, record: config.Record,
+		cluster: c, schedule: s, extras: e, trial: t, admin: w.Admin, record: config.Record, seed: o.Seed, readyCopies: config.ReadyCopies,
 		members: c.started, gone: map[string]bool{}, held: map[string]bool{}, cuts: map[*fault][]link{}, excused: map[excuse]int64{},
 	}
 	running, stop := context.WithCancel(ctx)

@@ -31,6 +31,9 @@ type nemesis struct {
 	admin  api.AdminClient
 	record *workload.Recorder
 
+	seed        uint64
+	readyCopies uint32 // of the run's restores
+
 	broken   [2]links.Host // the ends of the path that the trial has broken
 	mostFill atomic.Int64  // the percentage that no small disk may reach now
 

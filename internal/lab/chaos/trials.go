@@ -48,6 +48,7 @@ var trials = []trial{
 	{name: "rot", evenZones: true, lateBytes: lateBytes, alone: (*nemesis).rotUnreadFile},
 	{name: "zone outage", evenZones: true, grow: true, slowFailover: true, lateBytes: lateBytes, alone: (*nemesis).loseZones},
 	{name: "absent process", evenZones: true, lateBytes: lateBytes, alone: (*nemesis).restoreWithoutOne},
+	{name: "between passes", evenZones: true, lateBytes: lateBytes, alone: (*nemesis).strikeBetweenPasses},
 	{name: "broken path", storeLinked: true, lateBytes: lateBytes, beside: (*nemesis).breakPathSometime, alone: (*nemesis).restoreOverBrokenPath},
 	{name: largePackets, storeLinked: true, lateBytes: lateBytes, beside: (*nemesis).breakPathSometime, alone: (*nemesis).restoreOverBrokenPath},
 	{name: "forgotten connections", kind: forget, storeLinked: true, lateBytes: lateBytes, alone: (*nemesis).restoreAfterForgetting},

@@ -75,12 +75,7 @@ func (w *Workload) RestoreThrough(ctx context.Context, delay time.Duration, faul
 	if err := errors.Join(fault(), w.ServeAfterRestarts(ctx)); err != nil {
 		return err
 	}
-	restoring, stop := context.WithTimeout(ctx, jobTime)
-	defer stop()
-	if err := w.awaitLate(restoring); err != nil {
-		return err
-	}
-	return w.Serve(ctx)
+	return w.FinishLate(ctx)
 }
 
 func (w *Workload) awaitLate(ctx context.Context) error {
@@ -109,11 +104,15 @@ func (w *Workload) ServeAfterRestarts(ctx context.Context) error {
 }
 
 func (w *Workload) serveWithin(ctx context.Context, limit time.Duration) error {
-	var probes errgroup.Group
-	for _, p := range probesOf(w.where(true)) {
-		probes.Go(func() error { return w.answerWithin(ctx, p, limit) })
+	return w.answerAll(ctx, probesOf(w.where(true)), limit)
+}
+
+func (w *Workload) answerAll(ctx context.Context, probes []probe, limit time.Duration) error {
+	var group errgroup.Group
+	for _, p := range probes {
+		group.Go(func() error { return w.answerWithin(ctx, p, limit) })
 	}
-	return probes.Wait()
+	return group.Wait()
 }
 
 // A probe is a request that shows whether one key of a table serves.
