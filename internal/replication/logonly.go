@@ -100,8 +100,7 @@ func (r *replica) fillFrom(a *arrival) {
 // limitWholeLogs has the members that hold only the log ask for snapshots, if their logs are too long: each by itself,
 // or all together for the given bytes.
 func limitWholeLogs(groups []*Group, most int64) {
-	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return !g.Status().LogOnly })
-	sizes, _ := logSizes(groups)
+	groups, sizes := wholeLogs(groups)
 	longest := min(longestWholeLog, fairLimit(sizes, min(most, allWholeLogs)))
 	for i, g := range groups {
 		if sizes[i] > longest {
@@ -111,4 +110,20 @@ func limitWholeLogs(groups []*Group, most int64) {
 			})
 		}
 	}
+}
+
+// wholeLogs returns the groups that hold only the log, and the bytes of each one's entries.
+func wholeLogs(groups []*Group) ([]*Group, []int64) {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return !g.Status().LogOnly })
+	sizes, _ := logSizes(groups)
+	return groups, sizes
+}
+
+// WholeLogBytes returns the size of all the logs of the members that hold only the log, and that of the longest.
+func (h *Host) WholeLogBytes() (total, longest int64) {
+	_, sizes := wholeLogs(h.replicas())
+	for _, size := range sizes {
+		total, longest = total+size, max(longest, size)
+	}
+	return total, longest
 }
