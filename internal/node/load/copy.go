@@ -47,17 +47,17 @@ func (l *Loader) startCopies(j *job, now time.Time) {
 	if !j.runs() || !j.mode().Copies() {
 		return
 	}
-	size := l.limited(j, max(int64(l.inflow*copyTime.Seconds()), minCopy), 0)
+	size := max(int64(l.inflow*copyTime.Seconds()), minCopy)
 	for _, d := range j.pressing() {
 		for round := range copiesPerPeer {
 			for _, p := range d.peers {
 				if len(j.copies) == copiesAtOnce {
 					return
 				}
-				if p.copies > round || p.ctx.Err() != nil || len(p.offered)+len(d.again) == 0 || !l.mayStart(d) || !l.mayReceive(j, now) {
+				if p.copies > round || p.ctx.Err() != nil || len(p.offered)+len(d.again) == 0 || !l.mayStart(d) || !l.mayReceive(d, now) {
 					continue
 				}
-				if pieces := d.takeFrom(p, size); len(pieces) > 0 {
+				if pieces := d.takeFrom(p, l.limited(d, size, 0)); len(pieces) > 0 {
 					l.startCopy(&peerCopy{download: d, peer: p, pieces: pieces, began: now})
 				}
 			}
@@ -91,7 +91,7 @@ func (l *Loader) startCopy(c *peerCopy) {
 	d.started, c.cancel = true, c.peer.cancel
 	c.peer.copies++
 	d.job.copies = append(d.job.copies, c)
-	l.Link.Reserve(d.job.class(), lengthOf(c.pieces))
+	l.reserve(d, lengthOf(c.pieces))
 	url := d.peerURL(l.Address(c.peer.node), readPath)
 	d.writers.Go(func() {
 		err := l.copy(c, url)

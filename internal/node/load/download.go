@@ -24,7 +24,8 @@ type download struct {
 	pack    *pack
 	files   []file // one for each entry
 	// cold says that this node is not expected to read the pack back, or to send it to peers.
-	cold atomic.Bool
+	cold      atomic.Bool
+	lastClass atomic.Int32 // a budget.Class
 	// foreign says that some file is not plain, so that the files are converted if there is room.
 	foreign bool
 

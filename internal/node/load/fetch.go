@@ -82,7 +82,7 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 		ctx = objstore.Retry(ctx, h.retries)
 	}
 	q.cost = l.window.Take(size)
-	l.charge(j, size, now)
+	l.charge(d, size, now)
 	j.requestMeter.Spend(now, 1, j.throttle.Rate())
 	l.requests[q] = struct{}{}
 	j.served += size + requestWeight
@@ -109,9 +109,9 @@ func (l *Loader) release(q *request) {
 }
 
 // charge counts bytes from the store against the limits, or refunds them if negative.
-func (l *Loader) charge(j *job, bytes int64, now time.Time) {
-	j.limitMeter.Spend(now, float64(bytes), float64(j.order.GetRateLimit()))
-	l.Link.Reserve(j.class(), bytes)
+func (l *Loader) charge(d *download, bytes int64, now time.Time) {
+	d.job.limitMeter.Spend(now, float64(bytes), float64(d.job.order.GetRateLimit()))
+	l.reserve(d, bytes)
 }
 
 // read streams a piece into the pack, and returns how many bytes it wrote.
@@ -179,7 +179,7 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 // write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
 // it wrote. It holds one buffer, so a slow disk slows the sender.
 func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64, error) {
-	ctx := budget.WithClass(d.ctx, d.job.class())
+	ctx := budget.WithClass(d.ctx, d.class())
 	digest := func(b []byte) {
 		for slice := range slices.Chunk(b, budget.Slice) {
 			if l.Link.Compute(ctx, int64(len(slice))); h != nil {
@@ -243,7 +243,7 @@ func (l *Loader) finish(q *request, n int64, err error) bool {
 		d.noteProgress(f)
 	}
 	if rest.from < rest.to {
-		l.charge(j, rest.from-rest.to, now)
+		l.charge(d, rest.from-rest.to, now)
 		l.fail(d, failure{piece: rest, err: err, at: q.at}, now)
 	} else if f.written < f.Size {
 		j.failures, q.at.failures = storeFailures{}, 0

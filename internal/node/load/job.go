@@ -21,7 +21,6 @@ type job struct {
 	id        uint64
 	order     *pb.JobOrder // nil before SetJob
 	began     time.Time    // when it first had a download
-	urgent    atomic.Bool  // it does not yield to clients
 	locations []*location
 	witnesses sync.Map // of *witness by witnessKey, for the files that peers were asked about
 
@@ -72,7 +71,6 @@ func (l *Loader) SetJob(order *pb.JobOrder) {
 	old := j.order
 	j.order = order
 	j.setLocations(order.URLs())
-	j.urgent.Store(order.Prefer == api.Preference_PREFERENCE_RESTORE || j.tokens() > 0)
 	j.limitMeter.Rescale(time.Now(), float64(old.GetRateLimit()), float64(order.RateLimit))
 	if old == nil || old.Paused != order.Paused || old.ReadBack != order.ReadBack {
 		l.reconcileJob(j)

@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/internal/base/keys"
 	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/pace"
+	"github.com/longshore-db/longshore/internal/pace/budget"
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
@@ -84,5 +85,13 @@ func TestAPausedJobLoadsOnlyTheShardsThatHaveNoData(t *testing.T) {
 	}
 	if wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_SOON, pb.Urgency_URGENCY_LATER); j.runs() {
 		t.Error("the job goes on although the shard's copy is back")
+	}
+}
+
+func TestTheSecondPassYieldsToClientsWhateverTheJobPrefers(t *testing.T) {
+	l, _ := idleLoader(&pb.JobOrder{Prefer: api.Preference_PREFERENCE_RESTORE})
+	wantLate(l, pb.Urgency_URGENCY_LATER, pb.Urgency_URGENCY_NOW)
+	if later, now := l.replicas[1].class(), l.replicas[2].class(); later != budget.Normal || now != budget.Urgent {
+		t.Errorf("the second pass has class %d, and a replica that a shard waits for has %d", later, now)
 	}
 }

@@ -18,7 +18,7 @@ type pack struct {
 	troubled atomic.Bool
 }
 
-// openPack makes a download's pack, unless it has one, and gives it the job's present class.
+// openPack makes a download's pack, unless it has one, and gives it the download's present class.
 func (l *Loader) openPack(d *download) (err error) {
 	p := d.pack
 	p.mu.Lock()
@@ -28,7 +28,7 @@ func (l *Loader) openPack(d *download) (err error) {
 		p.troubled.Store(err != nil)
 	}
 	if err == nil {
-		p.file.SetClass(d.job.class())
+		p.file.SetClass(d.class())
 	}
 	return err
 }

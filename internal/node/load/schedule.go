@@ -107,7 +107,7 @@ func (l *Loader) dispatch(now time.Time) {
 		for _, j := range l.jobs {
 			d := l.nextDownload(j, now)
 			j.hungry = d != nil
-			if d != nil && l.mayRequest(j, now) && (next == nil || j.served < next.job.served) {
+			if d != nil && l.mayRequest(d, now) && (next == nil || j.served < next.job.served) {
 				next = d
 			}
 		}
@@ -140,8 +140,9 @@ func (j *job) mode() pace.Mode {
 	return j.chooser.Mode()
 }
 
-// mayRequest reports whether every limit lets a job send a request now.
-func (l *Loader) mayRequest(j *job, now time.Time) bool {
+// mayRequest reports whether every limit lets a download send a request now.
+func (l *Loader) mayRequest(d *download, now time.Time) bool {
+	j := d.job
 	if len(l.requests) >= l.maxConnections {
 		return false
 	}
@@ -161,7 +162,7 @@ func (l *Loader) mayRequest(j *job, now time.Time) bool {
 		l.pokeAt(now, due)
 		return false
 	}
-	return l.mayReceive(j, now)
+	return l.mayReceive(d, now)
 }
 
 // readers returns how many of a node's cores may read back at once. Using all of them costs more CPU and gains no time.
@@ -268,5 +269,5 @@ func (l *Loader) pieceSize(d *download) int64 {
 		}
 		size = l.window.Piece(left)
 	}
-	return l.limited(j, size, j.order.RateLimit)
+	return l.limited(d, size, j.order.RateLimit)
 }

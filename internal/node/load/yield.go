@@ -3,6 +3,7 @@ package load
 import (
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
@@ -14,24 +15,33 @@ const (
 	minLimitedPiece = 16 << 10
 )
 
-// class returns how a job's work ranks against clients. It needs no lock.
-func (j *job) class() budget.Class {
-	if j.urgent.Load() {
+// class returns how a replica's load ranks against clients. No table waits for the second pass, so that always yields.
+func (r *replica) class() budget.Class {
+	if j := r.job; j.tokens() > 0 || j.order.GetPrefer() == api.Preference_PREFERENCE_RESTORE && !r.order().SecondPass() {
 		return budget.Urgent
 	}
 	return budget.Normal
 }
 
-// mayReceive reports whether the disk and the link have room for more of a job's bytes.
-func (l *Loader) mayReceive(j *job, now time.Time) bool {
+// class returns its replica's class as of its latest request. It needs no lock.
+func (d *download) class() budget.Class { return budget.Class(d.lastClass.Load()) }
+
+// reserve counts bytes of a download against the link's budget, or refunds them if negative.
+func (l *Loader) reserve(d *download, bytes int64) {
+	d.lastClass.Store(int32(d.replica.class()))
+	l.Link.Reserve(d.class(), bytes)
+}
+
+// mayReceive reports whether the disk and the link have room for more of a download's bytes.
+func (l *Loader) mayReceive(d *download, now time.Time) bool {
 	// Small files need a backlog to cover the store's latency. Large ones that already keep the disk busy do
 	// not, and each further one would only make them all finish later. Counting the bytes on their way lets one
 	// request start for each write that ends, where otherwise a whole window of them would, and then none.
-	if disk := l.Engine.Budget(); disk.Backlogged(l.window.Surplus()) || l.window.Streams()+len(j.copies) > 1 && disk.Busy() {
+	if disk := l.Engine.Budget(); disk.Backlogged(l.window.Surplus()) || l.window.Streams()+len(d.job.copies) > 1 && disk.Busy() {
 		l.pokeAt(now, now.Add(tickEvery/4))
 		return false
 	}
-	if due := l.Link.Due(j.class()); due.After(now) {
+	if due := l.Link.Due(d.replica.class()); due.After(now) {
 		l.pokeAt(now, due)
 		return false
 	}
@@ -39,11 +49,11 @@ func (l *Loader) mayReceive(j *job, now time.Time) bool {
 }
 
 // limited shortens a request of size bytes so that it keeps to the link's budget, and to a rate limit unless that is zero.
-func (l *Loader) limited(j *job, size, rateLimit int64) int64 {
+func (l *Loader) limited(d *download, size, rateLimit int64) int64 {
 	if rateLimit > 0 {
 		size = min(size, max(int64(float64(rateLimit)*limitedPiece), minLimitedPiece))
 	}
-	if rate := l.Link.Limit(); rate > 0 && j.class() != budget.Urgent {
+	if rate := l.Link.Limit(); rate > 0 && d.replica.class() != budget.Urgent {
 		size = min(size, max(int64(rate*yieldingPiece), minLimitedPiece))
 	}
 	return size
@@ -51,7 +61,7 @@ func (l *Loader) limited(j *job, size, rateLimit int64) int64 {
 
 // yielded returns the share of the node's speed that a job is giving up for clients.
 func (l *Loader) yielded(j *job) float64 {
-	if len(j.fetching) == 0 || j.class() == budget.Urgent {
+	if len(j.fetching) == 0 || j.fetching[0].replica.class() == budget.Urgent {
 		return 0
 	}
 	return max(l.Engine.Budget().Yielded(), l.Link.Yielded())
