@@ -3440,10 +3440,12 @@ type CatalogRecovery struct {
 	// The coordinators' Raft group, if it has lost its majority and must be founded again.
 	Disband uint64 `protobuf:"fixed64,5,opt,name=disband,proto3" json:"disband,omitempty"`
 	// These two identify the copy. The lineage is zero if none was found.
-	Lineage       uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Index         uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
-	Tables        int64  `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
+	Lineage  uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Index    uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Revision uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Tables   int64  `protobuf:"varint,9,opt,name=tables,proto3" json:"tables,omitempty"`
+	// No running process has had a catalog, and a forced recovery starts an empty one.
+	Empty         bool `protobuf:"varint,10,opt,name=empty,proto3" json:"empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3539,6 +3541,13 @@ func (x *CatalogRecovery) GetTables() int64 {
 		return x.Tables
 	}
 	return 0
+}
+
+func (x *CatalogRecovery) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
 }
 
 type RecoverCatalogRequest struct {
@@ -4751,7 +4760,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x13LimitRepairResponse\x12\x1d\n" +
 	"\n" +
 	"rate_limit\x18\x01 \x01(\x03R\trateLimit\"\x1c\n" +
-	"\x1aPlanCatalogRecoveryRequest\"\xf5\x01\n" +
+	"\x1aPlanCatalogRecoveryRequest\"\x8b\x02\n" +
 	"\x0fCatalogRecovery\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x18\n" +
 	"\akeepers\x18\x02 \x03(\tR\akeepers\x12\x1a\n" +
@@ -4761,7 +4770,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\alineage\x18\x06 \x01(\x06R\alineage\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x1a\n" +
 	"\brevision\x18\b \x01(\x04R\brevision\x12\x16\n" +
-	"\x06tables\x18\t \x01(\x03R\x06tables\"`\n" +
+	"\x06tables\x18\t \x01(\x03R\x06tables\x12\x14\n" +
+	"\x05empty\x18\n" +
+	" \x01(\bR\x05empty\"`\n" +
 	"\x15RecoverCatalogRequest\x121\n" +
 	"\x04plan\x18\x01 \x01(\v2\x1d.longshore.v1.CatalogRecoveryR\x04plan\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x18\n" +

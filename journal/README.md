@@ -78,6 +78,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [Replication, read against the Raft library and Pebble](cluster/audit-raft.md)
 - [How coordinators found their group and rejoin it](cluster/coordinator-membership.md)
 - [Keeping the catalog's log on nodes](cluster/catalog-keepers.md), which replaced [the survey after a rebuild](cluster/survey-after-a-rebuild.md)
+- [Telling a new cluster from one that has lost its disks](cluster/founding.md)
 - [Which nodes may join a forced recovery](cluster/lineages.md)
 - [A node that restarts while the catalog is down](cluster/restart-without-catalog.md)
 - [Serving clients: hidden tables, fences and unknown outcomes](cluster/serving.md)

@@ -32,6 +32,7 @@ type admin struct {
 	api.AdminClient
 	pool         *rpc.Pool
 	coordinators []string
+	folder       *trust.Folder
 }
 
 // connect opens the cluster that the user named. The caller closes the pool.
@@ -45,7 +46,7 @@ func (env *environment) connect() (*admin, error) {
 			"use the folder from `longshore up`, `init` or `cert issue --role operator`", folder.Role)
 	}
 	pool := rpc.NewPool(folder, nil)
-	return &admin{api.NewAdminClient(persistent{rpc.NewLeader(pool, folder.Coordinators)}), pool, folder.Coordinators}, nil
+	return &admin{api.NewAdminClient(persistent{rpc.NewLeader(pool, folder.Coordinators)}), pool, folder.Coordinators, folder}, nil
 }
 
 // withAdmin makes a command's RunE from a function that uses the cluster.

@@ -61,6 +61,7 @@ everything, and later ones store only what has changed. If the coordinators have
 		if err != nil {
 			return err
 		}
+		a.folder.NoteFounded()
 		if job.Repeated {
 			env.logf("Job %s ended at %s. This command backed up nothing, and that backup lacks any later writes.", printable(job.Id), date(job.EndedUnixMs))
 		} else {

@@ -19,7 +19,10 @@ func newInitCommand(env *environment) *cobra.Command {
 		Long: `Make a new cluster's certificate authority, and operator credentials, in DIR.
 
 DIR holds the authority's key. Keep it safe, and off the cluster's machines: they get folders of
-their own from "longshore cert issue".`,
+their own from "longshore cert issue".
+
+Start the coordinators within an hour. Later, empty processes may as well have lost their disks,
+so they wait for "longshore recover --catalog --force".`,
 		Example: `  longshore init --dir authority --coordinators c1.example:7400,c2.example:7400,c3.example:7400
   longshore cert issue --cluster authority --role node --to node-credentials`,
 		Args: cobra.NoArgs,

@@ -32,6 +32,7 @@ If two of a shard's three disks are lost, --shard rebuilds it from the copy that
 If two or all three coordinators' disks are lost, start all three, with empty data folders where needed, and pass --catalog.
 It brings the catalog back from the six processes that keep its log. While four of those answer, it loses nothing and does not ask,
 and it is harmless if it was not needed. With fewer it refuses, unless you add --force.
+If every disk is lost, or a new cluster was first started over an hour after "longshore init", --force starts an empty catalog.
 
 Otherwise the command first says what may be lost, and asks before it acts. Without a terminal it needs --yes.`,
 		Example: "  longshore recover --gone node-7 --dry-run\n  longshore recover --gone node-7\n  longshore recover --shard all\n  longshore recover --catalog",
@@ -65,10 +66,7 @@ Otherwise the command first says what may be lost, and asks before it acts. With
 		}
 		report := fmt.Sprintf("Going on without %s puts nothing at risk.", printable(gone))
 		if len(risks) > 0 {
-			report = fmt.Sprintf("Going on without %s may lose data:", printable(gone))
-			for _, risk := range risks {
-				report += "\n  " + printable(risk)
-			}
+			report = fmt.Sprintf("Going on without %s may lose data:", printable(gone)) + listRisks(risks)
 		}
 		report += fmt.Sprintf("\nFirst make sure that %s is stopped for good. If it still runs where the cluster cannot reach it, it may give old values and lose writes.", printable(gone))
 		result := object{{"gone", gone}, {"dry_run", dryRun}, {"risks", risks}}

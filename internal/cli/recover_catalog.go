@@ -32,15 +32,16 @@ func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dry
 	switch {
 	case plan.Serving:
 		return env.result(result, "The catalog is serving, so there is nothing to recover.")
+	case plan.Empty && !force:
+		return fmt.Errorf("nothing was changed: %s. Only if the cluster never had a table, or every disk is lost, add --force to start an empty catalog", plan.Obstacle)
+	case plan.Empty:
+		report = "No running process has a copy of the catalog.\nStarting an empty one may lose data:" + listRisks(plan.Risks)
 	case plan.Lineage == 0:
 		return fmt.Errorf("nothing was changed: %s", plan.Obstacle)
 	case forced && !force:
 		return fmt.Errorf("nothing was changed: %s. Only if they will never return, add --force, which first says what may be lost", plan.Obstacle)
 	case forced:
-		report += fmt.Sprintf(" It may be incomplete: %s.\nGoing on from it may lose data:", printable(plan.Obstacle))
-		for _, risk := range plan.Risks {
-			report += "\n  " + printable(risk)
-		}
+		report += fmt.Sprintf(" It may be incomplete: %s.\nGoing on from it may lose data:", printable(plan.Obstacle)) + listRisks(plan.Risks)
 	default:
 		report += fmt.Sprintf(" Its keepers are %s. Enough of them answer, so nothing is lost.", printable(strings.Join(plan.Keepers, ", ")))
 	}
@@ -53,10 +54,24 @@ func (env *environment) recoverCatalog(ctx context.Context, a *admin, force, dry
 		}
 		report = "`longshore status` names any node that it refuses."
 	}
-	if _, err := ask(ctx, recoveryTimeout, a.RecoverCatalog, &api.RecoverCatalogRequest{Plan: plan, Force: forced}); err != nil {
+	if _, err := ask(ctx, recoveryTimeout, a.RecoverCatalog, &api.RecoverCatalogRequest{Plan: plan, Force: forced}); api.ReasonOf(err) == api.Reason_REASON_REFUSED {
+		return fmt.Errorf("nothing was changed: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("outcome unknown: %w; it is safe to run the command again", err)
 	}
+	a.folder.NoteFounded()
+	if plan.Empty {
+		return env.result(result, "The cluster has a new, empty catalog. %s", report)
+	}
 	return env.result(result, "The catalog is recovered. %s", report)
+}
+
+// listRisks puts each risk on a new line.
+func listRisks(risks []string) (lines string) {
+	for _, risk := range risks {
+		lines += "\n  " + printable(risk)
+	}
+	return lines
 }
 
 func (a *admin) planRecovery(ctx context.Context) (*api.CatalogRecovery, error) {

@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"time"
 
-	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/keptlog"
@@ -24,43 +20,12 @@ import (
 //   - Kept. Its keepers approve each leader, store each change and confirm each read: see package keptlog.
 //   - Blank. It has never had a table or a job, so it has nothing to lose, and has no keepers and no cluster id.
 //     Its first table or job founds it. Coordinators whose disks were all lost start with one, so it stops as soon as
-//     a node shows that it has followed a founded catalog, and denies a table only while two nodes show that they have not.
+//     a node shows that it has followed a founded catalog. founding.go says what it may do until then.
 //   - From a release without keepers. It serves nothing until it has appointed them, which it does once most of its
 //     nodes have shown that they know of nothing later. Most must then store the news before it accepts a change, so that
 //     a copy of the same disks cannot do likewise afterwards.
 
-// reconnectTime is how long a running node may take to reach a coordinator that has just started. A blank catalog
-// waits that long, since nodes with empty disks that start with it would otherwise always come first.
-const reconnectTime = 1500 * time.Millisecond
-
 const recoverAdvice = "run `longshore recover --catalog`"
-
-var errFewNodes = api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: the coordinators have no tables, and fewer than two nodes "+
-	"are there to confirm that the cluster is new; start the nodes")
-
-// authoritative is confirmed, for a call that may deny that a table exists.
-func (c *coordinator) authoritative(ctx context.Context) (*leader, error) {
-	l, err := c.confirmed(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return l, l.mayDenyTables(ctx)
-}
-
-// mayDenyTables fails for a blank catalog that too few nodes vouch for.
-func (l *leader) mayDenyTables(ctx context.Context) error {
-	if l.kept.State.Head() != nil {
-		return nil
-	}
-	if err := l.informed(ctx); err != nil {
-		return err
-	}
-	defer l.rlock()()
-	if len(l.sessions) < 2 {
-		return errFewNodes
-	}
-	return nil
-}
 
 // openLog makes this coordinator, which leads the others, the leader of the catalog. Its errors are for operators.
 func (c *coordinator) openLog(ctx context.Context) (_ *keptlog.Writer, err error) {
@@ -137,8 +102,6 @@ func (c *coordinator) checkUnkept(ctx context.Context) error {
 	blank := c.blank()
 	if !blank {
 		holders = c.findHolders(ctx)
-	} else if !parallel.Sleep(ctx, reconnectTime-time.Since(c.contacts.began)) {
-		return ctx.Err()
 	}
 	keepers, err := c.firstKeepers(holders)
 	if err != nil || blank {
@@ -216,48 +179,4 @@ func (c *coordinator) keepersAmong(holders []keptlog.Holder, of *catalog.Catalog
 		}
 	}
 	return keptlog.Choose(nil, candidates)
-}
-
-// founds reports whether a command would give a blank catalog something to lose.
-func founds(command *pb.Command) bool {
-	switch command.Kind.(type) {
-	case *pb.Command_ChangeTable, *pb.Command_StageClaims, *pb.Command_OpenJob, *pb.Command_OpenBackup:
-		return true
-	}
-	return false
-}
-
-// found gives a blank catalog its keepers and its identity.
-func (l *leader) found() error {
-	l.founding.Lock()
-	defer l.founding.Unlock()
-	if l.kept.State.Head() != nil {
-		return nil
-	}
-	if err := l.informed(l.ctx); err != nil {
-		return err
-	}
-	keepers := keptlog.Choose(nil, append(l.keeperCandidates(nil), keptlog.Candidate{Keeper: coordinatorKeeper(l.quorum.Self())}))
-	if l.writer.Begin(keepers) != nil {
-		return l.notLeader()
-	}
-	if err := l.recordLineage(); err != nil {
-		return err
-	}
-	l.raiseNewCluster()
-	return nil
-}
-
-// recordLineage tells the catalog, and through it the nodes, which lineage its log has.
-// It is the first command of a new lineage, so the revision is still that of the copy which a forced recovery began from.
-func (l *leader) recordLineage() error {
-	head := l.kept.State.Head()
-	unlock := l.rlock()
-	recorded, revision := l.catalog.Lineage(), l.catalog.Revision()
-	unlock()
-	if head == nil || head.Lineage == recorded {
-		return nil
-	}
-	begin := &pb.BeginLineage{Id: head.Lineage, Forced: len(head.Ancestors) > 0, CopyRevision: revision}
-	return l.propose(&pb.Command{Kind: &pb.Command_Found{Found: rand.Uint64() | 1}}, &pb.Command{Kind: &pb.Command_BeginLineage{BeginLineage: begin}})
 }

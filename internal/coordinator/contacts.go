@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -22,11 +21,10 @@ type contacts struct {
 	hellos  map[string]*pb.Hello // the last from each name in this run, admitted or not
 	keepers map[uint64]string    // by disk: the address to try next
 	givenUp map[uint64]bool      // by disk: keepers that an operator has given up in this run
-	began   time.Time
 }
 
 func newContacts() *contacts {
-	return &contacts{hellos: map[string]*pb.Hello{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}, began: time.Now()}
+	return &contacts{hellos: map[string]*pb.Hello{}, keepers: map[uint64]string{}, givenUp: map[uint64]bool{}}
 }
 
 func (k *contacts) note(h *pb.Hello) {

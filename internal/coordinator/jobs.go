@@ -132,6 +132,9 @@ func (c *coordinator) ListJobs(ctx context.Context, r *api.ListJobsRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	if l.catalogMissing() {
+		return nil, errNotNew
+	}
 	return l.describeJobs(r.From), nil
 }
 

@@ -111,7 +111,7 @@ func (l *leader) keeperFacts() problems.Keepers {
 	lost := slices.DeleteFunc(slices.Clone(l.kept.State.Head().GetKeepers()), func(k *keeperpb.Keeper) bool {
 		return l.view.Node(k.Name).GetDisk() == k.Disk || slices.ContainsFunc(l.quorum.Seated(), func(s *quorumpb.Seat) bool { return s.Disk == k.Disk })
 	})
-	return problems.Keepers{Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost)}
+	return problems.Keepers{Late: keptlog.Names(late), TooFew: lacking != nil, Lost: keptlog.Names(lost), NoCatalog: l.catalogMissing()}
 }
 
 // giveUpKeeper lets the catalog go on without a node that it waits for, and returns the risk in that.

@@ -124,6 +124,7 @@ func (c *coordinator) leadOnce(writer *keptlog.Writer) {
 	c.leader.Store(l)
 	c.Log.Info("leading the cluster")
 
+	l.tasks.Go(l.foundIfIdle)
 	l.tasks.Go(l.tendKeepers)
 	l.tasks.Go(l.watchNetwork)
 	l.tasks.Go(l.watchStorePaths)

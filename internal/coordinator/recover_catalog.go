@@ -48,7 +48,7 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 	holders := c.findHolders(ctx)
 	r := keptlog.PlanRecovery(c.kept.State.Head(), holders, c.contacts.excuse)
 	if r == nil {
-		return &api.CatalogRecovery{Obstacle: "no running process has a copy of the catalog; start the nodes, and leave their data as it is"}, nil
+		return c.planWithoutCopy(ctx), nil
 	}
 	copied, err := c.readCopy(ctx, r)
 	if err != nil {
@@ -60,6 +60,19 @@ func (c *coordinator) PlanCatalogRecovery(ctx context.Context, _ *api.PlanCatalo
 		plan.Obstacle, plan.Risks = obstacle(r), c.forcingRisks(copied, holders)
 	}
 	return plan, nil
+}
+
+// planWithoutCopy offers an empty catalog if two nodes run, and none has followed a catalog.
+func (c *coordinator) planWithoutCopy(ctx context.Context) *api.CatalogRecovery {
+	plan := &api.CatalogRecovery{Obstacle: "no running process has a copy of the catalog; start the nodes, and leave their data as it is"}
+	if l, err := c.confirmed(ctx); err == nil && l.catalogMissing() && l.needBlankNodes(ctx) == nil {
+		plan.Empty, plan.Risks = true, []string{
+			"If the cluster had tables or jobs, the new catalog has none of them.",
+			"A node that returns with data is refused, and keeps it. To go back to its catalog then, every process of the new one must be emptied.",
+			"If such nodes still run where the coordinators cannot reach them, they go on serving their clients. Make sure that they are stopped.",
+		}
+	}
+	return plan
 }
 
 // strangers names the running nodes that belong to another cluster.
@@ -147,11 +160,14 @@ func (c *coordinator) forcingRisks(copied *catalog.Catalog, holders []keptlog.Ho
 
 // RecoverCatalog implements api.AdminServer. Each call takes the next step, and the caller repeats it until the catalog serves.
 func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCatalogRequest) (*api.RecoverCatalogResponse, error) {
-	if _, err := c.confirmed(ctx); err == nil && c.kept.State.Head() != nil {
+	l, unconfirmed := c.confirmed(ctx)
+	if unconfirmed == nil && c.kept.State.Head() != nil {
 		return &api.RecoverCatalogResponse{}, nil
 	}
 	err := errors.New("the catalog is being recovered")
 	switch plan := request.GetPlan(); {
+	case plan.GetEmpty() && request.Force:
+		return &api.RecoverCatalogResponse{}, c.foundOnOrder(l, unconfirmed)
 	case plan.GetLineage() == 0:
 		return nil, invalid(errors.New("a recovery needs a plan that has found a copy"))
 	case plan.Disband != 0 && plan.Disband == c.quorum.Group():
@@ -162,6 +178,20 @@ func (c *coordinator) RecoverCatalog(ctx context.Context, request *api.RecoverCa
 		err = errors.Join(err, c.recoverAsLeader(ctx, request))
 	}
 	return nil, api.Errorf(api.Reason_REASON_UNAVAILABLE, "unavailable: %v", err)
+}
+
+// foundOnOrder starts an empty catalog. Its arguments are the results of confirmed.
+func (c *coordinator) foundOnOrder(l *leader, unconfirmed error) error {
+	if c.blank() {
+		if _, err := c.firstKeepers(nil); err != nil {
+			return refusal(err) // an old node has come back since the plan
+		}
+	}
+	if unconfirmed != nil {
+		return unconfirmed
+	}
+	c.Log.Warn("starting an empty catalog, on an operator's order")
+	return l.found()
 }
 
 func (c *coordinator) recoverAsLeader(ctx context.Context, request *api.RecoverCatalogRequest) error {

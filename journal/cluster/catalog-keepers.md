@@ -43,7 +43,7 @@ Smaller decisions:
   - **Keepers that were down at `--force` never closed the old lineage,** and later served it to old coordinators. A node now closes the lineages that it leaves.
   - **Empty nodes always beat running ones to empty coordinators** (12 of 12 starts), because running ones were pausing between tries. That made a documented corner the usual
     case. A blank catalog now waits out that pause. No rule can remove the corner: a cluster whose every disk is lost must start as a new one.
-    After 20 s of dropped packets the wait is still too short (1 of 8 starts), so this is a known issue.
+    After 20 s of dropped packets the wait is still too short (1 of 8 starts), so [a permit in the credentials](founding.md) replaced it.
   - The rule about nodes then let one zone stop the catalog, where it held two of four nodes among the keepers. Keepers are now checked against the loss of each zone, with the quorum's own code.
 - The first model interleaved single calls, and had not finished after 200 s. With each round of calls as one step it takes seconds, and the simulation covers single calls.
 - A test that stopped three of six nodes and then used the catalog now meets the new wait. It runs as before on nine nodes, and on six with the wait asserted.

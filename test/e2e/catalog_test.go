@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/client"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 var allCoordinators = []string{"coordinator-1", "coordinator-2", "coordinator-3"}
@@ -370,19 +369,6 @@ func TestEmptyCoordinatorsAndEmptyNodesAreNoNewClusterWhileOldNodesRun(t *testin
 	o.checkCatalogIsSilent()
 	o.run("recover", "--catalog")
 	o.checkExport(want)
-}
-
-func TestEmptyCoordinatorsAndEmptyNodesDenyNoTableBeforeAnOldNodeReachesThem(t *testing.T) {
-	o, want := newOperator(t), contents{}
-	o.up(6)
-	o.createWithValue(want, "orders")
-	o.kill()
-	lost := append([]string{"node-1", "node-2"}, allCoordinators...)
-	o.loseDisks(lost...)
-	o.launch(lost...)
-	get := o.fail("get", "orders", "k")
-	knownbug.Expect(t, "Empty coordinators and two empty nodes act as a new cluster until an old node reaches them", "no such table",
-		unless(strings.Contains(get.stderr.String(), "unavailable"), "%s", get))
 }
 
 // Earlier releases allowed a cluster with one coordinator's address.

@@ -5,9 +5,22 @@ type Keepers struct {
 	Late   []string // those that do not answer
 	TooFew bool     // the others are not a quorum
 	Lost   []string // those whose disks have left the cluster
+	// NoCatalog says that there are none, since the catalog is blank, and that the cluster is not known to be new.
+	NoCatalog bool
 }
 
 var keeperChecks = []check{{
+	kind:  "catalog_missing",
+	title: "No table can be used, because the coordinators have no catalog and the cluster is not new",
+	next: "If it ever had tables, start the nodes, leave their data as it is, and run `longshore recover --catalog`. " +
+		"If it never had any, or every disk is lost, `longshore recover --catalog --force` starts an empty catalog.",
+	find: func(f Facts) []subject {
+		if f.Keepers.NoCatalog {
+			return []subject{{name: "cluster"}}
+		}
+		return nil
+	},
+}, {
 	kind:  "catalog_keepers_away",
 	title: "The catalog is unavailable, because too many of the processes that keep its log do not answer",
 	next:  "Start them. Until then no table or job can change, and this status may be out of date. If they will never return, run `longshore recover --gone NAME`, or if that fails, `longshore recover --catalog`.",

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,7 @@ type member struct {
 	answers bool // this run of it has answered a health check
 	failed  bool // it exited after every start
 	removed bool // the cluster has retired it
+	keeps   bool // it is one of the catalog's keepers
 }
 
 // retired reports whether the leading coordinator's list, which is nil if none leads, shows that m has left the cluster.
@@ -68,8 +70,7 @@ func (c *Cluster) UpAloud(ctx context.Context, tell func(waitsFor string)) (remo
 
 	members := make([]*member, len(c.processes))
 	for i, p := range c.processes {
-		files, _ := os.ReadDir(c.DataDir(p.Name)) // A missing folder is an empty one.
-		members[i] = &member{Process: p, empty: len(files) == 0}
+		members[i] = &member{Process: p, empty: c.hasNoData(p)}
 	}
 	release, err := c.takePorts(ctx, members)
 	if err != nil {
@@ -89,7 +90,7 @@ func (c *Cluster) UpAloud(ctx context.Context, tell func(waitsFor string)) (remo
 		case err != nil:
 			return nil, err
 		case waiting == "":
-			return removedOf(members), nil
+			return removedOf(members), c.foundIfBlank(ctx, members, folder, admin)
 		case ctx.Err() == nil: // a look that was cut short knows less than the one before
 			waitsFor = waiting
 		}
@@ -102,6 +103,27 @@ func (c *Cluster) UpAloud(ctx context.Context, tell func(waitsFor string)) (remo
 			told = time.Now()
 		}
 	}
+}
+
+func (c *Cluster) hasNoData(p Process) bool {
+	files, _ := os.ReadDir(c.DataDir(p.Name)) // A missing folder is an empty one.
+	return len(files) == 0
+}
+
+// foundIfBlank starts an empty catalog if the cluster has none, and its folder no longer permits one. Coordinators cannot know
+// that no node with data is left, but Up can: every process has joined the blank catalog, or has no data.
+func (c *Cluster) foundIfBlank(ctx context.Context, members []*member, folder *trust.Folder, admin api.AdminClient) error {
+	if folder.MayFound(time.Now()) || slices.ContainsFunc(members, func(m *member) bool { return m.keeps || m.removed }) {
+		return nil
+	}
+	l, err := readLayout(c.dir)
+	if err != nil || slices.ContainsFunc(l.Processes[len(members):], func(p Process) bool { return !c.hasNoData(p) }) {
+		return err
+	}
+	if _, err := admin.RecoverCatalog(ctx, &api.RecoverCatalogRequest{Plan: &api.CatalogRecovery{Empty: true}, Force: true}); err != nil {
+		return fmt.Errorf("start an empty catalog: %w", err)
+	}
+	return nil
 }
 
 // look says what Up still waits for, if anything, or fails if waiting is useless.
@@ -196,6 +218,7 @@ func healthStatus(ctx context.Context, client *http.Client, address string) int 
 func (c *Cluster) unready(members []*member, listed map[string]*api.Node) (waiting []string, err error) {
 	for _, m := range members {
 		node := listed[m.Advertise]
+		m.keeps = node.GetKeepsCatalog()
 		switch m.removed = m.taken || m.retired(listed) && (!m.empty || m.failed); {
 		case m.removed:
 		case m.failed && (listed != nil || m.Role == Coordinator):

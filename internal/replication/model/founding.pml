@@ -1,4 +1,4 @@
-/* How a catalog without keepers gets them: coordinator/authority.go. keepers.pml takes over from there.
+/* How a catalog without keepers gets them: coordinator/authority.go and founding.go. keepers.pml takes over from there.
  *
  * Any number of groups of coordinators start from the same state, which is blank or, with UPGRADE, that of a release without
  * keepers. Each reaches any of the nodes, at any time. A node remembers the first lineage that it stores anything of.
@@ -6,13 +6,19 @@
  * Checked with UPGRADE: two lineages never both acknowledge a change.
  *
  * Checked without: once a cluster has acknowledged its first table, no group that starts later denies it, and no two groups both
- * acknowledge one. A table is acknowledged when two of the three nodes have its shard. With more nodes, two that have never heard
- * of the cluster's founding cannot be told from a new cluster's, which docs/catalog.md gives as a limit.
+ * acknowledge one. A table is acknowledged when two of the three nodes have its shard. That holds by the nodes' word alone while they
+ * keep their disks. With LOST, any of them lose their disks after that table, and then the other groups start. Only the cluster
+ * folder's permit can stop those, so one of these must be given too:
+ *   WRITABLE  the groups share a folder that can be written
+ *   LATE      the founding period ends before the other groups start
+ * LOST alone fails, and docs/catalog.md gives that as a limit.
  *
  * Each of these breaks a rule, and must fail:
  *   ONE_NODE_SUFFICES  a blank catalog denies tables on one node's word
  *   HALF_SUFFICES      an upgrade goes on with half of the nodes
  *   ACTS_FIRST         a change is acknowledged before nodes have stored the lineage
+ *   SPENDS_LAST        the permit is spent only after the first table is acknowledged
+ *   NO_PERIOD          the permit outlasts the founding period
  */
 #define GROUPS 3
 #ifdef UPGRADE
@@ -33,6 +39,7 @@
 
 byte lineage[NODES];
 byte acknowledged; /* the lineage that has acknowledged a change, or zero */
+bool spent, ended; /* the permit in the folder, and the founding period */
 
 #define poll(call) \
 	votes = 0; \
@@ -55,9 +62,23 @@ inline store() {
 	fi
 }
 
+inline spend() {
+#ifdef WRITABLE
+	spent = true
+#else
+	skip
+#endif
+}
+
 proctype group(byte self) {
 	byte n, votes, before;
 	before = acknowledged;
+#ifndef UPGRADE
+#ifndef NO_PERIOD
+	!ended;
+#endif
+	!spent;
+#endif
 	poll(vouch());
 	votes >= NEEDED;
 	assert(before == 0); /* it now answers as if no change had been made */
@@ -65,15 +86,29 @@ proctype group(byte self) {
 	atomic { assert(acknowledged == 0); acknowledged = self };
 	poll(store());
 #else
+#ifndef SPENDS_LAST
+	spend();
+#endif
 	poll(store());
 	votes >= NEEDED;
 	atomic { assert(acknowledged == 0); acknowledged = self };
 #endif
+	spend();
 stop:
 	skip
 }
 
 init {
 	byte i;
+#ifdef LOST
+	run group(1);
+	acknowledged != 0;
+	for (i : 0 .. NODES - 1) { if :: lineage[i] = 0 :: skip fi };
+#ifdef LATE
+	ended = true;
+#endif
+	atomic { for (i : 2 .. GROUPS) { run group(i) } }
+#else
 	atomic { for (i : 1 .. GROUPS) { run group(i) } }
+#endif
 }

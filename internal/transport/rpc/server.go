@@ -58,6 +58,7 @@ const (
 // Server serves gRPC and HTTP/1.1 on one port, to holders of the cluster's certificates.
 // Register services and handlers before calling Serve.
 type Server struct {
+	folder   *trust.Folder
 	tls      *tls.Config
 	expires  time.Time // of the certificate
 	log      *slog.Logger
@@ -93,7 +94,7 @@ type Server struct {
 
 // NewServer returns a server with gRPC reflection and health, /healthz, /metrics and /debug/pprof/.
 func NewServer(folder *trust.Folder, log *slog.Logger) *Server {
-	s := &Server{tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
+	s := &Server{folder: folder, tls: folder.ServerTLS(), expires: folder.Expires, log: log, mux: http.NewServeMux(), registry: prometheus.NewRegistry()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.hearLimit = hearLimit
 	s.slots.descriptors, s.slots.memory = limits.Descriptors, limits.Memory()

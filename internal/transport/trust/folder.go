@@ -41,6 +41,7 @@ type Folder struct {
 
 	authority   *x509.CertPool
 	certificate tls.Certificate
+	permit      *permit
 }
 
 type config struct {
@@ -66,7 +67,8 @@ func Load(dir string) (*Folder, error) {
 		return nil, fmt.Errorf("read the credentials in %s: %w; %s", dir, err, reissue)
 	}
 	options := x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := pair.Leaf.Verify(options); err != nil {
+	chains, err := pair.Leaf.Verify(options)
+	if err != nil {
 		return nil, fmt.Errorf("the certificate in %s is not valid: %w; %s", dir, err, reissue)
 	}
 	return &Folder{
@@ -75,6 +77,7 @@ func Load(dir string) (*Folder, error) {
 		Expires:      pair.Leaf.NotAfter,
 		authority:    authority,
 		certificate:  pair,
+		permit:       loadPermit(dir, chains[0][len(chains[0])-1]),
 	}, nil
 }
 

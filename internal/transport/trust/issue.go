@@ -91,12 +91,18 @@ func Issue(dir string, role Role, to string) error {
 	if had := roleIn(to); had != "" && had != role {
 		return fmt.Errorf("%s holds %s credentials, and renewing keeps the role; pass --role %[2]s, or choose another folder", to, had)
 	}
-	if _, err := readConfig(to); err == nil {
-		return writeCredentials(to, &authority, role)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	switch _, err = readConfig(to); {
+	case err == nil:
+		err = writeCredentials(to, &authority, role)
+	case errors.Is(err, fs.ErrNotExist):
+		err = writeFolder(to, &authority, role, cfg)
+	default:
 		return fmt.Errorf("%w; correct it, or delete it to get the authority's", err)
 	}
-	return writeFolder(to, &authority, role, cfg)
+	if err == nil && loadPermit(dir, authority.Leaf).spent.Load() {
+		loadPermit(to, authority.Leaf).spend()
+	}
+	return err
 }
 
 // roleIn returns the role of a folder's certificate, even an expired one, or "" if there is none to read.

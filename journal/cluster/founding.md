@@ -1,0 +1,47 @@
+# Telling a new cluster from one that has lost its disks
+
+## The problem
+
+Three empty coordinators and two empty nodes acted as a new cluster until an old node reached them. They said `no such table`, and a create founded a second catalog.
+The only guard was a wait of 1.5 s at their start. It was too short in 1 of 8 starts after 20 s of dropped packets, and always while the old nodes were down.
+
+Such processes have the same disks, flags and messages as a new cluster's. What differs is outside them: the time, the cluster folders, and what an operator knows.
+Two things had to keep working. A cluster made by `init`, `cert issue` and `serve`, with read-only folders, starts with no further step. And after losing every disk, the old credentials start an empty cluster.
+
+## Options
+
+None was measured; each is decided by a counter-example.
+
+| Design | Verdict |
+|---|---|
+| A longer wait, or more nodes' word | No. Old nodes can be away for any time, and a blank catalog does not know how many there are |
+| Always an explicit command, as in CockroachDB | Exact, but it breaks every script that follows the released manual |
+| A permit file from `init`, deleted on use | A read-only folder never loses it, and a replacement machine gets a fresh copy of the original |
+| A permit that only expires | Leaves the first hour open, which is when a restore onto a new cluster runs, and when people rehearse faults |
+| Store the permit in the blank catalog's log | A snapshot of the coordinators from before the first table would then be a permit for ever |
+| Found the catalog as soon as two nodes have joined | Wherever the permit is wrong, a passing `no such table` would become a second catalog with no one asking |
+| **A permit that expires, and that ends for whoever hears of a catalog** | Chosen |
+
+## The rules
+
+- The permit is the authority's age, which its certificate already gives, so the third release's credentials need no change. An hour is long for a script, and a person who takes longer types one command.
+- "A catalog has been founded" is one bit, which only ever becomes true. Both ends of every connection state it in the opening exchange, and each writes it to its folder.
+  So one writable folder among the coordinators', the nodes' and the caller's is enough, and no call needs a check of its own. The command that founds a catalog connected before there was one, so it sets the bit itself.
+- The hour is judged at a coordinator's start, so nodes may come later. A cluster that is still idle when it ends founds itself, since a standby must survive a reboot.
+- `up` sees every process's folder, so it may give the order that an operator otherwise gives.
+
+A clock that is ahead costs the one command. One that is behind lengthens the hour, for folders that cannot be written. A client can set the bit falsely, which costs a cluster without tables the same command.
+
+## What is left
+
+In the first hour, with every folder read-only or copied afresh, a lost cluster and a new one have the same inputs, so no rule separates them. `founding -DLOST` shows it, and the manual lists it as a limit.
+The wait of 1.5 s would still narrow that case while old nodes run. It was deleted, since it closed nothing and every new cluster paid for it.
+
+## What was wrong at first
+
+`table create` waited for ever instead of failing. A command first asks whether a leader serves, and then outlasts any outage; a blank catalog without a permit leads, so it passed that question.
+
+## Checks
+
+`founding.pml` holds with a writable folder and with a late start, while any nodes lose their disks. It fails if the permit is spent after the first table is acknowledged, or never expires.
+On real processes, the servers' folder, the caller's folder and the authority's age are each tested as the only evidence.

@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/longshore-db/longshore/client"
+	"github.com/longshore-db/longshore/internal/transport/trust"
+	"github.com/longshore-db/longshore/internal/transport/trust/trusttest"
+)
+
+// forgetFounding makes folders what they would be if they were read-only, or copied again from the originals.
+func (o *operator) forgetFounding(folders ...string) {
+	o.Helper()
+	for _, dir := range folders {
+		o.must(os.Remove(filepath.Join(dir, trust.FoundedFile)))
+	}
+}
+
+func (o *operator) serversFolder() string { return filepath.Join(o.dir, "credentials") }
+
+func (o *operator) awaitMissingCatalog() {
+	o.Helper()
+	o.eventually(func() error {
+		status := o.start("status", "--json")
+		return unless(status.status() == 1 && strings.Contains(status.stdout.String(), "catalog_missing"), "%s", status)
+	})
+}
+
+// In each case one thing alone shows that the cluster is not new.
+func TestEmptyCoordinatorsAndEmptyNodesDenyNoTableBeforeAnOldNodeReachesThem(t *testing.T) {
+	o, want := newOperator(t), contents{}
+	o.up(6)
+	o.createWithValue(want, "orders")
+	lost := append([]string{"node-1", "node-2"}, allCoordinators...)
+	for _, c := range []struct {
+		evidence string
+		prepare  func()
+	}{
+		{"the servers' folder", func() { o.forgetFounding(o.dir) }},
+		{"the caller's folder", func() { o.forgetFounding(o.serversFolder()) }},
+		{"the authority's age", func() {
+			o.forgetFounding(o.dir, o.serversFolder())
+			trusttest.Age(t, trust.FoundingPeriod, o.dir, o.serversFolder())
+		}},
+	} {
+		o.kill()
+		o.loseDisks(lost...)
+		c.prepare()
+		o.launch(lost...)
+		o.run("nodes", "--wait", "2")
+		if _, err := o.getAfresh(o.dir, "orders", "k"); !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("with %s, a look-up gave %v", c.evidence, err)
+		}
+		o.awaitMissingCatalog()
+	}
+	create := o.start("table", "create", "orders")
+	o.fail("recover", "--catalog").says("nothing was changed", "start the nodes", "--force")
+	o.fail("get", "orders", "k").says("unavailable", "recover --catalog")
+	create.exits(1).says("unavailable", "recover --catalog")
+
+	o.launch("node-3", "node-4", "node-5", "node-6")
+	o.run("recover", "--catalog")
+	o.run("recover", "--shard", "all", "--yes")
+	o.checkExport(want)
+}
+
+func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	all := slices.Concat(allCoordinators, nodeNames(3))
+	for _, startAgain := range []func(){
+		func() { o.up(3) },
+		func() {
+			o.launch(all...)
+			o.awaitMissingCatalog()
+			o.run("nodes", "--wait", "3")
+			o.run("recover", "--catalog", "--force", "--yes").says("the new catalog has none of them")
+		},
+	} {
+		o.createWithValue(contents{}, "orders")
+		o.loseDisks(all...)
+		startAgain()
+		o.fail("get", "orders", "k").says("no such table")
+	}
+	want := contents{}
+	o.createWithValue(want, "orders")
+	o.checkData(want)
+}
