@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/longshore-db/longshore/client"
 	"github.com/longshore-db/longshore/internal/transport/trust"
@@ -90,4 +91,19 @@ func TestAClusterThatLostEveryDiskStartsAgainOnOneCommand(t *testing.T) {
 	want := contents{}
 	o.createWithValue(want, "orders")
 	o.checkData(want)
+}
+
+// On a machine so slow that the period ends before the second `up` does, that command founds the catalog.
+func TestAClusterThatIsIdleUntilItsFoundingPeriodEndsCanBeRestarted(t *testing.T) {
+	o := newOperator(t)
+	o.up(3)
+	o.kill()
+	folder, err := trust.Load(o.dir)
+	o.must(err)
+	trusttest.Age(t, time.Until(folder.FoundingEnds())-5*time.Second, o.dir, o.serversFolder())
+	o.up(3)
+	o.keepers()
+	o.kill()
+	o.launch(slices.Concat(allCoordinators, nodeNames(3))...)
+	o.createWithValue(contents{}, "orders")
 }
