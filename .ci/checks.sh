@@ -5,11 +5,28 @@ cores=$(nproc)
 
 # pure lists the packages whose tests start no goroutines, so that the race detector would only
 # slow them down. Every other package is tested with it.
-pure=(./test/simulation ./internal/plan ./internal/pace)
+pure=(./test/simulation ./internal/plan ./internal/pace ./internal/cli/importer/records)
 
 # processes lists the packages whose test binary starts copies of itself as a cluster.
 # Under the race detector, each package fills about eight cores.
 processes=(./internal/lab/chaos ./internal/coordinator/backupjob)
+
+# tests_with FOLDER PATTERN prints a pattern for the names of a package's tests whose own text matches PATTERN.
+tests_with() {
+  awk -F '[ (]' -v wanted="$2" 'FNR == 1 || /^func / { name = $2 } name ~ /^Test/ && $0 ~ wanted { print "^" name "$" }' "$1"/*_test.go |
+    sort -u | paste -s -d '|' -
+}
+
+# simulated matches the tests of replication that run in its simulation, and so in one goroutine.
+simulated=$(tests_with internal/replication '[*]world|simulate[(]|runSeeds')
+
+# concurrent_e2e matches the tests of test/e2e that run a node, or clients in several goroutines, inside the
+# test's own program. In the others, the race detector would only watch data being made and compared.
+concurrent_e2e=$(tests_with test/e2e \
+  'upCramped|restoreAsOneDiskFills|keepBusy|failNoRequest|recordRequests|newHistory|catalogHistory|errgroup|WaitGroup')
+
+# measuring_e2e matches the tests of test/e2e that measure memory.
+measuring_e2e='StaysNearTheBudget|StayWithinASmall'
 
 test_with_race() { go test -race -parallel $((cores < 8 ? cores : 8)) -timeout 30m "$@"; }
 
@@ -43,6 +60,8 @@ check_models() { internal/replication/model/check.sh; }
 
 check_pure() { go test -timeout 30m "${pure[@]}"; }
 
+check_simulated() { go test -timeout 30m ./internal/replication -run "$simulated"; }
+
 # check_compile fills Go's build cache, so that the compiler does not compete with later tests.
 check_compile() {
   go list -export -test -deps -race ./... >/dev/null
@@ -54,28 +73,23 @@ check_quick() { go test -short ./...; }
 
 # check_race tests every package that has no other check. The longest start first.
 check_race() {
-  longest=(./internal/replication ./internal/node ./internal/storage/engine ./test/formats)
-  list=$(go list "${longest[@]}" ./... | grep -vxF "$(go list "${pure[@]}" "${processes[@]}" ./test/e2e)")
+  longest=(./internal/node ./internal/storage/engine ./test/formats)
+  list=$(go list "${longest[@]}" ./... | grep -vxF "$(go list "${pure[@]}" "${processes[@]}" ./internal/replication ./test/e2e)")
   mapfile -t packages <<<"$list"
-  test_with_race -p $(((cores + 7) / 8)) "${packages[@]}"
+  test_with_race -p $(((cores + 11) / 12)) "${packages[@]}"
 }
 
 check_processes() { test_with_race -p 1 "${processes[@]}"; }
 
-# concurrent_e2e prints a pattern for the tests of test/e2e that run a node, or clients in several goroutines,
-# inside the test's own program. In the others, the race detector would only watch data being made and compared.
-concurrent_e2e() {
-  local signs='upCramped|restoreAsOneDiskFills|keepBusy|failNoRequest|recordRequests|newHistory|catalogHistory|errgroup|WaitGroup'
-  awk -F '[ (]' -v signs="$signs" 'FNR == 1 || /^func / { name = $2 } name ~ /^Test/ && $0 ~ signs { print "^" name "$" }' test/e2e/*_test.go |
-    sort -u | paste -s -d '|' -
+check_e2e() { go test -timeout 30m ./test/e2e -skip "$concurrent_e2e|$measuring_e2e"; }
+
+# check_concurrent runs what check_simulated and check_e2e leave to the race detector.
+check_concurrent() {
+  local status=0
+  test_with_race ./internal/replication -skip "$simulated" || status=1
+  test_with_race ./test/e2e -run "$concurrent_e2e" -parallel $((cores < 4 ? cores : 4)) || status=1
+  return $status
 }
-
-# measuring_e2e matches the tests of test/e2e that measure memory, which check_large runs.
-measuring_e2e='StaysNearTheBudget|StayWithinASmall'
-
-check_e2e() { go test -timeout 30m ./test/e2e -skip "$(concurrent_e2e)|$measuring_e2e"; }
-
-check_e2e_race() { go test -race -parallel 4 -timeout 30m ./test/e2e -run "$(concurrent_e2e)"; }
 
 # check_large is a fault test with large files. The race detector would make it several times as long.
 # It also runs the tests that measure memory, and two of the engine, which cannot run under the race detector.
