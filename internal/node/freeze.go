@@ -11,14 +11,14 @@ import (
 	"github.com/longshore-db/longshore/internal/replication"
 )
 
-// The catalog commits or calls off a merge within seconds of its freeze. If it is down, the two shards call it off
+// The catalog commits or calls off a merge within the time limit of its freeze. If it is down, the two shards call it off
 // themselves. The left one's log decides, as the catalog may have committed the merge unheard: it takes either
 // the order to absorb or a refusal, whichever comes first. Only after a refusal does the right one thaw.
 // The right one's leader asks every member's node for the refusal, since its own node's replica of the left one may be
 // behind or broken, and so may the left leader's replica of the right one.
 
-// freezeTimeout is how long a frozen shard waits for the catalog. It is longer than the catalog's own limit.
-const freezeTimeout = 4 * time.Second
+// freezeTimeout returns how long a frozen shard waits for the catalog. It is longer than the catalog's own limit.
+func freezeTimeout(order *pb.Freeze) time.Duration { return order.Limit() * 4 / 3 }
 
 // A freeze says since when a replica has been seen frozen at a gen.
 type freeze struct {
@@ -35,7 +35,7 @@ func (n *node) endFreeze(r *replica, record *pb.Shard) (retry time.Duration) {
 	if r.freeze.gen != state.Gen {
 		r.freeze = freeze{state.Gen, time.Now()}
 	}
-	if wait := freezeTimeout - time.Since(r.freeze.since); wait > 0 {
+	if wait := freezeTimeout(record.GetFreeze()) - time.Since(r.freeze.since); wait > 0 {
 		return wait
 	}
 	if !r.status().Leading {

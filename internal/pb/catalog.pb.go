@@ -4678,7 +4678,9 @@ type BeginMerge struct {
 	Left  *ShardAt               `protobuf:"bytes,1,opt,name=left,proto3" json:"left,omitempty"`
 	Right *ShardAt               `protobuf:"bytes,2,opt,name=right,proto3" json:"right,omitempty"`
 	// The least split_size of the merged shard.
-	SplitSize     int64 `protobuf:"varint,3,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
+	SplitSize int64 `protobuf:"varint,3,opt,name=split_size,json=splitSize,proto3" json:"split_size,omitempty"`
+	// As in Freeze.
+	LimitMs       int64 `protobuf:"varint,4,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4730,6 +4732,13 @@ func (x *BeginMerge) GetRight() *ShardAt {
 func (x *BeginMerge) GetSplitSize() int64 {
 	if x != nil {
 		return x.SplitSize
+	}
+	return 0
+}
+
+func (x *BeginMerge) GetLimitMs() int64 {
+	if x != nil {
+		return x.LimitMs
 	}
 	return 0
 }
@@ -5213,13 +5222,14 @@ const file_internal_pb_catalog_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x02at\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rlogical_bytes\x18\x04 \x01(\x03R\flogicalBytes\"\x8f\x01\n" +
+	"\rlogical_bytes\x18\x04 \x01(\x03R\flogicalBytes\"\xaa\x01\n" +
 	"\n" +
 	"BeginMerge\x12/\n" +
 	"\x04left\x18\x01 \x01(\v2\x1b.longshore.internal.ShardAtR\x04left\x121\n" +
 	"\x05right\x18\x02 \x01(\v2\x1b.longshore.internal.ShardAtR\x05right\x12\x1d\n" +
 	"\n" +
-	"split_size\x18\x03 \x01(\x03R\tsplitSize\"\x88\x01\n" +
+	"split_size\x18\x03 \x01(\x03R\tsplitSize\x12\x19\n" +
+	"\blimit_ms\x18\x04 \x01(\x03R\alimitMs\"\x88\x01\n" +
 	"\vChangeTable\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .longshore.v1.ChangeTableRequestR\arequest\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12'\n" +

@@ -3,6 +3,7 @@ package pb
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/longshore-db/longshore/internal/base/keys"
 )
@@ -87,4 +88,10 @@ func (s *Shard) CountLate() (count int) {
 // leaving does so only if the shard cannot serve without it.
 func (s *Shard) Loads(r *Replica) bool {
 	return s.State == Shard_LOADING || s.State == Shard_SEALED && r.Late && (r.Urgency == Urgency_URGENCY_NOW || !slices.Contains(s.Leaving, r))
+}
+
+// Limit returns how long a merge may keep its right shard frozen. f may be nil.
+func (f *Freeze) Limit() time.Duration {
+	const least = 3 * time.Second
+	return max(least, time.Duration(f.GetLimitMs())*time.Millisecond)
 }

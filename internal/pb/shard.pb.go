@@ -1321,8 +1321,10 @@ func (x *Split) GetRight() uint64 {
 
 // Freeze stops the right shard of a merge. A later gen without it thaws the shard.
 type Freeze struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Left          uint64                 `protobuf:"varint,1,opt,name=left,proto3" json:"left,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Left  uint64                 `protobuf:"varint,1,opt,name=left,proto3" json:"left,omitempty"`
+	// How long the shard may stay frozen before the merge is called off. Zero is the least limit.
+	LimitMs       int64 `protobuf:"varint,2,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1360,6 +1362,13 @@ func (*Freeze) Descriptor() ([]byte, []int) {
 func (x *Freeze) GetLeft() uint64 {
 	if x != nil {
 		return x.Left
+	}
+	return 0
+}
+
+func (x *Freeze) GetLimitMs() int64 {
+	if x != nil {
+		return x.LimitMs
 	}
 	return 0
 }
@@ -1540,9 +1549,10 @@ const file_internal_pb_shard_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\x04R\x04more\"/\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05right\x18\x02 \x01(\x04R\x05right\"\x1c\n" +
+	"\x05right\x18\x02 \x01(\x04R\x05right\"7\n" +
 	"\x06Freeze\x12\x12\n" +
-	"\x04left\x18\x01 \x01(\x04R\x04left\"O\n" +
+	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x19\n" +
+	"\blimit_ms\x18\x02 \x01(\x03R\alimitMs\"O\n" +
 	"\x06Absorb\x12\x14\n" +
 	"\x05right\x18\x01 \x01(\x04R\x05right\x12\x1d\n" +
 	"\n" +

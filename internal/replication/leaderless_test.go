@@ -141,6 +141,10 @@ func TestOnlyMovesOfVotersChangeQuorums(t *testing.T) {
 func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
 	c := three(t, 3)
 	a := c.replica("a", 1).handle
+	c.put(3, "of this term") // a follower that lacks what a quorum has must serve nothing
+	for _, node := range []string{"b", "c"} {
+		c.awaitValue(node, 1, 3, "of this term")
+	}
 	for _, node := range []string{"b", "c"} {
 		g := c.replica(node, 1).handle
 		g.call(g.replica.showTail) // as on a full disk

@@ -2,11 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/coordinator/balance"
+	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/storage/space"
 )
 
@@ -48,5 +51,52 @@ func TestAJobWaitsUntilOtherShardsHaveMovedApart(t *testing.T) {
 	job := w.submit("b", []int64{2 << 20})
 	if w.finish(job); job.Outcome.DoubledUp > 0 {
 		t.Errorf("the job ended with %d shards doubled up", job.Outcome.DoubledUp)
+	}
+}
+
+// The zone's nodes return one by one, so for a moment the others hold and lead more than their share. These seeds once
+// moved a replica into the zone for that, beside the draining node's. Every step checks the moves that it commits.
+func TestADrainBesideAZoneOutageDoublesUpNoShard(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{396, 425, 660, 672, 705} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { drainBesideOutage(t, seed) })
+	}
+}
+
+func drainBesideOutage(t *testing.T, seed uint64) {
+	w := newWorld(t, seed, 6, 3)
+	draw := w.rng.IntN
+	w.fileSize = 2 << 20
+	w.finish(w.submitRequest("a", slices.Repeat([]int64{2 << 20}, 14+draw(12)), &api.RestoreRequest{Id: "a", ShardSize: 2 << 20}))
+	w.steps(25)
+	w.slowCopies = draw(2) == 0
+	w.addNode("zone-0").speed = int64(1+draw(8)) << 19
+	w.steps(draw(12))
+
+	events := map[int][]func(){} // by step
+	at := func(step int, event func()) { events[step] = append(events[step], event) }
+	at(draw(4), func() { w.drain("node-1") })
+	down, up := 1+draw(2), 6+draw(20)
+	for _, name := range []string{"node-1", "node-4", "node-7"} {
+		at(down+draw(2), func() { w.stop(w.nodes[name]) })
+		at(up+draw(3), func() { w.start(w.nodes[name]) })
+	}
+	if draw(2) == 0 {
+		at(down+2, w.elect)
+	}
+	if draw(3) == 0 {
+		at(0, func() { w.submit("b", []int64{100 << 10}) })
+	}
+	for step := range 70 {
+		for _, event := range events[step] {
+			event()
+		}
+		// A real leader's census can come before its next round of repair.
+		if w.hear(); draw(3) == 0 && restore.NeedsCensus(w.view, true) {
+			commands, _ := restore.Census(w.view, w.balancer)
+			w.commit(commands)
+		} else {
+			w.commit(w.decide())
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/longshore-db/longshore/api"
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/coordinator/restore"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -43,9 +43,16 @@ func (w *world) stepWithFlaws() {
 	w.step()
 }
 
-func (w *world) failing() []string {
+func (w *world) subjectsOf(kind string) []string {
 	list := problems.List(problems.Facts{View: w.view})
-	return list[slices.IndexFunc(list, func(p *api.Problem) bool { return p.Kind == "node_failing" })].Subjects
+	return list[slices.IndexFunc(list, func(p *api.Problem) bool { return p.Kind == kind })].Subjects
+}
+
+func (w *world) failing() []string { return w.subjectsOf("node_failing") }
+
+// named returns the nodes that status calls failing or slow.
+func (w *world) named() []string {
+	return slices.Sorted(slices.Values(append(w.failing(), w.subjectsOf("node_slow")...)))
 }
 
 // submitBesideFlaw gives a node a flaw, and submits a job that needs the node to do what it cannot.
@@ -273,10 +280,60 @@ func TestAJobEndsOrNamesANodeWhenHalfOfThemNeverFreeze(t *testing.T) {
 	w := newWorld(t, 1, 4, 1)
 	_, job := w.submitBesideFlaw(neverFreezes)
 	w.nodes["node-3"].flaw = neverFreezes
-	for began := w.now; job.State == pb.JobRecord_RUNNING && len(w.failing()) == 0; w.stepWithFlaws() {
+	for began := w.now; job.State == pb.JobRecord_RUNNING && len(w.named()) == 0; w.stepWithFlaws() {
 		if w.now.Sub(began) > 2*time.Minute {
-			knownbug.Expect(t, "With half of the nodes failing alike, a job may not end, and no node is named",
-				"no node is named", fmt.Errorf("the job has not ended, and no node is named: %v", w.settling(job)))
+			t.Fatalf("the job has not ended, and no node is named: %v", w.settling(job))
+		}
+	}
+	for _, name := range w.named() {
+		if w.nodes[name].flaw == "" {
+			t.Errorf("%s is named", name)
+		}
+	}
+}
+
+func TestAJobEndsHoweverManyNodesAreSlowAndNamesThem(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ nodes, slow int }{{3, 1}, {3, 3}, {4, 2}, {4, 3}, {4, 4}, {6, 3}, {6, 6}} {
+		for _, delay := range []time.Duration{time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprint(c.slow, " of ", c.nodes, " by ", delay), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 1, c.nodes, 1)
+				w.finish(w.submit("a", []int64{200 << 20}))
+				slow := w.names[:c.slow]
+				for _, name := range slow {
+					n := w.nodes[name]
+					n.disk.syncDelay, n.disk.unresponsive, n.freezeTime = delay, delay > time.Second, 4*delay
+				}
+				w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[:4]...)
+				job := w.submit("b", []int64{100 << 10})
+				w.steps(int(15 * time.Second / stepTime))
+				if !slices.Equal(w.named(), slow) {
+					t.Errorf("status names %v", w.named())
+				}
+				if p := restore.Progress(w.view, job, restore.Notes{}); !p.Ended() && !strings.Contains(p.Reason+p.Bottleneck, "node-1") {
+					t.Errorf("the job says %q", p.Reason+p.Bottleneck)
+				}
+				if w.finish(job); job.State != pb.JobRecord_SUCCEEDED {
+					t.Fatalf("the job ended as %v", job.State)
+				}
+
+				for _, n := range w.nodes {
+					n.disk.syncDelay, n.disk.unresponsive, n.freezeTime = 0, false, 0
+				}
+				w.steps(int(11 * time.Minute / stepTime))
+				w.shrink(slices.Collect(w.catalog.ShardsFrom(nil))[1])
+				var freeze *pb.Freeze
+				w.until("another merge", func() bool {
+					for s := range w.catalog.ShardsFrom(nil) {
+						freeze = cmp.Or(freeze, s.Freeze)
+					}
+					return freeze != nil
+				})
+				if freeze.Limit() != 3*time.Second || len(w.named()) > 0 {
+					t.Errorf("long after the cure, a merge may take %v, and status names %v", freeze.Limit(), w.named())
+				}
+			})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,10 +26,11 @@ type node struct {
 	throttled int64 // requests
 	// A node with one core downloads until pileUp replicas are fetched, and then only reads those
 	// back, each for as long as it took to fetch. Zero makes reading back free.
-	pileUp   int
-	draining bool
-	replicas map[uint64]*replica // by shard
-	sent     map[uint64]string   // the last report on each shard, in this session
+	pileUp     int
+	freezeTime time.Duration // that it takes to freeze a replica
+	draining   bool
+	replicas   map[uint64]*replica // by shard
+	sent       map[uint64]string   // the last report on each shard, in this session
 }
 
 type replica struct {
@@ -37,6 +39,7 @@ type replica struct {
 	read      int64
 	state     pb.ReplicaReport_State
 	frozenGen uint64
+	freezing  time.Duration // for how long it has been ordered to freeze
 	logOnly   bool
 	damage    *pb.ReplicaReport // added to its reports
 }
@@ -203,7 +206,9 @@ func (w *world) replicate(n *node, s *pb.Shard, r *replica, budget *int64) *pb.R
 		r.state = pb.ReplicaReport_RUNNING
 	}
 	if quorum {
-		if r.frozenGen = 0; s.Freeze != nil && n.flaw != neverFreezes {
+		if r.frozenGen, r.freezing = 0, r.freezing+stepTime; s.Freeze == nil {
+			r.freezing = 0
+		} else if n.flaw != neverFreezes && r.freezing >= n.freezeTime {
 			r.frozenGen = s.Gen
 		}
 	}

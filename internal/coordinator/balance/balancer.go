@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// freezeLimit is how long a merge may keep a shard from serving before it is called off.
-	freezeLimit = 3 * time.Second
-	// mergeRest is how long a shard is left alone after that.
-	mergeRest = 15 * time.Second
 	// afterJob is how long the cluster is left as a job has left it.
 	afterJob = 10 * time.Second
 	// handover is how long a job waits for changes of leader that the balance bound does not need, so that it ends on a still cluster.
@@ -39,6 +35,9 @@ type Balancer struct {
 	noRoom      map[uint64]time.Time // since when a joiner's node has had no room for it, by replica
 	frozen      map[uint64]time.Time // since when, by shard
 	resting     map[uint64]time.Time // until when a shard is not to be frozen again
+
+	freezeLimit time.Duration // of new merges; zero unless one has lately run out of time
+	raisedUntil time.Time     // when that ends
 
 	shedding     map[string]shedding  // by node
 	shortSince   map[string]time.Time // by node: since when it has had less room than it was given
@@ -79,6 +78,7 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 		return nil
 	}
 	if s.Absorb != nil && report.RefusedGen == s.Gen {
+		b.raiseFreezeLimit(v, v.Shard(s.Absorb.Right).GetFreeze())
 		return &pb.Command{Kind: &pb.Command_RevokeMerge{RevokeMerge: catalog.At(s)}}
 	}
 	if s.Survivor != nil && s.Survivor.Surplus == 0 && !s.Merging() && string(report.End) > string(s.End) {
@@ -106,40 +106,12 @@ func (b *Balancer) Step(v *health.View, s *pb.Shard) *pb.Command {
 	return nil
 }
 
-// stepMerge commits a merge once every replica of its right shard is frozen,
-// and calls it off if anything is amiss before then.
-func (b *Balancer) stepMerge(v *health.View, right *pb.Shard) *pb.Command {
-	if v.Absorbing(right) {
-		delete(b.frozen, right.Id)
-		return nil
-	}
-	if _, ok := b.frozen[right.Id]; !ok {
-		b.frozen[right.Id] = v.Now
-	}
-	abort := &pb.Command{Kind: &pb.Command_AbortMerge{AbortMerge: catalog.At(right)}}
-	if v.Now.Sub(b.frozen[right.Id]) > freezeLimit {
-		b.resting[right.Id] = v.Now.Add(mergeRest)
-		return abort
-	}
-	if !v.CanAbsorb(right) || v.OtherEnd(right) != nil || v.OtherEnd(v.Shard(right.Freeze.Left)) != nil {
-		return abort
-	}
-	ready := v.Healthy(v.Shard(right.Freeze.Left))
-	for _, r := range right.Replicas {
-		if v.Away(r.Node) > 0 || v.Unrecoverable(right, r) {
-			return abort
-		}
-		ready = ready && v.Report(right, r).GetFrozenGen() == right.Gen
-	}
-	if !ready {
-		return nil
-	}
-	return &pb.Command{Kind: &pb.Command_CommitMerge{CommitMerge: catalog.At(right)}}
-}
-
 // Tick marks the shards whose time may be up, for Step to see again.
 func (b *Balancer) Tick(v *health.View) {
 	b.tickHold(v)
+	if v.Now.After(b.raisedUntil) {
+		b.freezeLimit = 0
+	}
 	for id := range b.frozen {
 		if v.Shard(id) == nil {
 			delete(b.frozen, id)

@@ -254,7 +254,7 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	// and must go on: each leaves its right shard unheard of for a while, so they would otherwise take turns.
 	if c.unheard != nil && c.settling {
 		pairs, _ := c.pairSmall()
-		c.join(pairs, b.resting)
+		b.join(c, pairs)
 		return fmt.Sprintf("waiting to hear how shard %d stands", c.unheard.Id)
 	}
 	// A job needs the bounds to hold as the cluster stands, and also once the orders under way are done.
@@ -263,7 +263,7 @@ func (b *Balancer) order(c *census, settling []*pb.JobRecord) (pending string) {
 	resizing := c.settling && !even && !c.repairing && c.resize()
 	pairs, merging := c.pairSmall()
 	spreading := c.spreadZones()
-	if c.join(pairs, b.resting); merging {
+	if b.join(c, pairs); merging {
 		return "merging small shards"
 	}
 	if resizing {

@@ -170,6 +170,7 @@ func (c *census) openLeads() {
 // chooseLed returns a shard that leader leads, and the member whose replica of it can go to `to` with the least harm to zones.
 func (c *census) chooseLed(leader, to *member, counts bounds) (best *entry, from *member) {
 	var bestHarm int
+	mayDoubleUp := c.mayDoubleUp()
 	for e := range c.on(leader) {
 		if e.lead != leader || !e.healthy || c.Busy(e.Shard) {
 			continue
@@ -180,7 +181,7 @@ func (c *census) chooseLed(leader, to *member, counts bounds) (best *entry, from
 				continue
 			}
 			harm := clashes - c.Clashes(e.Shard, r, m.Zone)
-			if (harm <= 0 || clashes < catalog.Copies-1) && (best == nil || harm < bestHarm) {
+			if (harm <= 0 || mayDoubleUp && clashes < catalog.Copies-1) && (best == nil || harm < bestHarm) {
 				best, from, bestHarm = e, m, harm
 			}
 		}

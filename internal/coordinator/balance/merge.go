@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/health"
@@ -68,7 +67,7 @@ func (c *census) awaitsMerge(e *entry) bool {
 // A full disk could leave it paused for good.
 func (c *census) viable(e *entry) bool {
 	unfit := func(r *pb.Replica) bool {
-		return c.byName[r.Node] == nil || c.View.FailsMerges(r.Node) || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
+		return c.byName[r.Node] == nil || c.View.DiskTrouble(r.Node) == pb.DiskReport_FULL
 	}
 	return c.View.Serves(e.Shard) && !c.View.Lags(e.Shard) && c.View.OtherEnd(e.Shard) == nil && !slices.ContainsFunc(e.Replicas, unfit)
 }
@@ -131,20 +130,20 @@ func apart(s, other *entry) []*pb.Replica {
 }
 
 // join takes the next step of each pair's merge: a move, or the merge itself once both are on the same nodes.
-func (c *census) join(pairs []pair, resting map[uint64]time.Time) {
+func (b *Balancer) join(c *census, pairs []pair) {
 	for _, p := range pairs {
 		left, right := p.small, p.partner
 		if bytes.Compare(left.Start, right.Start) > 0 {
 			left, right = right, left
 		}
-		if _, rests := resting[right.Id]; rests || c.Full() || !left.healthy || !right.healthy || c.Busy(left.Shard) || c.Busy(right.Shard) {
+		if _, rests := b.resting[right.Id]; rests || c.Full() || !left.healthy || !right.healthy || c.Busy(left.Shard) || c.Busy(right.Shard) {
 			continue
 		}
 		if catalog.SharedNodes(left.Shard, right.Shard) == catalog.Copies {
 			if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return c.View.Overdue(r.Node) }) {
 				continue // it would pause the shard until it is called off
 			}
-			merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard)}
+			merge := &pb.BeginMerge{Left: catalog.At(left.Shard), Right: catalog.At(right.Shard), LimitMs: b.freezeLimit.Milliseconds()}
 			if p.small.surplus {
 				merge.SplitSize = 2 * (left.stored + right.stored) // or it might be split again at once
 			}

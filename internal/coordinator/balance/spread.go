@@ -15,12 +15,19 @@ func (c *census) spreadReplicas() {
 	if c.shift(c.wanted(replicas), freely) || c.moving || c.shift(required, toExempt) {
 		return
 	}
-	if c.repairing || !c.settling && c.awaitsNodes() || c.shift(bounds{most: required.most}, doublingUp) {
+	if !c.mayDoubleUp() || c.shift(bounds{most: required.most}, doublingUp) {
 		return
 	}
 	if c.settling { // the job could not end otherwise
 		c.shift(bounds{most: required.most}, intoOneZone)
 	}
+}
+
+// mayDoubleUp reports whether a bound may be met at the cost of a zone. It may not while the counts are about to change by
+// themselves: as replicas leave absent or draining nodes or, unless a job waits, as absent nodes return.
+func (c *census) mayDoubleUp() bool {
+	draining := len(c.draining) > 0 && len(c.View.Unplaced) == 0
+	return !c.repairing && !draining && (c.settling || !c.awaitsNodes())
 }
 
 // resort says which moves shift may make. Each allows those before it.

@@ -99,7 +99,7 @@ func (c *Catalog) beginMerge(cmd *pb.BeginMerge) error {
 	if !c.Adjacent(left, right) || SharedNodes(left, right) != Copies {
 		return fmt.Errorf("merging shards %d and %d: %w", left.Id, right.Id, ErrStale)
 	}
-	right.Freeze, right.SplitSize = &pb.Freeze{Left: left.Id}, max(right.SplitSize, cmd.SplitSize)
+	right.Freeze, right.SplitSize = &pb.Freeze{Left: left.Id, LimitMs: cmd.LimitMs}, max(right.SplitSize, cmd.SplitSize)
 	c.order(right)
 	c.putShard(right)
 	return nil

@@ -33,6 +33,8 @@ const (
 	// An order may take peerRatio times as long as the median node has needed for one within peerMemory.
 	peerRatio  = 4
 	peerMemory = 2 * time.Minute
+	// It may also take as long as syncsPerOrder of that node's test writes. Idle nodes have done no orders to compare with.
+	syncsPerOrder = 32
 	// A node may move data as slowly as slowestRate bytes a second, or the median node's speed divided by slowestShare
 	// if that is less. It may share that among parallelOrders.
 	slowestRate    = 1 << 20
@@ -67,8 +69,6 @@ const sessionSymptom = "it keeps restarting or losing touch"
 type orderQueue struct {
 	count int
 	bytes int64
-	// missed says that one was called off when it was overdue, and none has been done since.
-	missed bool
 	// waited is for how long the node has owed any since it last finished one. Calling an order off does not reset it.
 	waited  time.Duration
 	overdue bool
@@ -93,6 +93,8 @@ type account struct {
 	// syncDelay is how long its last test write took.
 	syncDelay time.Duration
 
+	slowness slowness
+
 	waiting map[uint64]struct{} // the shards to which it owes an order
 	loaded  int64               // bytes since the last Judge
 
@@ -116,8 +118,11 @@ func (a *account) close(o order, done bool, now time.Time) {
 	if !done && q.overdue {
 		a.charge(lapseCost, orderRules[o.kind].symptom)
 	}
+	if done && o.kind == orderFreeze {
+		a.slowness.missedFreeze = time.Time{}
+	}
 	if done || q.overdue {
-		q.waited, q.overdue, q.missed = 0, false, !done
+		q.waited, q.overdue = 0, false
 	}
 }
 
@@ -155,7 +160,8 @@ func (v *View) yardstickOf(nodes []*Status) yardstick {
 		}
 	}
 	if len(nodes) > 0 {
-		y.latency, y.syncDelay = peerRatio*median(latencies), slowSync+peerRatio*median(syncDelays)
+		y.latency = peerRatio*median(latencies) + syncsPerOrder*median(syncDelays)
+		y.syncDelay = slowSync + peerRatio*median(syncDelays)
 	}
 	if len(speeds) > 0 {
 		y.rate = min(y.rate, median(speeds)/slowestShare)
@@ -163,10 +169,11 @@ func (v *View) yardstickOf(nodes []*Status) yardstick {
 	return y
 }
 
-// median sorts values, which must not be empty, and returns the middle one.
+// median sorts values, which must not be empty, and returns the middle one. Of two it takes the lower, so that
+// half of the nodes cannot make a long delay the norm.
 func median[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
-	return values[len(values)/2]
+	return values[(len(values)-1)/2]
 }
 
 // Judge charges the nodes for the time since its last call, and updates which are failing. It costs time in nodes, not in shards.
@@ -185,6 +192,7 @@ func (v *View) Judge() {
 	for _, n := range present {
 		v.markOverdue(n, step, peers)
 		a := &n.account
+		a.slowness.noteSync(a.syncDelay, step)
 		if kind := a.firstOverdue(); kind >= 0 {
 			a.charge(step, orderRules[kind].symptom)
 		} else {
@@ -321,21 +329,16 @@ func (v *View) FailingNotes() (notes []string) {
 }
 
 // Overdue reports whether a node's disk does not answer, or it is late with an order and not yet failing.
-// That may be a passing delay, so it only puts off work that can wait.
+// That may be a passing delay, so it only puts off work that can wait. A disk that is known to be slow is not waited for.
 func (v *View) Overdue(node string) bool {
 	n := v.nodes[node]
-	return n.writeWaiting() || n.account.firstOverdue() >= 0 && !v.Failing(node)
+	return n.writeWaiting() && !n.account.slowness.disk || n.account.firstOverdue() >= 0 && !v.Failing(node)
 }
 
 // writesLate reports whether a node's disk is late now, and has been for more than a moment. Every client of the shards that
 // it leads then waits, and leaders are cheap to move, so that does not wait for a verdict.
 func (n *Status) writesLate() bool {
 	return n.account.queues[orderWrite].overdue && n.account.debt >= debtLimit/4
-}
-
-// FailsMerges reports whether a node is failing, and the last merge that waited for it had to be called off.
-func (v *View) FailsMerges(node string) bool {
-	return v.Failing(node) && v.nodes[node].account.queues[orderFreeze].missed
 }
 
 // Steady reports whether a node is present, and has lately had no more against it than a single restart.

@@ -94,6 +94,14 @@ var nodeChecks = []check{{
 		return f.Symptom(name), f.Symptom(name) != ""
 	}),
 }, {
+	kind:      "node_slow",
+	title:     "Nodes that are slow, and that the others cannot stand in for",
+	next:      "Check their disks and links, and what those have in common. Jobs and writes go on at their pace.",
+	automatic: true,
+	find: eachNode(func(f Facts, name string) (string, bool) {
+		return f.Slowness(name), f.Slowness(name) != ""
+	}),
+}, {
 	kind:  "node_stalled",
 	title: "Nodes that cannot do their part of a job",
 	next:  "Fix what is named. The job goes on by itself.",

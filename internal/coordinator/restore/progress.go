@@ -103,10 +103,14 @@ func Progress(v *health.View, job *pb.JobRecord, notes Notes) *api.Job {
 	if p.Reason == "" && job.TablesDeferred > 0 {
 		p.Reason = deferralReason(job, notes)
 	}
-	if failing := v.FailingNotes(); len(failing) > 0 && p.State == api.JobPaused {
-		p.Reason += "; " + units.Some(failing)
-	} else if len(failing) > 0 {
-		p.Bottleneck = strings.TrimSuffix(units.Some(failing)+"; "+p.Bottleneck, "; ")
+	nodes := v.FailingNotes()
+	if slow := v.Slow(); len(slow) > 0 {
+		nodes = append(nodes, "slow nodes: "+units.Some(slow))
+	}
+	if len(nodes) > 0 && p.State == api.JobPaused {
+		p.Reason += "; " + units.Some(nodes)
+	} else if len(nodes) > 0 {
+		p.Bottleneck = strings.TrimSuffix(units.Some(nodes)+"; "+p.Bottleneck, "; ")
 	}
 	return p
 }
