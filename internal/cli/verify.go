@@ -19,8 +19,9 @@ func newVerifyCommand(env *environment) *cobra.Command {
 		Short: "Recompute tables' checksums on every replica, and compare them",
 		Long: `Have every replica read its tables back, and compare the replicas' checksums with each other.
 
-The exit status is 1 if a replica disagrees or does not answer. A table that clients have written
-to since it was restored no longer equals its backup, which is shown and is not a fault.
+The exit status is 1 if a replica disagrees or does not answer, or if a table is dropped or replaced
+while the command runs, so that it cannot be verified. A table that clients have written to since it
+was restored no longer equals its backup, which is shown and is not a fault.
 Damage that is found is shown too, even if it has been repaired by the end.`,
 		Example: "  longshore verify\n  longshore verify --tables 'orders*' --json",
 		Args:    cobra.NoArgs,

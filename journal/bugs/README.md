@@ -47,6 +47,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A separate data volume could fill unnoticed](data-volume-fills.md)
 - [Callers with short deadlines kept a dead connection for 20 s](dead-connection-kept.md)
 - [Losing a zone after a node had died left shards unavailable](dead-witness-kept.md)
+- [A shard had two replicas in one zone after that zone's outage](balancing-doubles-up-beside-a-drain.md)
 - [A put that ran out of time did not always match `context.DeadlineExceeded`](deadline-not-matched.md)
 - [Reading a manifest left up to 4 MiB in use for each core](decoder-keeps-page-buffers.md)
 - [A job that waited for a thaw hid all later trouble with the store](deferred-job-hides-trouble.md)

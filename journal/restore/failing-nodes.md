@@ -47,3 +47,28 @@ The first version passed the simulation and all three reproductions. Other examp
 
 With the lead taken from it after 15 s, a node that was cut off from all the others held nothing up, and the job succeeded with replicas there, 3 s before the
 network's own test expelled the node. A failing node's replica now counts as healthy only once it reports its leader's term.
+
+## When half or all of the nodes are slow
+
+With 1 s syncs on two of four nodes, a merge was called off every 19 s for ever, and nobody was named. The upper median made the slow half the norm, and a merge's limit was always 3 s.
+These are single runs of a tiny restore on a busy machine, with syncs delayed by `strace`.
+
+| Slow nodes, and each sync | Before | Now |
+|---|---|---|
+| 2 of 4, 1 s | Six merges called off in 131 s, when the run was last looked at | 68 s |
+| 3 of 6, 1 s | Not run | 76 s |
+| 4 of 4, 1 s | Not followed to its end | 92 s |
+| 4 of 4, 2 s | Not run | 346 s |
+| 3 of 3, 3 s | Not run | 197 s |
+| 2 of 4, 4 s | Not run | 472 s |
+
+| Change | Gain by itself |
+|---|---|
+| A merge that runs out of time doubles the limit of the next ones. The limit is in the order, as the nodes have a timer of their own | The job ends. The first two rows had only this and the next two changes |
+| The lower median | The slow half is named after about 15 s, and leads nothing |
+| Slow nodes are named by a fixed measure too, which steers nothing | All are named after about 15 s when all are alike |
+| An order may take 32 of the median node's test writes. Before, whichever slow node had work was failing beside the idle ones, and leaders moved to and fro | 4 of 4: 147 s to 92 s at 1 s, and from not ended in 480 s to 346 s at 2 s |
+
+A failing node's shards no longer stop merging when no other node can take them, which had paused a job on three nodes.
+
+Rejected without a run: a limit for each shard, since each merge of a chain would learn it again; and a limit worked out from the sync time, which would save the first futile tries but miss any other cause.

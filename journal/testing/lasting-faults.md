@@ -98,4 +98,4 @@ Of seeds 460001 to 460200:
 
 - **460118, slow syncs.** Every table was open, but the job did not end within its minute. A late replica owed no order, so a failing node kept its whole second pass. It now owes one there, and is replaced.
   The seed then passed twice. A replay without the fix failed differently, on a busy machine: a key did not serve for 15 s, which is the limit for a slow leader.
-- **460074, zone outage.** For about 4 s a shard had two replicas in the zone that had been paused, one of them on the draining node. It is not diagnosed, and is a known issue.
+- **460074, zone outage.** For about 4 s a shard had two replicas in the zone that had been paused, one of them on the draining node. [Balancing had moved it there](../bugs/balancing-doubles-up-beside-a-drain.md).

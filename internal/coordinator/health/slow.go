@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/longshore-db/longshore/internal/pb"
@@ -33,7 +34,11 @@ func (s *slowness) noteSync(delay, step time.Duration) {
 }
 
 // MissedFreeze notes that a merge has run out of time, against the nodes for which its right shard is waiting.
+// A slow disk explains it well enough, as the others may only have waited for that one's vote.
 func (v *View) MissedFreeze(right *pb.Shard) {
+	if slices.ContainsFunc(right.Replicas, func(r *pb.Replica) bool { return v.nodes[r.Node].account.slowness.disk }) {
+		return
+	}
 	for _, o := range v.owed[right.Id] {
 		v.nodes[o.node].account.slowness.missedFreeze = v.Now
 	}
