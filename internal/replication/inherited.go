@@ -3,7 +3,10 @@ package replication
 import (
 	"bytes"
 	"context"
+	"iter"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -69,7 +72,7 @@ func (r *replica) reviewInheritance() {
 		return
 	}
 	r.leadership.heir = true
-	keys, single := r.unappliedKeys(machine, r.term)
+	keys, single := keysOf(machine, r.roster(), r.unapplied(r.term))
 	if !single {
 		return
 	}
@@ -82,13 +85,23 @@ func (r *replica) reviewInheritance() {
 	q.inherited, q.early = &inheritance{r.term, keys}, nil
 }
 
-// unappliedKeys returns the keys that the unapplied entries from before a term change, if they change nothing else
-// that a read depends on. Learners and orders are no such thing, since a read counts only voters.
-func (r *replica) unappliedKeys(machine KeyedMachine, before uint64) (keys keySet, single bool) {
-	for i := r.log.applied + 1; i <= r.log.last().index && r.log.at(i).term < before; i++ {
-		entry := r.log.entry(i)
+// unapplied returns the entries from before a term that the replica has yet to apply.
+func (r *replica) unapplied(before uint64) iter.Seq[*raftpb.Entry] {
+	return func(yield func(*raftpb.Entry) bool) {
+		for i := r.log.applied + 1; i <= r.log.last().index && r.log.at(i).term < before; i++ {
+			if !yield(r.log.entry(i)) {
+				return
+			}
+		}
+	}
+}
+
+// keysOf returns the keys that the entries after a roster change, if they change nothing else that a read
+// depends on. Learners and orders are no such thing, since a read counts only voters.
+func keysOf(machine KeyedMachine, roster *wire.Roster, entries iter.Seq[*raftpb.Entry]) (keys keySet, single bool) {
+	for entry := range entries {
 		if isConfig(entry) {
-			if _, next := decodeMove(entry); !sameQuorums(r.roster(), next) {
+			if _, next := decodeMove(entry); !sameQuorums(roster, next) {
 				return nil, false // it may be committed, and then others would have to confirm the read
 			}
 		} else if len(entry.Data) > 0 {

@@ -97,6 +97,7 @@ func (r *replica) stepHeartbeatAnswers() {
 func (r *replica) beginLeadership() {
 	r.leadership = &leadership{followers: map[uint64]*follower{}, yielding: r.unwilling()}
 	r.electAlarm, r.requests.giveUp, r.eager = alarm{}, alarm{}, false
+	r.setTail(nil)
 }
 
 // endLeadership tells the followers, which would otherwise sleep on.

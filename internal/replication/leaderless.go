@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 
@@ -21,14 +22,20 @@ import (
 type logTail struct {
 	applied uint64
 	end     position
-	keys    keySet // all that they change
-	// opaque is set if they may change more than those keys.
-	opaque bool
+	// keys is keysOf those entries. Any goroutine may call it.
+	keys func() (_ keySet, single bool)
 }
 
-// reviewTail shows a follower's tail if it may soon be stuck in a write with no leader, and so unable to.
+// leavesAlone reports whether the entries change none of the keys from start up to end.
+func (t *logTail) leavesAlone(start, end []byte) bool {
+	keys, single := t.keys()
+	return single && !keys.anyIn(start, end)
+}
+
+// reviewTail shows a follower's tail, which it cannot do once it is stuck in a write. Any write may be the one.
+// A tail that must be read from the disk is too dear for that, and is shown only if the follower has reason to expect a stall.
 func (r *replica) reviewTail() {
-	if r.leader == raft.None || r.full(r.id) {
+	if r.leader == raft.None || r.full(r.id) || r.log.cachesUnapplied() {
 		r.showTail()
 	}
 }
@@ -51,11 +58,23 @@ func (r *replica) showTail() {
 	if r.tail != nil && r.tail.applied == r.log.applied && r.tail.end == r.log.last() {
 		return
 	}
-	keys, single := r.unappliedKeys(machine, r.log.last().term+1)
-	r.tail = &logTail{applied: r.log.applied, end: r.log.last(), keys: keys, opaque: !single}
+	tail := &logTail{applied: r.log.applied, end: r.log.last()}
+	if roster, entries := r.roster(), r.unapplied(tail.end.term+1); r.log.cachesUnapplied() {
+		cached := slices.Collect(entries) // nearly all tails have no reader, so the first one decodes them
+		tail.keys = sync.OnceValues(func() (keySet, bool) { return keysOf(machine, roster, slices.Values(cached)) })
+	} else {
+		keys, single := keysOf(machine, roster, entries)
+		tail.keys = func() (keySet, bool) { return keys, single }
+	}
 	// Its rounds must count the voters that the applied entries have left.
 	r.publish()
 	r.g.noteProgress(r.log.hard.commit, r.log.applied)
+	r.setTail(tail)
+}
+
+// setTail replaces the tail that readers see. With nil they see none, which frees its entries.
+func (r *replica) setTail(tail *logTail) {
+	r.tail = tail
 	r.g.mu.Lock()
 	defer r.g.mu.Unlock()
 	q := &r.g.confirming
@@ -91,7 +110,7 @@ func (g *Group) cannotElect() bool {
 func (g *Group) joinLeaderlessRead(start, end []byte) (*read, error) {
 	g.mu.Lock()
 	q := &g.confirming
-	if q.tail == nil || q.tail.opaque || q.tail.keys.anyIn(start, end) {
+	if q.tail == nil || !q.tail.leavesAlone(start, end) {
 		defer g.mu.Unlock()
 		return nil, &NotLeaderError{Leader: g.status.Leader}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/base/slowtest"
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
@@ -147,7 +146,7 @@ func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
 	}
 	for _, node := range []string{"b", "c"} {
 		g := c.replica(node, 1).handle
-		g.call(g.replica.showTail) // as on a full disk
+		g.Wait() // for the round that applied the write
 		defer c.hold(g)()
 	}
 	_, last := c.logOf("a", 1)
@@ -169,8 +168,8 @@ func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
 func TestFollowersServeReadsWhenAWriteIsTheFirstToFindTheirDisksFull(t *testing.T) {
 	c := newCluster(t, 3)
 	c.found(1, allKeys, "abc")
-	c.put(1, "first")
 	c.awaitLeader(1, "a")
+	c.put(1, "first")
 	for _, node := range []string{"b", "c"} {
 		c.awaitValue(node, 1, 1, "first")
 		c.process(node).stall.Lock()
@@ -180,8 +179,7 @@ func TestFollowersServeReadsWhenAWriteIsTheFirstToFindTheirDisksFull(t *testing.
 	proposeAside(c.replica("a", 1).handle, putCommand(2, "under way"))
 	c.eventually("b knows that no leader can be elected", b.cannotElect)
 	c.powerOff("a")
-	knownbug.Expect(t, "Followers can serve no reads if their disks stall without warning and the leader then fails",
-		"does not lead", c.readRangeAt(t.Context(), "b", 1))
+	c.retry("a read at b", func(ctx context.Context) bool { return c.readRangeAt(ctx, "b", 1) == nil })
 }
 
 // A tail says nothing of the moves before it, so a round that counted the earlier voters could miss a write.

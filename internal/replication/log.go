@@ -81,6 +81,11 @@ func (l *raftLog) entry(index uint64) *raftpb.Entry {
 	return l.readEntry(index)
 }
 
+// cachesUnapplied reports whether all the entries that have yet to be applied are in memory.
+func (l *raftLog) cachesUnapplied() bool {
+	return !slices.ContainsFunc(l.slots[l.applied-l.record.BaseIndex:], func(s slot) bool { return s.cached == nil })
+}
+
 // append adds entries, replacing any at or after the first one's index.
 func (l *raftLog) append(b *pebble.Batch, entries []*raftpb.Entry, piecesOf func(*raftpb.Entry) byte) {
 	if len(entries) == 0 {

@@ -40,7 +40,7 @@ type Checkpointer interface {
 type KeyedMachine interface {
 	Machine
 
-	// KeyOf returns the key that a command may change, if it can change nothing else.
+	// KeyOf returns the key that a command may change, if it can change nothing else. It may be called at any time, from any goroutine.
 	KeyOf(command []byte) (key []byte, single bool)
 }
 

@@ -325,6 +325,7 @@ func (r *replica) halt() {
 	r.observe()
 	r.watchPeers()
 	r.log.evict(r.log.last().index)
+	r.setTail(nil)
 	r.stopTimer()
 	r.publish()
 	r.failRequests(errStopped)
