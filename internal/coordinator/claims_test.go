@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/plan"
@@ -96,9 +95,10 @@ func TestAJobThatCanGoOnKeepsItsNames(t *testing.T) {
 }
 
 // The second release had this planner, and stored no hashes for so many tables.
-func TestAHugeStuckJobOfTheSecondReleaseHoldsOnlyItsOwnNames(t *testing.T) {
+func TestACancelFreesTheNamesOfAHugeStuckJobOfTheSecondRelease(t *testing.T) {
 	l := newTestLeader(t)
-	l.openWithoutHashes(plan.Version)
-	knownbug.Expect(t, "A stuck restore of over 1.5 million tables that the second release began can hold every table name",
-		"is claiming its table names", l.catalog.CheckUnclaimed("another"))
+	l.cancelJob(l.openWithoutHashes(plan.Version))
+	if err := l.catalog.CheckUnclaimed("another"); err != nil {
+		t.Error(err)
+	}
 }

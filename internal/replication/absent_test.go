@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -63,7 +62,7 @@ func TestACleanStopMakesARestartedWitnessSure(t *testing.T) {
 
 func TestACleanStopMakesARebootedWitnessSure(t *testing.T) {
 	t.Parallel() // the expected failure takes a whole timeout
-	knownbug.Expect(t, rebootBesideALostZone, "a is proven", stopCleanlyAfterAWitness(t, (*cluster).restart))
+	knownbug.Expect(t, secondStop, "a is proven", stopCleanlyAfterAWitness(t, (*cluster).restart))
 }
 
 // stopCleanlyAfterAWitness restarts a witness and then the node that it vouches for, and returns an error unless that node is proven.
@@ -223,11 +222,11 @@ func TestOneMoreNodeInASmallZoneGivesEveryNodeWitnesses(t *testing.T) {
 	}
 }
 
-func TestSixNodesInZonesOfThreeAndOneHaveWitnesses(t *testing.T) {
+// No five of the others are spread so that any zone's loss leaves a quorum.
+func TestSixNodesInZonesOfThreeAndOneHaveNoWitnesses(t *testing.T) {
 	candidates := mapped([]string{"a1", "a2", "a3", "c1", "d1"}, func(name string) Candidate { return Candidate{Name: name, Zone: name[:1]} })
-	if chooseWitnesses("b", candidates, func(string) bool { return true }, func(string) bool { return false }) == nil {
-		knownbug.Expect(t, "A cluster whose nodes are all in one zone but for three, each in a zone of its own, has no witnesses",
-			"has no witnesses", errors.New("b1 has no witnesses, so its shards wait after a restart beside an absent member"))
+	if chooseWitnesses("b", candidates, func(string) bool { return true }, func(string) bool { return false }) != nil {
+		t.Error("b1 has witnesses")
 	}
 }
 

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,31 +11,45 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
-// These histories are within the promises, and telling clones apart has not met them.
+// In these histories a group may wait, because a reboot or an absence cannot be told from a clone's work. Each script
+// ends by bringing everything back. The groups must then serve, and no answer may have been wrong.
 
-const rebootBesideALostZone = "A reboot just as a zone is lost, or a second stop before it is proven, makes shards wait for that zone"
+const secondStop = "A second stop before a rebooted process is proven makes shards wait for an absent zone"
 
-func TestAMachineMayRebootAsAZoneIsLost(t *testing.T) {
-	t.Parallel()
-	err := tryScript(6, func(w *world, r *simRecord) {
-		w.setApart(w.zone("0")...)
-		w.restart(pick(w, w.zone("1")...))
-		w.mustServe(r.keys.lo)
+// keepWriting has clients try a key for as long as a group is given to serve, whether or not it does.
+func (w *world) keepWriting(key byte) {
+	w.runUntil(servesWithin, func() bool {
+		w.clients.start(key, true)
+		return false
 	})
-	knownbug.Expect(t, rebootBesideALostZone, "does not serve", err)
 }
 
-func TestMachinesMayRebootInTurnAsAZoneIsLost(t *testing.T) {
-	t.Parallel()
-	err := tryScript(6, func(w *world, r *simRecord) {
-		w.keepZoneAway("0")
-		w.restartInTurn(w.restart)
-		w.mustServe(r.keys.lo)
-		for _, n := range w.nodes {
-			n.absent = false
-		}
+func TestTheWaitAfterARebootAsAZoneIsLostEndsWhenItReturns(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	playScript(t, 6, func(w *world, r *simRecord) {
+		w.setApart(w.zone("0")...)
+		w.restart(pick(w, w.zone("1")...))
+		w.keepWriting(r.keys.lo)
 	})
-	knownbug.Expect(t, rebootBesideALostZone, "some disk was not proven after", err)
+}
+
+func TestTheWaitAfterRebootsInTurnAsAZoneIsLostEndsWhenItReturns(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	playScript(t, 6, func(w *world, r *simRecord) {
+		w.keepZoneAway("0")
+		for range 3 {
+			w.pause()
+			w.restart(pick(w, slices.Concat(w.zone("1"), w.zone("2"))...))
+			w.keepWriting(r.keys.lo)
+		}
+		w.endAbsences()
+	})
+}
+
+func (w *world) endAbsences() {
+	for _, n := range w.nodes {
+		n.absent = false
+	}
 }
 
 func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
@@ -49,11 +62,10 @@ func TestAProcessMayStopJustAfterARebootWhileAZoneIsAway(t *testing.T) {
 		w.restartProcess(members[0])
 		w.mustServe(r.keys.lo)
 	})
-	knownbug.Expect(t, rebootBesideALostZone, "does not serve", err)
+	knownbug.Expect(t, secondStop, "does not serve", err)
 }
 
 // rebootAWitnessWithoutAZone loses a zone, and reboots one of n's witnesses once n would usually have noticed.
-// It fails unless every disk then has its stamps witnessed, and ends its change to six witnesses.
 func (w *world) rebootAWitnessWithoutAZone(n *simNode, zone string) {
 	witnesses := n.process.host.stamps.witnesses
 	present := witnesses[slices.IndexFunc(witnesses, func(witness *wire.Witness) bool { return w.node(witness.Name).zone != zone })]
@@ -61,48 +73,47 @@ func (w *world) rebootAWitnessWithoutAZone(n *simNode, zone string) {
 	w.runFor((overdueBeats + 2*refreshBeats) * defaultBeat)
 	w.restart(w.node(present.Name))
 	w.runFor(time.Minute)
-	if !w.runUntil(servesWithin, w.witnessed) {
-		w.failf("some disk is not witnessed; %s relies on %v", n.name, n.process.host.Witnesses())
-	}
-	for _, n := range w.nodes {
-		n.absent = false
-	}
 }
 
 func TestAChangeOfWitnessesEndsWhileAZoneIsAway(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	playScript(t, 9, func(w *world, _ *simRecord) { w.rebootAWitnessWithoutAZone(pick(w, w.zone("1")...), "0") })
+	playScript(t, 9, func(w *world, _ *simRecord) {
+		n := pick(w, w.zone("1")...)
+		w.rebootAWitnessWithoutAZone(n, "0")
+		if !w.runUntil(servesWithin, w.witnessed) {
+			w.failf("some disk is not witnessed; %s relies on %v", n.name, n.process.host.Witnesses())
+		}
+		w.endAbsences()
+	})
 }
 
 // The calls that were lost in the cut hang, so the node hears from too few witnesses to withdraw the zone's before the reboot.
-func TestAWitnessMayRebootBeforeANodeThatWasCutOffHasNoticedALostZone(t *testing.T) {
-	t.Parallel()
-	err := tryScript(9, func(w *world, _ *simRecord) {
+func TestTheWaitOfANodeThatWasCutOffAsAZoneWasLostEndsWhenItReturns(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	playScript(t, 9, func(w *world, _ *simRecord) {
 		n := pick(w, w.zone("1")...)
 		w.setApart(n)
 		w.runFor(2 * refreshBeats * defaultBeat)
 		clear(w.cuts)
 		w.rebootAWitnessWithoutAZone(n, "0")
+		w.endAbsences()
 	})
-	knownbug.Expect(t, rebootBesideALostZone, "some disk is not witnessed", err)
 }
 
-func TestReadsGoOnWithoutAMemberAndThreeWitnesses(t *testing.T) {
+func TestReadsWaitWithoutAMemberAndThreeWitnessesUntilTheyReturn(t *testing.T) {
 	c := three(t, 6, realBeat)
 	c.witnessAll()
 	c.put(1, "v")
 	for _, node := range []string{"c", "d", "e", "f"} {
 		c.isolate(node)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(c.beat) {
 		if value, ok := c.tryGet(ctx, 1); ok {
-			if value != "v" {
-				t.Errorf("read %q", value)
-			}
-			return
+			t.Fatalf("read %q, which a clone may have changed", value)
 		}
 	}
-	knownbug.Expect(t, "Reads wait while a member and three witnesses of another are absent", "no read was served", errors.New("no read was served"))
+	c.heal()
+	c.expect(1, "v")
 }

@@ -95,7 +95,6 @@ func (w *world) loseZone(zone string) {
 	w.keepZoneAway(zone)
 	w.restartInTurn(w.restartProcess)
 	// A machine that reboots cannot be told from a clone, so the zone's absence must have been noticed by then.
-	// The promises allow no such pause: see TestMachinesMayRebootInTurnAsAZoneIsLost.
 	w.runFor((overdueBeats + 2*refreshBeats) * defaultBeat)
 	w.restartInTurn(w.restart)
 }

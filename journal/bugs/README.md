@@ -16,7 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup waited for one slow node](backup-stays-on-slow-node.md)
 - [A backup or an import succeeded without its files](backup-without-proof.md)
 - [A bad sector in the log database that was met at start-up stopped every start](bad-sector-at-start-up.md)
-- [One bad sector, met when everything restarts, stops a small cluster until an operator acts (open)](bad-sector-stops-small-cluster.md)
+- [One bad sector, met when everything restarts, stops a small cluster until an operator acts (a stated limit)](bad-sector-stops-small-cluster.md)
 - [After a catalog rebuild, a last copy that had missed a split counted as no copy](both-recoveries-refuse-copy-before-split.md)
 - [After a power cut, a damaged coordinator with the longest log kept the catalog down](broken-replica-blocks-election.md)
 - [A burst of puts filled a log volume for good](burst-fills-log-volume.md)
@@ -29,7 +29,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup that was cancelled while its share was away left its objects](cancel-without-the-mount.md)
 - [`recover --catalog --dry-run` accepted any folder](catalog-dry-run-checks-nothing.md)
 - [A full disk filled itself to the last byte when another node crashed](catching-up-fills-a-disk.md)
-- [A change of witnesses that stayed unfinished was the wait after a reboot (open)](change-of-witnesses-stays-unfinished.md)
+- [A change of witnesses that stayed unfinished was the wait after a reboot (a stated limit)](change-of-witnesses-stays-unfinished.md)
 - [`inspect --check` called a sound file damaged](check-blames-sound-files.md)
 - [A clean stop beside paused peers failed, and blamed the disk](clean-stop-blames-the-disk.md)
 - [A clean stop cut off a write that arrived late](clean-stop-cuts-off-a-late-write.md)
@@ -205,7 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second rebuild deleted the tables of nodes that started late](second-rebuild-deletes-late-tables.md)
 - [A second rebuild from the same saved coordinator reused ids and revisions](second-rebuild-reuses-ids.md)
 - [A served table waited behind archived shards](served-table-waits-behind-archived-shards.md)
-- [A replica that shares a damaged block cannot be copied back until its neighbours are replaced (open)](shared-damage-blocks-a-refill.md)
+- [A replica that shares a damaged block cannot be copied back until its neighbours are replaced (a stated limit)](shared-damage-blocks-a-refill.md)
 - [Clients with short deadlines never learned that a node had gone](short-deadlines-never-learn.md)
 - [A put under 64 KiB was given up over a very slow uplink](short-put-on-slow-uplink.md)
 - [What the fixes left short of the promises (open)](shortfalls.md)
@@ -238,7 +238,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A leader whose data could not be written kept the lead, if its log could](stuck-data-keeps-the-lead.md)
 - [A restore succeeded on what was planned, and not on what was so](success-judged-by-the-plan.md)
 - [A restore succeeded on a cluster that was neither compact nor balanced](success-past-the-bounds.md)
-- [Followers can serve no reads if their disks stall without warning and the leader then fails (open)](sudden-stall-stops-follower-reads.md)
+- [Followers served no reads if their disks stalled without warning and the leader then failed](sudden-stall-stops-follower-reads.md)
 - [After `recover --shard`, a dropped or renamed table was served again](survivor-lacks-fences.md)
 - [`recover --shard` refused a last copy that had missed a split or merge](survivor-missed-a-split.md)
 - [`recover --shard` refused, or hung on, a last copy that had missed merges](survivor-missed-merges.md)

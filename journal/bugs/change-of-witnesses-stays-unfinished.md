@@ -1,4 +1,4 @@
-# A change of witnesses that stayed unfinished was the wait after a reboot (open)
+# A change of witnesses that stayed unfinished was the wait after a reboot (a stated limit)
 
 **Found by** the simulation of replication, in seed 8074229 at the third release. The other 199,999 of seeds 7000001 to 7100000 and 8000001 to 8100000 passed. It has not been seen on real processes.
 
@@ -24,4 +24,4 @@ The two known issues are now one.
 | End the change on three answers alone | That lets a clone and its original both count |
 
 **Tests.** The seed has had another history since [dead witnesses are replaced sooner](dead-witness-kept.md), and passed for that reason only. Two scripts replace it.
-`TestAWitnessMayRebootBeforeANodeThatWasCutOffHasNoticedALostZone` plays these steps, and is expected to fail. `TestAChangeOfWitnessesEndsWhileAZoneIsAway` plays them without the cut, and passes.
+`TestTheWaitOfANodeThatWasCutOffAsAZoneWasLostEndsWhenItReturns` plays these steps. `TestAChangeOfWitnessesEndsWhileAZoneIsAway` plays them without the cut, and passes.

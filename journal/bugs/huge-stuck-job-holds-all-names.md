@@ -17,7 +17,7 @@ shards yet, and its `reason` says to start it again. Nothing new is stored.
 
 **What no fix can reach.** The second release stored no hashes for a job of over 1.5 million tables, and has today's planner. If such a job is upgraded before it has written its tables, it holds
 every name while its manifest cannot be read. Only that manifest has its names, so any name that was given away might be one of them.
-The test of this open bug, `TestAHugeStuckJobOfTheSecondReleaseHoldsOnlyItsOwnNames`, asks for a name that such a job's record cannot tell from one of its own.
+Such a job's record cannot tell its own names from others, so the upgrade notes say to cancel it: `TestACancelFreesTheNamesOfAHugeStuckJobOfTheSecondRelease`.
 Granting it and failing the job's table on a clash would let a reader of that name get `no such key` while the job is restoring it, which breaks P2.
 Freeing only the names outside the job's prefix and patterns was built and dropped: it needs a new catalog command, makes replay depend on how patterns match, and does nothing for a job that restores everything.
 

@@ -32,4 +32,4 @@ The three that answer see just what they would see after two plain restarts. So 
 disk must believe the last, whose own disk may be old. No choice of witnesses among these nodes gives both, and the cluster keeps the loss of a zone harmless. Lowering the quorum only once the large zone is away does not help: the stamp that records
 the change would itself be held by just those two. Coordinators could serve as witnesses, but in so small a cluster they usually share machines with nodes, and one rollback would then take two witnesses along. So the wait stays.
 `status` reports `no_witnesses` and advises a node in a small zone; `TestOneMoreNodeInASmallZoneGivesEveryNodeWitnesses` shows that one is enough.
-`TestSixNodesInZonesOfThreeAndOneHaveWitnesses` is marked as failing.
+It is a stated limit: `TestSixNodesInZonesOfThreeAndOneHaveNoWitnesses`.

@@ -1,4 +1,4 @@
-# A replica that shares a damaged block cannot be copied back until its neighbours are replaced (open)
+# A replica that shares a damaged block cannot be copied back until its neighbours are replaced (a stated limit)
 
 - **Found by** an independent test of storage.
 - **How it shows.** Two shards share a damaged block on one node, and no other node can take either. One is deleted there to be copied back. The other can never be replaced, because all of its copies are damaged. The first then stays on two copies.
@@ -15,4 +15,4 @@
   | Answering the cut's read with a made-up block | Pebble would cache it, and then say "no such key" for the neighbour's keys |
   | Cutting the whole block out, and recording the neighbour's keys in it as lost | It destroys part of what may be the last copy, after what may be a passing fault, and every read, scan, sum and snapshot would have to honour the record. A slip there answers "no such key" for stored data, which is worse than a missing third copy |
 
-- **Tests.** `TestASpanCanBeRefilledBesideDamageThatStays` in `internal/storage/engine`, expected to fail. `TestDroppingTheDamagedTableFreesItsNeighboursSpan` there shows the way out.
+- **Tests.** `TestASpanIsNotRefilledBesideDamageThatStays` in `internal/storage/engine`. `TestDroppingTheDamagedTableFreesItsNeighboursSpan` there shows the way out.

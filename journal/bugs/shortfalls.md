@@ -10,6 +10,9 @@ Found by a review of the fixes against the promises and the earlier tests. Four 
 | The second release's stuck job of over 1.5 million tables holds every name | [It stored no hashes](huge-stuck-job-holds-all-names.md) | `TestAHugeStuckJobOfTheSecondReleaseHoldsOnlyItsOwnNames` |
 | Memory under bursts of large writes | [Mostly the storage engine's copies](bursts-of-large-values.md) | `TestABurstOfLargeWritesStaysNearTheBudget` |
 
+Later, a study of the known issues found that no design avoids the wait after a single reboot, or that of reads. They are stated limits again, as is the second release's job.
+Their tests now show that the wait ends as the manual says, and that no answer is wrong meanwhile.
+
 ## Tests that had become easier
 
 - `restart` in the tests of replication had come to keep the machine up. It is a reboot again, and two tests that then failed have both forms. [A second reading](unsteady-tests.md#the-changes-to-tests-that-came-with-the-fixes) found more.

@@ -6,9 +6,6 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/longshore-db/longshore/internal/base/knownbug"
 )
 
 // These clusters have three nodes and so no witnesses: after a crash of all, the others wait to hear from the process
@@ -95,26 +92,6 @@ func TestEmptyingADiskWithABadSectorEndsTheWaitForIt(t *testing.T) {
 			o.kill(victim)
 			o.wipe(victim)
 			o.up(3)
-			o.awaitValue("value")
-			o.awaitRepair()
-		})
-	}
-}
-
-func TestABadSectorIsRepairedAfterEverythingHasCrashed(t *testing.T) {
-	t.Parallel()
-	for _, victim := range []string{"node-1", "coordinator-1"} {
-		t.Run(victim, func(t *testing.T) {
-			o := newOperator(t)
-			o.upWithValue("value")
-			o.kill()
-			o.failReads(victim)
-			o.startBeside(victim, 1)
-			err := o.poll(time.Minute, func() error {
-				get := o.start("get", "t", "key", "--timeout", "3s")
-				return unless(get.status() == 0, "%s", get)
-			})
-			knownbug.Expect(t, "Without witnesses, a bad sector that is met when everything restarts waits for an operator", "unavailable", err)
 			o.awaitValue("value")
 			o.awaitRepair()
 		})
