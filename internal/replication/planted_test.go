@@ -30,7 +30,7 @@ var plantedBugs = []plantedBug{
 	{"reads not confirmed", "confirm.go", " && c.confirmed(g.summary.roster):", ":"},
 	{"a member confirms reads for any leader", "confirm.go", "g.summary.knowsItsVotes && g.summary.term <= l.Term", "true"},
 	{"a member confirms leaderless reads from any log", "confirm.go", " && !end.before(g.summary.end)", ""},
-	{"leaderless reads ignore unapplied entries", "leaderless.go", " || q.tail.keys.anyIn(start, end)", ""},
+	{"leaderless reads ignore unapplied entries", "leaderless.go", "single && !keys.anyIn(start, end)", "single || keys != nil"},
 
 	{"a member accepts an earlier run", "link.go", "p.host.runs.meet(p.node, frame.Lineage)", ""},
 	{"a witness accepts an earlier run", "witness.go", "!h.runs.meet(request.Disk, request.Lineage) {", "false {"},
