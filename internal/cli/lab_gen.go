@@ -21,6 +21,8 @@ func newLabGenCommand(env *environment) *cobra.Command {
 	var (
 		to           string
 		manifestOnly bool
+		part         partFlag
+		parts        uint32
 	)
 	var config datasetFlags
 	command := &cobra.Command{
@@ -36,7 +38,8 @@ With --distinct, the nth file of every table is a hard link to the same bytes, s
 hold and serve a huge backup.
 
 With --thin, no data file is stored: "lab store" makes each when it is asked for, and its values take
-almost no room on a "lab disk". Every byte is still made once here, for the manifest's digests.`,
+almost no room on a "lab disk". Every byte is still made once here, for the manifest's digests.
+Machines can share that work: each stores one --part at the same URL, and --join then writes the backup.`,
 		Example: `  longshore lab gen --to backups/one --tables 100 --files 500 --bytes 100MB --seed 1
   longshore lab gen --to backups/huge --tables 64000 --files 1100000 --bytes 36TB --manifest-only
   longshore lab gen --to backups/even --tables 3 --files 30 --bytes 960MB --uniform-tables --uniform-files`,
@@ -46,6 +49,9 @@ almost no room on a "lab disk". Every byte is still made once here, for the mani
 			if err != nil {
 				return err
 			}
+			if (part.Count > 0 || parts > 0) && !config.Thin {
+				return usagef("--part and --join need --thin")
+			}
 			if least := dataset.MinBytes(); config.Bytes < least {
 				env.logf("The backup will be larger than --bytes: %s cannot take less than %s.", counted(config.Files, "file"), units.Size(least))
 			}
@@ -54,6 +60,10 @@ almost no room on a "lab disk". Every byte is still made once here, for the mani
 				switch ctx, progress := command.Context(), env.genProgress(config.Files); {
 				case manifestOnly:
 					b, err = dataset.Write(ctx, store, gen.ManifestOnly, progress)
+				case part.Count > 0:
+					return dataset.WritePart(ctx, store, part.Index, part.Count)
+				case parts > 0:
+					b, err = dataset.JoinParts(ctx, store, int64(parts))
 				case config.Thin:
 					b, err = dataset.Write(ctx, store, gen.Whole, progress)
 				case config.Distinct == 0:
@@ -77,6 +87,10 @@ almost no room on a "lab disk". Every byte is still made once here, for the mani
 	flags.StringVar(&to, "to", "", "`URL` of the new backup: s3://, gs:// or azblob://bucket/prefix, or a folder")
 	config.register(flags)
 	flags.BoolVar(&manifestOnly, "manifest-only", false, "write only a manifest, with invented digests: enough for plan, not for restore")
+	flags.Var(&part, "part", "with --thin, store only the digests of the Ith of N parts of the files")
+	flags.Lookup("part").DefValue = ""
+	flags.Uint32Var(&parts, "join", 0, "with --thin, write the backup from the `N` parts that are stored at its URL")
+	command.MarkFlagsMutuallyExclusive("manifest-only", "part", "join")
 	cobra.CheckErr(command.MarkFlagRequired("to"))
 	return command
 }

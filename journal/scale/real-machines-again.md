@@ -5,3 +5,35 @@
 1. **Twelve one-core machines with 55 MiB/s disks.** The pacer was tuned on one machine, beside a program that stands in for a virtual machine's host and tunnel. That set-up never
    reproduced the real machines' slowness without clients, and cannot say whether spare threads help on a machine that truly has one core. Does the restore reach 1.12 floors there,
    with every table serving at 0.80, and puts' p99 under 250 ms? If not, what do the nodes wait for? Twelve nodes are the fewest with four in each zone.
+
+## Twelve machines
+
+Nodes had one core and disks capped at 55 MiB/s, in three zones. Two stores of four cores answered in 30 ms (p99 200 ms). Traffic goes through tunnels that use the node's core, and the host took 2% to 18% of it.
+The backups were 37 GB, a 150-node run's share: *many* has 5,120 tables in 88,000 files, and *large* 24 tables in 1,100. The floor is 160 s. Twelve closed loops put 200 bytes and read them back, on 30 live tables;
+idle, a put took 7 ms, with a p99 of 36 to 48. No request failed, and no get was wrong. The restored data was checked only by the job's read-back. These are all the runs.
+
+| Code | Backup | Job ends | All serve | Puts: median, p99 |
+|---|---|---|---|---|
+| 2fc91fa | many | 1.18 | 0.76 | 17, 155 ms |
+| The same, with a trace | many | 1.25 | 0.75 | 15, 185 ms |
+| And the two changes below | many | 1.12 | 0.73 | 17, 178 ms |
+| The same | large | 1.08 | 0.72 | 12, 154 ms |
+| The third release, **without clients**, since ours could not talk to it | many | 1.09 | | |
+
+A sixth run, with one ready copy, never began: the script restarted a node before its port was free.
+
+The pacer held: ten of twelve nodes wrote 52 to 54 MiB/s from the first five seconds to the end. But in both early runs, some nodes fell to 7 MiB/s for a minute with an idle core and an idle disk.
+
+**Wrong guess:** the link's governor had taken a busy processor for a full link. It did do that on two nodes, but found 47 MB/s, and other nodes fell with no limit on their link at all.
+
+The trace showed one request in flight. A snapshot was arriving, and two rules met:
+
+| Rule | Harm | Now |
+|---|---|---|
+| A second pass keeps one request in flight beside a snapshot | One request for a 400 kB file, to a store 50 ms away, is 8 MB/s. The rule had only been timed with large files | It keeps one stream's share of the window, which is several small requests |
+| Reads and writes wait for the same meter | Writes book 50 ms ahead, and the snapshot's sender asks for one small piece at a time. In a simulation it got 3% of the disk. So any repair from a node that was loading beside clients crawled | Reads go ahead of writes, for up to half of the rate |
+
+The two were not timed apart. No row of the lab had a snapshot, small files and clients at once.
+
+What is left of the 1.12 is the 4% that the pacer leaves to clients, three nodes whose cores were full, and a tail in which five sealed replicas moved by snapshot, in 7 to 15 s each.
+At 55 MB/s the process took 42% of the core, clients' requests included, and the kernel and tunnel another 28%.

@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"runtime"
 	"strings"
 	"sync"
 
@@ -50,7 +49,7 @@ func thinFileOptions() sstable.WriterOptions {
 }
 
 // writeOnRequest stores a true manifest, and the recipe from which [Serving] makes the data files.
-func (d *Dataset) writeOnRequest(ctx context.Context, store backup.Store, progress func(size int64)) (*backup.Backup, error) {
+func (d *Dataset) writeOnRequest(ctx context.Context, store backup.Store, m maker, progress func(size int64)) (*backup.Backup, error) {
 	recipe, err := json.Marshal(d.Config)
 	if err := errors.Join(err, backup.CheckAbsent(ctx, store)); err != nil {
 		return nil, err
@@ -58,8 +57,7 @@ func (d *Dataset) writeOnRequest(ctx context.Context, store backup.Store, progre
 	if err := store.Put(ctx, recipeName, bytes.NewReader(recipe)); err != nil {
 		return nil, err
 	}
-	digest := func(_ context.Context, n int64) (backup.File, error) { return d.WriteFile(io.Discard, n) }
-	return d.write(ctx, store, maker{d.id, 1, 2 * runtime.GOMAXPROCS(0), digest}, progress)
+	return d.write(ctx, store, m, progress)
 }
 
 // makeFile returns the bytes of WriteFile, without the cost of their digests.

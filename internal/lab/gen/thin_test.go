@@ -49,6 +49,38 @@ func TestAStoreMakesTheFilesThatAThinManifestLists(t *testing.T) {
 	}
 }
 
+func TestJoinedPartsAreTheWholeBackup(t *testing.T) {
+	d, err := New(Config{Tables: 5, Files: 7, Bytes: 2e6, Seed: 3, Thin: true})
+	folder := func() objstore.PatientStore {
+		store, err := objstore.Open(t.Context(), t.TempDir(), objstore.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return objstore.Patient(store)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, err := d.Write(t.Context(), folder(), Whole, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, count := range []int64{1, 3, 9} {
+		store := folder()
+		for index := range count {
+			if _, err := d.JoinParts(t.Context(), store, count); !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("joining %d of %d parts gave %v", index, count, err)
+			}
+			if err := d.WritePart(t.Context(), store, index, count); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if joined, err := d.JoinParts(t.Context(), store, count); err != nil || joined.Digest != whole.Digest {
+			t.Errorf("%d parts make %+v (%v), want %+v", count, joined, err, whole)
+		}
+	}
+}
+
 func TestEveryThinTableHasItsOwnValues(t *testing.T) {
 	d, err := New(Config{Tables: thin.PadSize, Thin: true})
 	if err != nil {

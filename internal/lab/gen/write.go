@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
+	"runtime"
 
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/parallel"
@@ -41,7 +43,8 @@ func (d *Dataset) Write(ctx context.Context, store backup.Store, mode Mode, prog
 		return nil, err
 	}
 	if d.Thin {
-		return d.writeOnRequest(ctx, store, progress)
+		digest := func(_ context.Context, n int64) (backup.File, error) { return d.WriteFile(io.Discard, n) }
+		return d.writeOnRequest(ctx, store, maker{d.id, 1, 2 * runtime.GOMAXPROCS(0), digest}, progress)
 	}
 	whole := func(ctx context.Context, n int64) (backup.File, error) { return d.storeFile(ctx, store, n) }
 	return d.write(ctx, store, maker{d.id, 1, writers, whole}, progress)
