@@ -18,22 +18,23 @@ import (
 
 const leastProfileSeconds = 5
 
-// profile starts a CPU profile, over the first half of the floor, and then a heap profile, of the
+// profile starts a CPU profile and an execution trace, over the first half of the floor, and then a heap profile, of the
 // leading coordinator and of a node that no fault will hit. wait returns once they are saved.
 func (r *run) profile(nodes *api.ListNodesResponse) (wait func() error) {
 	var group errgroup.Group
 	if r.options.Profiles == "" {
 		return group.Wait
 	}
-	cpu := fmt.Sprintf("profile?seconds=%.0f", max(r.scenario.healthyFloor(r.Bytes)/2, leastProfileSeconds))
+	length := fmt.Sprintf("?seconds=%.0f", max(r.scenario.healthyFloor(r.Bytes)/2, leastProfileSeconds))
 	for _, p := range r.Cluster.Processes() {
 		if p.Name != leader(nodes).GetName() && p.Name != r.victims[len(r.victims)-1] {
 			continue
 		}
 		base := filepath.Join(r.options.Profiles, strings.ReplaceAll(r.Scenario, "/", "-")+"."+p.Role)
 		group.Go(func() error {
-			return errors.Join(r.saveProfile(p, cpu, base+".cpu.pprof"), r.saveProfile(p, "heap", base+".heap.pprof"))
+			return errors.Join(r.saveProfile(p, "profile"+length, base+".cpu.pprof"), r.saveProfile(p, "heap", base+".heap.pprof"))
 		})
+		group.Go(func() error { return r.saveProfile(p, "trace"+length, base+".trace") })
 	}
 	return group.Wait
 }
