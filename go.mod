@@ -42,6 +42,7 @@ require (
 
 require (
 	github.com/hanwen/go-fuse/v2 v2.12.1
+	github.com/minio/highwayhash v1.0.4
 	golang.org/x/net v0.60.0
 )
 

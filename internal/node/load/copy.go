@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
-	"hash"
 	"io"
 	"slices"
 	"time"
@@ -124,8 +123,8 @@ func (l *Loader) copy(c *peerCopy, url string) error {
 	defer func() { _ = body.Close() }()
 	in := bufio.NewReader(c.reader(body, &d.job.peerBytes))
 	for i, p := range c.pieces {
-		var h hash.Hash
-		l.locked(func() { h = p.continueHash() })
+		var h *fileHash
+		l.locked(func() { h = d.continueHash(p) })
 		n, err := l.write(d, p, h, in)
 		var complete bool
 		l.locked(func() { complete = p.file.wrote(n, h != nil) })

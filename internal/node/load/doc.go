@@ -5,7 +5,8 @@
 // (replica.go) goes through the same steps (steps.go), in its job's order:
 //
 //  1. list: get the shard's file entries from the coordinator (content.go)
-//  2. fetch: stream the files into one pack, checking size and SHA-256 (download.go, fetch.go)
+//  2. fetch: stream the files into one pack, checking size and SHA-256 (download.go, fetch.go),
+//     or the fingerprint that the leader took while it did so (fingerprint.go)
 //  3. attach the pack to the engine, and apply a recovery point's changes on top (changes.go)
 //  4. read back, on the planned leader, and compare with the backup's totals (verify.go)
 //  5. write a durable record (record.go), then report

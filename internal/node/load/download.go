@@ -1,10 +1,10 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"hash"
 	"io"
 	"slices"
 	"sync"
@@ -28,6 +28,10 @@ type download struct {
 	lastClass atomic.Int32 // a budget.Class
 	// foreign says that some file is not plain, so that the files are converted if there is room.
 	foreign bool
+
+	// A download has made fingerprints so far, or was given the leader's, or lacks them and may have asked, or does without.
+	made, given              fingerprints
+	lacksFingerprints, asked bool
 
 	// The store is asked for files in order, from the last if backward is set. None of the first cursor of them
 	// is left for the store.
@@ -65,7 +69,7 @@ type file struct {
 	next    int64
 	written int64
 	// hash covers the first hashed bytes. Only the piece that starts there may use it.
-	hash   hash.Hash
+	hash   *fileHash
 	hashed int64
 
 	beginsPart bool // no earlier file is in the same part of the pack
@@ -111,6 +115,7 @@ func (l *Loader) fetch(ctx context.Context, r *replica, o order, c *content) (*d
 			close(d.ended)
 			return
 		}
+		d.planFingerprints(o)
 		if o.job.began.IsZero() {
 			o.job.began = time.Now()
 		}
@@ -252,10 +257,10 @@ func (f *file) take(size int64) piece {
 }
 
 // continueHash returns the file's hash if p starts where that ends, and otherwise nil.
-func (p piece) continueHash() hash.Hash {
+func (d *download) continueHash(p piece) *fileHash {
 	f := p.file
 	if p.from == 0 {
-		f.hash, f.hashed = sha256.New(), 0
+		f.hash, f.hashed = d.newHash(f), 0
 	}
 	if p.from != f.hashed {
 		return nil
@@ -281,22 +286,24 @@ func (p piece) head(size int64) piece {
 
 // settle notes that f has become checked or damaged.
 func (d *download) settle(f *file) {
-	f.hash = nil
-	delete(d.stuck, f)
 	if f.checked {
+		d.noteFingerprint(f)
 		d.announce(eventChecked, f)
 	}
+	f.hash = nil
+	delete(d.stuck, f)
 	if d.left--; d.left == 0 {
+		d.offerFingerprints()
 		close(d.ended)
 		d.hurry.fire()
 	}
 }
 
-// sum finishes the hash of a file whose bytes are all written, reading from the pack those that
-// arrived out of order.
-func (d *download) sum(f *file, h hash.Hash, hashed int64) ([]byte, error) {
+// sum returns the SHA-256 of a file whose bytes are all written. It finishes h, if there is one, reading from
+// the pack the bytes that arrived out of order.
+func (d *download) sum(f *file, h *fileHash, hashed int64) ([]byte, error) {
 	if h == nil {
-		h = sha256.New()
+		h = &fileHash{sha: sha256.New()}
 	}
 	if hashed < f.Size {
 		buffer := buffers.Get().(*[bufferSize]byte)
@@ -305,5 +312,11 @@ func (d *download) sum(f *file, h hash.Hash, hashed int64) ([]byte, error) {
 			return nil, fmt.Errorf("read the local copy of %s: %w", f.Name, err)
 		}
 	}
-	return h.Sum(nil), nil
+	switch {
+	case h.sha != nil:
+		return h.sha.Sum(nil), nil
+	case bytes.Equal(h.keyed.Sum(nil), h.expected):
+		return f.Sha256, nil
+	}
+	return d.sum(f, nil, 0)
 }

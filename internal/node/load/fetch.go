@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"slices"
 	"sync"
@@ -65,7 +64,7 @@ type request struct {
 	download *download
 	order    *pb.JobOrder
 	at       *location
-	hash     hash.Hash // nil unless the piece continues its file's hash
+	hash     *fileHash // nil unless the piece continues its file's hash
 	cost     pace.Cost
 	released bool // it has given its cost back to the window
 	sent     time.Time
@@ -77,7 +76,7 @@ func (l *Loader) send(d *download, p piece, now time.Time) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	j, f, size := d.job, p.file, p.to-p.from
 	q := &request{piece: p, watch: watch{cancel: cancel}, download: d, order: j.order, sent: now, others: l.window.InFlight()}
-	q.at, q.hash = j.locate(f, now), p.continueHash()
+	q.at, q.hash = j.locate(f, now), d.continueHash(p)
 	if h := f.historyAt(q.at); h != nil {
 		ctx = objstore.Retry(ctx, h.retries)
 	}
@@ -178,12 +177,12 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 
 // write copies a piece from body to the pack and to h, if there is one. It returns how many bytes
 // it wrote. It holds one buffer, so a slow disk slows the sender.
-func (l *Loader) write(d *download, p piece, h hash.Hash, body io.Reader) (int64, error) {
+func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64, error) {
 	ctx := budget.WithClass(d.ctx, d.class())
 	digest := func(b []byte) {
 		for slice := range slices.Chunk(b, budget.Slice) {
 			if l.Link.Compute(ctx, int64(len(slice))); h != nil {
-				h.Write(slice)
+				_, _ = h.Write(slice) // hashing cannot fail
 			}
 		}
 	}

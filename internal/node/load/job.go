@@ -49,8 +49,9 @@ type job struct {
 	throttle                 pace.Throttle
 	requestMeter, limitMeter pace.Meter
 	chooser                  pace.Chooser
-	shunned                  map[string]shun // by peer
-	copies                   []*peerCopy     // in flight
+	shunned                  map[string]shun  // by peer
+	copies                   []*peerCopy      // in flight
+	offers                   map[uint64]offer // by shard
 
 	hungry bool          // it has a request for the store, and waits for budget
 	idle   time.Duration // since it last read the store
@@ -116,7 +117,7 @@ func (l *Loader) JobReports() []*pb.JobReport {
 func (l *Loader) job(id uint64) *job {
 	j := l.jobs[id]
 	if j == nil {
-		j = &job{id: id, shunned: map[string]shun{}}
+		j = &job{id: id, shunned: map[string]shun{}, offers: map[uint64]offer{}}
 		l.jobs[id] = j
 	}
 	return j

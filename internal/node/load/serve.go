@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// A shard's replicas make three kinds of request to each other. All name the shard, its epoch and its
+// A shard's replicas make four kinds of request to each other. All name the shard, its epoch and its
 // digest in the query.
 //
 //   - A watch is answered with a stream of events, which ends when no more will come. The query says
@@ -24,13 +24,15 @@ import (
 //     the start and the end. The answer is their bytes, one range after another.
 //   - A recheck names a file, its offset, size and SHA-256, and has any key in its body. The answer says
 //     whether the store gives the peer that file.
+//   - A request for fingerprints is answered with them, or with nothing, when the download has ended.
 const (
 	// PeerPattern is where a node serves its Loader to other nodes.
-	PeerPattern = "POST " + peerPath
-	peerPath    = "/load/peer/"
-	watchPath   = peerPath + "watch"
-	readPath    = peerPath + "read"
-	recheckPath = peerPath + "recheck"
+	PeerPattern      = "POST " + peerPath
+	peerPath         = "/load/peer/"
+	watchPath        = peerPath + "watch"
+	readPath         = peerPath + "read"
+	recheckPath      = peerPath + "recheck"
+	fingerprintsPath = peerPath + "fingerprints"
 
 	maxReadBody = 1 << 20
 
@@ -116,6 +118,8 @@ func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case watchPath:
 		err = l.serveWatch(ctx, w, q)
+	case fingerprintsPath:
+		err = l.serveFingerprints(ctx, w, q)
 	case readPath:
 		d, pieces, refusal := l.parseRead(q, http.MaxBytesReader(w, r.Body, maxReadBody))
 		if refusal != nil {

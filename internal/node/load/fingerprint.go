@@ -1,0 +1,183 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"hash"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/minio/highwayhash"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// SHA-256 is the largest cost of a download, and one replica can pay it for all. While the planned leader checks
+// a file, it takes a fingerprint of the same bytes: their HighwayHash, under a random key that never leaves the
+// cluster. That costs a tenth as much, and without the key not even the store can make other bytes match. A replica
+// that has the fingerprint when it begins the file compares only that.
+//
+// Nothing depends on it. A replica without fingerprints does not wait for them, and one whose bytes do not match
+// computes their SHA-256 after all. So a fingerprint can accept a file, but never reject one.
+
+const (
+	fingerprintSize = highwayhash.Size128
+	// worthFingerprints is the fewest bytes of a shard that repay the request, and perhaps a new connection.
+	worthFingerprints = 4 << 20
+)
+
+// fingerprints are a key, and then one for each of a download's files. Those of files that were not hashed are zero.
+type fingerprints []byte
+
+func emptyFingerprints(files int) fingerprints {
+	return make(fingerprints, highwayhash.Size+files*fingerprintSize)
+}
+
+func (p fingerprints) of(f *file) []byte {
+	return p[highwayhash.Size+f.index*fingerprintSize:][:fingerprintSize]
+}
+
+func (p fingerprints) has(f *file) bool {
+	return p != nil && [fingerprintSize]byte(p.of(f)) != [fingerprintSize]byte{}
+}
+
+func (p fingerprints) newHash() hash.Hash {
+	h, _ := highwayhash.New128(p[:highwayhash.Size]) // fails only for a key of another size
+	return h
+}
+
+// offer holds the fingerprints of an ended download, which late replicas want long after it.
+type offer struct {
+	digest       []byte // of the content
+	fingerprints fingerprints
+}
+
+// fileHash hashes one file: with sha, or with keyed if it has an expected fingerprint, or with both to make one.
+type fileHash struct {
+	sha, keyed hash.Hash
+	expected   []byte
+}
+
+func (h *fileHash) Write(b []byte) (int, error) {
+	for _, each := range [...]hash.Hash{h.sha, h.keyed} {
+		if each != nil {
+			each.Write(b)
+		}
+	}
+	return len(b), nil
+}
+
+// newHash returns the cheapest hash that can check f.
+func (d *download) newHash(f *file) *fileHash {
+	switch {
+	case d.given.has(f) && f.hashTries == 0:
+		return &fileHash{keyed: d.given.newHash(), expected: d.given.of(f)}
+	case d.made != nil:
+		return &fileHash{sha: sha256.New(), keyed: d.made.newHash()}
+	}
+	return &fileHash{sha: sha256.New()}
+}
+
+// planFingerprints decides whether a new download makes fingerprints or wants them.
+func (d *download) planFingerprints(o order) {
+	switch {
+	case d.size < worthFingerprints || o.rewrites(d.content): // for tiny files they would take too much of the link
+	case d.replica.leads():
+		d.made = emptyFingerprints(len(d.files))
+		_, _ = rand.Read(d.made[:highwayhash.Size]) // it never fails
+	default:
+		d.lacksFingerprints = true
+	}
+}
+
+// noteFingerprint keeps the fingerprint of a file that has just proved to have the right SHA-256.
+func (d *download) noteFingerprint(f *file) {
+	if d.made != nil {
+		copy(d.made.of(f), f.hash.keyed.Sum(nil))
+	}
+}
+
+// offerFingerprints answers the requests, present and future, for the fingerprints of a download whose files have all ended.
+func (d *download) offerFingerprints() {
+	if d.made != nil {
+		d.job.offers[d.replica.shardID] = offer{d.digest, d.made}
+	}
+}
+
+// askForFingerprints asks the leaders of a job's next shards for their fingerprints.
+func (l *Loader) askForFingerprints(j *job) {
+	for _, d := range j.fetching[:min(len(j.fetching), sharedShards)] {
+		if !d.lacksFingerprints || d.asked {
+			continue
+		}
+		d.asked = true
+		shard := d.replica.shard
+		url := d.peerURL(l.Address(shard.Member(shard.Leader).GetNode()), fingerprintsPath)
+		l.spawn(func() {
+			given := l.receiveFingerprints(d, url)
+			l.locked(func() { d.given, d.lacksFingerprints = given, false; l.poke() })
+		})
+	}
+}
+
+// receiveFingerprints returns nil after any failure, such as that of a peer which is too old to know the request.
+func (l *Loader) receiveFingerprints(d *download, url string) fingerprints {
+	body, err := l.ask(d.watching, url, nil)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = body.Close() }()
+	given := emptyFingerprints(len(d.files))
+	if _, err := io.ReadFull(body, given); err != nil {
+		return nil
+	}
+	_, _ = body.Read(make([]byte, 1)) // reading the end of the answer keeps the connection
+	return given
+}
+
+// serveFingerprints answers once the download that a peer asks about has ended. The answer is empty if there will be no fingerprints.
+func (l *Loader) serveFingerprints(ctx context.Context, w http.ResponseWriter, q peerQuery) error {
+	for began := time.Now(); ctx.Err() == nil; {
+		made, ended, more := l.findFingerprints(q, time.Since(began) < l.grace)
+		if !more {
+			_, err := w.Write(made)
+			return err
+		}
+		if err := http.NewResponseController(w).Flush(); err != nil { // a request with no answer has its path checked
+			return err
+		}
+		wait := statusEvery
+		if ended == nil {
+			wait = tickEvery
+		}
+		await(ctx, ended, wait)
+	}
+	return ctx.Err()
+}
+
+// findFingerprints returns those that a peer asks for, or whether they may yet come. Then ended, unless it is nil, is closed when
+// they have. Early says that this node's orders may still be behind the peer's.
+func (l *Loader) findFingerprints(q peerQuery, early bool) (_ fingerprints, ended <-chan struct{}, more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, j := range l.jobs {
+		if o := j.offers[q.shard]; o.fingerprints != nil && bytes.Equal(o.digest, q.digest) {
+			return o.fingerprints, nil, false
+		}
+	}
+	r := l.replicas[q.shard]
+	if r == nil || r.shard == nil || r.job.order == nil || r.epoch() < q.epoch {
+		return nil, nil, early
+	}
+	if d := l.downloadFor(q); d != nil {
+		return nil, d.ended, d.made != nil && d.left > 0 && !d.over
+	}
+	return nil, nil, r.epoch() == q.epoch && r.pending() && !r.loaded()
+}
+
+// sparesProcessor reports whether the job should put off the shards whose fingerprints have yet to come. It has others to
+// load meanwhile, among them its own, whose fingerprints its peers are waiting for.
+func (j *job) sparesProcessor() bool { return j.tokens() == 0 && j.limit() == pb.JobReport_PROCESSOR }
