@@ -32,6 +32,7 @@ type download struct {
 	// A download has made fingerprints so far, or was given the leader's, or lacks them and may have asked, or does without.
 	made, given              fingerprints
 	lacksFingerprints, asked bool
+	putOffUntil              int64 // the job has been served so much
 
 	// The store is asked for files in order, from the last if backward is set. None of the first cursor of them
 	// is left for the store.

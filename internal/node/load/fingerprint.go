@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,7 +13,7 @@ import (
 
 	"github.com/minio/highwayhash"
 
-	"github.com/longshore-db/longshore/internal/pb"
+	"github.com/longshore-db/longshore/internal/base/limits"
 )
 
 // SHA-256 is the largest cost of a download, and one replica can pay it for all. While the planned leader checks
@@ -27,6 +28,10 @@ const (
 	fingerprintSize = highwayhash.Size128
 	// worthFingerprints is the fewest bytes of a shard that repay the request, and perhaps a new connection.
 	worthFingerprints = 4 << 20
+	// From noticeableRate bytes a second for each core, at which SHA-256 takes 2% of it, a shard is put off for its
+	// fingerprints. However slow its leader is, only mostPassing times its bytes then go before it.
+	noticeableRate = 20e6
+	mostPassing    = 4
 )
 
 // fingerprints are a key, and then one for each of a download's files. Those of files that were not hashed are zero.
@@ -178,6 +183,13 @@ func (l *Loader) findFingerprints(q peerQuery, early bool) (_ fingerprints, ende
 	return nil, nil, r.epoch() == q.epoch && r.pending() && !r.loaded()
 }
 
-// sparesProcessor reports whether the job should put off the shards whose fingerprints have yet to come. It has others to
-// load meanwhile, among them its own, whose fingerprints its peers are waiting for.
-func (j *job) sparesProcessor() bool { return j.tokens() == 0 && j.limit() == pb.JobReport_PROCESSOR }
+// putOff reports whether other downloads should pass d until its fingerprints have come. Among those are the node's own
+// shards, so that each leader gets a little ahead of its followers.
+func (l *Loader) putOff(d *download) bool {
+	j := d.job
+	if !d.lacksFingerprints || j.tokens() > 0 || l.window.Rate() < noticeableRate*float64(limits.Cores()) {
+		return false
+	}
+	d.putOffUntil = cmp.Or(d.putOffUntil, j.served+mostPassing*d.size)
+	return j.served < d.putOffUntil
+}

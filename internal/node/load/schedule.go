@@ -210,7 +210,6 @@ func (l *Loader) nextInOrder(j *job, now time.Time) *download {
 	// So do those that are wanted first while it measures the store, which wastes nothing if it then shares.
 	hurried := j.mode() == pace.Measuring && len(j.firsts()) > 0
 	ownFirst := j.tokens() == 0 && (j.ending() || hurried)
-	spare := j.sparesProcessor()
 	var second *download // to be taken if nothing better follows
 	for _, d := range j.pressing() {
 		if !d.wants() || !l.mayStart(d) {
@@ -219,7 +218,7 @@ func (l *Loader) nextInOrder(j *job, now time.Time) *download {
 		switch {
 		case second != nil && (!d.replica.shard.MayPass(second.replica.shard) || d.replica.order().CompareUrgency(second.replica.order()) != 0):
 			return second
-		case (d.started || d.replica.leads() || !ownFirst && (!spare || !d.lacksFingerprints)) && !l.crowded(d):
+		case (d.started || d.replica.leads() || !ownFirst && !l.putOff(d)) && !l.crowded(d):
 			return d
 		case second == nil:
 			second = d
