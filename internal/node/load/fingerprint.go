@@ -18,7 +18,7 @@ import (
 
 // SHA-256 is the largest cost of a download, and one replica can pay it for all. While the planned leader checks
 // a file, it takes a fingerprint of the same bytes: their HighwayHash, under a random key that never leaves the
-// cluster. That costs a tenth as much, and without the key not even the store can make other bytes match. A replica
+// cluster. That costs an eighth as much, and without the key not even the store can make other bytes match. A replica
 // that has the fingerprint when it begins the file compares only that.
 //
 // Nothing depends on it. A replica without fingerprints does not wait for them, and one whose bytes do not match
