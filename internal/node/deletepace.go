@@ -5,9 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/pace/budget"
 )
 
 // A full disk refuses no delete, yet each takes room in the log until that has been cut and compacted, which takes seconds.
@@ -26,18 +24,17 @@ const (
 var errDeletesTooFast = errors.New("deletes are arriving faster than its disk could free their log entries")
 
 // deletePace spaces a node's deletes.
-type deletePace struct{ bytes *rate.Limiter }
+type deletePace struct{ bytes *budget.Limit }
 
 func newDeletePace(volume int64) deletePace {
-	perSecond := volume / diskPerDeletedByte
-	return deletePace{rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond, backup.MaxKey+deleteOverhead)))}
+	p := deletePace{new(budget.Limit)}
+	p.bytes.Set(volume/diskPerDeletedByte, false)
+	return p
 }
 
 // wait returns when it is the turn of a key's delete. It fails at once if that would take too long.
 func (p deletePace) wait(ctx context.Context, key []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
-	defer cancel()
-	if p.bytes.WaitN(ctx, len(key)+deleteOverhead) != nil {
+	if !p.bytes.Admit(ctx, int64(len(key)+deleteOverhead), deleteTimeout) {
 		return errDeletesTooFast
 	}
 	return nil

@@ -13,6 +13,8 @@ const (
 	// overdue for congestedShare of it.
 	idleShare      = 0.05
 	congestedShare = 0.4
+	// A queue at a link delays every operation, and a busy processor only some. So at most promptShare may have been prompt there.
+	promptShare = 0.1
 	// The capacity is the mean rate of at least measuredSteps saturated steps, once no step strays from it by more than
 	// precision of all their bytes, or else after longestMeasurement. A busy processor thus only makes it take longer.
 	measuredSteps      = 3
@@ -41,6 +43,8 @@ type Load struct {
 	Bytes int64 // of background work
 	// Overdue is the time during which some operation had waited longer than an idle resource takes.
 	Overdue time.Duration
+	// Prompt and Late count the operations that were never overdue, and the others.
+	Prompt, Late int64
 	// Idle is the time during which the resource is known to have had no background work.
 	Idle time.Duration
 	// Backlog says that background work waited for the resource itself.
@@ -63,7 +67,12 @@ type Governor struct {
 	share     float64       // of the capacity that may be used
 	age, hold time.Duration // of the capacity, and how long it counts
 	steps     []Load        // the latest, all with a backlog and since the rate last changed
+	inherited bool          // the capacity is from earlier work
 }
+
+// Resume notes that work begins after a pause. It keeps to the capacity that earlier work found, since clients suffer
+// from every measurement. But if it saturates the resource well below that, there is no need to wait out a stall.
+func (g *Governor) Resume() { g.steps, g.inherited = nil, true }
 
 // Rate returns the bytes a second that background work may use, or zero for no limit.
 func (g *Governor) Rate() float64 {
@@ -95,6 +104,10 @@ func (g *Governor) Tick(s Load) {
 	for i := range len(g.steps) - 1 {
 		found, precise, lasted := measure(g.steps[i:])
 		fell := found < fallenShare*g.capacity
+		if g.inherited && fell && found >= minCapacity {
+			*g = Governor{steps: g.steps[i:]}
+			return
+		}
 		switch {
 		case found < minCapacity, fell && !lasted, limited && !fell:
 			continue
@@ -120,10 +133,15 @@ func (g *Governor) Tick(s Load) {
 // longest measurement. The first is left out, because it includes any burst that the resource allows.
 func measure(steps []Load) (rate float64, precise, lasted bool) {
 	var all tally
+	var prompt, late float64
 	idle, overdue := steps[0].Idle, time.Duration(0)
 	for _, s := range steps[1:] {
 		all.add(s.Bytes, s.Time)
 		idle, overdue = idle+s.Idle, overdue+s.Overdue
+		prompt, late = prompt+float64(s.Prompt), late+float64(s.Late)
+	}
+	if !steps[0].Even && prompt > promptShare*(prompt+late) {
+		return 0, false, false
 	}
 	if steps[0].Overdue == 0 || idle.Seconds() > idleShare*all.time.Seconds() || overdue.Seconds() < congestedShare*all.time.Seconds() {
 		return 0, false, false

@@ -104,3 +104,27 @@ func TestGovernorIsNotMisledByABusyProcessor(t *testing.T) {
 		}
 	}
 }
+
+func TestGovernorKeepsItsCapacityForLaterWorkUnlessThatHasFallen(t *testing.T) {
+	for capacity, most := range map[float64]time.Duration{100e6: 0, 40e6: 2 * time.Second} {
+		const length = 20 * time.Second
+		var g Governor
+		govern(&g, 100e6, 10*time.Second, nil)
+		g.Resume()
+		if used, congested := govern(&g, capacity, length, nil); used < 0.93 || congested*length.Seconds() > most.Seconds() {
+			t.Errorf("later work used %.2f of %.0f B/s, and was congested for %.3f of the time", used, capacity, congested)
+		}
+	}
+}
+
+func TestALinkIsFullOnlyIfItDelaysNearlyEveryOperation(t *testing.T) {
+	for prompt, full := range map[int64]bool{0: true, 1: true, 8: false} {
+		var g Governor
+		for range 30 {
+			g.Tick(Load{Time: GovernorStep, Bytes: 7e6, Overdue: GovernorStep, Prompt: prompt, Late: 20 - prompt, Backlog: true})
+		}
+		if g.Rate() > 0 != full {
+			t.Errorf("with %d of 20 operations prompt, the limit is %.0f B/s", prompt, g.Rate())
+		}
+	}
+}

@@ -179,11 +179,20 @@ func (l *Loader) answered(q *request, latency time.Duration, err error) {
 // it wrote. It holds one buffer, so a slow disk slows the sender.
 func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64, error) {
 	ctx := budget.WithClass(d.ctx, d.class())
+	received := readerFunc(func(b []byte) (int, error) {
+		n, err := body.Read(b[:min(len(b), budget.Slice)])
+		l.Link.Compute(ctx, int64(n))
+		return n, err
+	})
 	digest := func(b []byte) {
+		if h == nil {
+			return
+		}
 		for slice := range slices.Chunk(b, budget.Slice) {
-			if l.Link.Compute(ctx, int64(len(slice))); h != nil {
-				_, _ = h.Write(slice) // hashing cannot fail
+			if h.sha != nil {
+				l.Link.Compute(ctx, int64(len(slice)))
 			}
+			_, _ = h.Write(slice) // hashing cannot fail
 		}
 	}
 	// Such a file has a part of the pack to itself, and is hashed as it comes, so nothing else touches it.
@@ -194,11 +203,11 @@ func (l *Loader) write(d *download, p piece, h *fileHash, body io.Reader) (int64
 			return 0, err
 		}
 		defer buffer.Release()
-		return d.stream(p, digest, body, buffer.Bytes, d.pack.file.WriteCold)
+		return d.stream(p, digest, received, buffer.Bytes, d.pack.file.WriteCold)
 	}
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
-	return d.stream(p, digest, body, buffer[:], d.pack.file.WriteAt)
+	return d.stream(p, digest, received, buffer[:], d.pack.file.WriteAt)
 }
 
 func (d *download) stream(p piece, digest func([]byte), body io.Reader, buffer []byte, write func([]byte, int64) (int, error)) (int64, error) {

@@ -34,8 +34,6 @@ const (
 
 	// Clients count as present for clientMemory after a request.
 	clientMemory = 30 * time.Second
-	// After forgetAfter without work, the capacity is measured afresh.
-	forgetAfter = 10 * time.Second
 	// Idle work waits until no other has run for idleGap, but for at most maxIdleWait at a time.
 	idleGap     = time.Second
 	maxIdleWait = 2 * time.Second
@@ -72,6 +70,7 @@ type Budget struct {
 	DeviceReads func() int64
 
 	clientAt atomic.Int64 // the time of the last client request, counted from processStart
+	prompt   atomic.Int64 // operations in this step that were never overdue
 
 	mu                  sync.Mutex
 	forWrites, forReads pace.Governor
@@ -116,7 +115,10 @@ func (b *Budget) Observe(began time.Time) {
 	if now := time.Now(); now.Sub(began) > overdueAfter {
 		b.mu.Lock()
 		defer b.mu.Unlock()
+		b.step.Late++
 		b.observe(began, now)
+	} else {
+		b.prompt.Add(1)
 	}
 }
 
@@ -335,9 +337,9 @@ func (b *Budget) pace(ctx context.Context, n int64, read bool) {
 // which at a token bucket is when it is refilled, so they measure whole periods of it.
 func (b *Budget) count(now time.Time, n int64) {
 	if b.step.Time = now.Sub(b.stepBegan); b.step.Time > idleGap+b.step.Overdue { // there was no work
-		if b.step.Time > forgetAfter {
-			b.forWrites, b.forReads = pace.Governor{}, pace.Governor{}
-		}
+		b.forWrites.Resume()
+		b.forReads.Resume()
+		b.prompt.Store(0)
 		b.step, b.read, b.stepBegan = pace.Load{}, 0, now
 	} else if b.step.Time >= pace.GovernorStep {
 		// Reads may have come from the page cache, or have a cap of their own, so they say nothing about why writes wait.
@@ -348,6 +350,7 @@ func (b *Budget) count(now time.Time, n int64) {
 			b.step.Even = b.DeviceReads != nil
 		}
 		b.rate = pace.Smooth(b.rate, float64(b.step.Bytes)/b.step.Time.Seconds(), b.step.Time, pace.GovernorStep)
+		b.step.Prompt = b.prompt.Swap(0)
 		b.governor().Tick(b.step)
 		b.step, b.read, b.stepBegan = pace.Load{}, 0, now
 	}

@@ -167,3 +167,40 @@ func TestReadersPayForWhatTheDeviceReads(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkAfterAPauseStartsAtTheRateThatWasFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b Budget
+		write(t.Context(), &b, true)
+		found := b.Limit()
+		time.Sleep(time.Hour)
+		b.NoteClient()
+		if b.Begin(t.Context(), chunk)(); found == 0 || b.Limit() != found {
+			t.Errorf("the limit was %.0f B/s, and is %.0f", found, b.Limit())
+		}
+	})
+}
+
+func TestABusyProcessorIsNotTakenForAFullLink(t *testing.T) {
+	for name, c := range map[string]struct {
+		took []time.Duration // of the clients' round trips, in turn
+		full bool
+	}{
+		"a queue":          {[]time.Duration{90 * time.Millisecond}, true},
+		"a busy processor": {[]time.Duration{90 * time.Millisecond, time.Millisecond}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var b Budget
+			for i := range 100 {
+				began, took := time.Now(), c.took[i%len(c.took)]
+				b.NoteClient()
+				time.Sleep(took)
+				b.Observe(began)
+				b.Count(int64(capacity*took.Seconds()), true)
+			}
+			if b.Limit() > 0 != c.full {
+				t.Errorf("with %s, the limit is %.0f B/s", name, b.Limit())
+			}
+		})
+	}
+}

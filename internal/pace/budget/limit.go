@@ -43,6 +43,19 @@ func (l *Limit) Wait(ctx context.Context, n int64) error {
 	return ctx.Err()
 }
 
+// Admit is Wait for a request that should be refused at once, and not paid for, if it would have to wait for longer than
+// longest. It may be that much ahead of the rate, too.
+func (l *Limit) Admit(ctx context.Context, n int64, longest time.Duration) bool {
+	l.mu.Lock()
+	now := time.Now()
+	wait := l.meter.Due().Sub(now)
+	if wait <= longest {
+		l.meter.CatchUp(now, float64(n), l.rate, longest)
+	}
+	l.mu.Unlock()
+	return wait <= 0 || wait <= longest && parallel.Sleep(ctx, wait)
+}
+
 // Step returns how many of n bytes to move before the next Wait, so that the work flows evenly under a low rate.
 func (l *Limit) Step(n int) int {
 	l.mu.Lock()

@@ -57,3 +57,18 @@ func TestAWaitFollowsChangesOfItsLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedRequestPaysNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l Limit
+		l.Set(1000, false)
+		began := time.Now()
+		if !l.Admit(t.Context(), 2500, time.Second) || l.Admit(t.Context(), 1e6, time.Second) || time.Since(began) > 0 {
+			t.Fatal("the first request must start on credit, and the second be refused at once")
+		}
+		time.Sleep(2 * time.Second)
+		if !l.Admit(t.Context(), 1, time.Second) || time.Since(began) != 2500*time.Millisecond {
+			t.Errorf("the third was answered after %v", time.Since(began))
+		}
+	})
+}

@@ -128,6 +128,7 @@ func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
 		for n < len(b) && err == nil {
 			var written int
 			chunk := b[n:min(n+chunkSize, len(b))]
+			p.engine.budget.Compute(p.context(), int64(len(chunk)))
 			end := p.engine.budget.Begin(p.context(), int64(len(chunk)))
 			written, err = file.writer.writeDirect(chunk, at+int64(n))
 			end()
@@ -139,7 +140,7 @@ func (p *Pack) WriteCold(b []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// ReadAt reads what has been written to one part, before or after it is attached.
+// ReadAt reads what has been written to one part, before or after it is attached. It is for background work.
 func (p *Pack) ReadAt(b []byte, offset int64) (n int, err error) {
 	if offset < 0 || offset > p.size {
 		return 0, fmt.Errorf("a read at %d is outside a pack of %d", offset, p.size)
@@ -149,6 +150,7 @@ func (p *Pack) ReadAt(b []byte, offset int64) (n int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	p.engine.budget.Compute(p.context(), int64(len(inside)))
 	err = p.whileOpen(func() error {
 		n, err = p.engine.packs.readAt(file.id, inside, at)
 		return err

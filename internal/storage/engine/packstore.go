@@ -2,6 +2,7 @@ package engine
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -190,6 +191,7 @@ func (s *packStore) deleteQuiet(candidates map[uint64]int) (failures error) {
 		s.mu.Unlock()
 		if unused {
 			failures = errors.Join(failures, s.remove(id))
+			s.budget.Compute(context.Background(), budget.Slice)
 		}
 	}
 	return failures
