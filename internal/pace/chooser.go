@@ -21,28 +21,21 @@ func (m Mode) Copies() bool { return m == Trying || m == Shared }
 
 const (
 	// A sample lasts sampleTime. On a slow link it goes on until it holds sampleBytes, up to
-	// longestSample, since a few packets more or fewer would otherwise decide.
-	sampleTime    = 300 * time.Millisecond
-	sampleBytes   = 192 << 10
-	longestSample = time.Second
-	// The store's rate is measured until a sample is no more than rising times the last.
-	rising       = 1.2
-	maxMeasuring = 3 * time.Second
+	// Memory, since a few packets more or fewer would otherwise decide.
+	sampleTime  = 300 * time.Millisecond
+	sampleBytes = 192 << 10
+	// The store's rate is measured until a sample is no more than rising times the last, or for a longTrial.
+	rising = 1.2
 
 	// Sharing must bring shareGain times the store's rate. A trial that did not is only believed if,
 	// in two samples, peers had more to send for fairTrial of the time. A node that is ahead of its
 	// leaders gets little from them whatever its link could carry.
 	shareGain = 1.3
 	fairTrial = 0.7
-	maxTrying = 10 * time.Second
 
-	// Trials come firstGap after a change, and ever further apart while they agree. No verdict stands untried for more than maxGap.
-	firstGap = 3 * time.Second
-	maxGap   = time.Minute
-	// No trial is worth making with less than worthwhile left, nor while the store alone gives
+	// No trial is worth making with less than a shortTrial left, nor while the store alone gives
 	// nearFull of the most that the node could take.
-	worthwhile = 2 * time.Second
-	nearFull   = 0.8
+	nearFull = 0.8
 	// Replicas that share read a third each. One that reads under thinShare has a poor path to the store.
 	thinShare = 0.2
 )
@@ -50,7 +43,7 @@ const (
 // Chooser decides, for one job on one node, whether to share downloads. A node cannot tell a slow
 // store from a slow link by looking at the store, so it tries: if copying from peers as well brings
 // in more bytes in all, the store was the limit. Both halves of a trial fetch only bytes that are
-// needed either way.
+// needed either way. Trials come a longTrial after a change, and ever further apart while they agree.
 type Chooser struct {
 	mode    Mode
 	sharing bool // the last verdict
@@ -93,13 +86,13 @@ func (c *Chooser) Sharing() bool { return c.sharing }
 func (c *Chooser) Tick(s Sample) {
 	switch {
 	case s.Throttled || s.Failing:
-		c.sharing, c.gap, c.age = true, firstGap, 0
+		c.sharing, c.gap, c.age = true, longTrial, 0
 		c.enter(Shared)
 		return
 	case c.mode != Shared && c.sharing && !s.Reading:
 		// There is nothing to measure the store with. That lasts for ever once a node is behind its
 		// peers, since they then have every file. So an old verdict is dropped, and the store is read.
-		if c.sharing = c.age < maxGap; c.sharing {
+		if c.sharing = c.age < longHold; c.sharing {
 			c.enter(Shared)
 		} else {
 			c.enter(Measuring)
@@ -115,14 +108,14 @@ func (c *Chooser) Tick(s Sample) {
 		c.backlog += s.Time
 	}
 	c.starved = c.starved || !s.Hungry
-	if c.store.time < sampleTime || c.store.units+c.peers.units < sampleBytes && c.store.time < longestSample {
+	if c.store.time < sampleTime || c.store.units+c.peers.units < sampleBytes && c.store.time < Memory {
 		return
 	}
 	store, peers, starved := c.store.rate(), c.peers.rate(), c.starved
 	fair := c.backlog.Seconds() >= fairTrial*c.store.time.Seconds() && peers > 0
 	busy := c.local > c.store.time/2 // then more bytes would not help, wherever they came from
 	c.store, c.peers, c.backlog, c.local, c.starved = tally{}, tally{}, 0, 0, false
-	worth := float64(s.Left) > (store+peers)*worthwhile.Seconds()
+	worth := float64(s.Left) > (store+peers)*shortTrial.Seconds()
 	switch c.mode {
 	case Measuring:
 		if busy {
@@ -137,12 +130,12 @@ func (c *Chooser) Tick(s Sample) {
 			c.try(store, peers, fair)
 		}
 	case Direct:
-		if c.spent >= c.gap && worth && !starved && !busy && (c.spent >= maxGap || c.most == 0 || store < nearFull*c.most) {
+		if c.spent >= c.gap && worth && !starved && !busy && (c.spent >= longHold || c.most == 0 || store < nearFull*c.most) {
 			c.enter(Measuring)
 		}
 	case Shared:
 		// Measuring stops the copies, which costs most where they bring nearly everything.
-		if c.spent >= c.gap && worth && (c.spent >= maxGap || s.Reading && c.fromStore > thinShare*c.received) {
+		if c.spent >= c.gap && worth && (c.spent >= longHold || s.Reading && c.fromStore > thinShare*c.received) {
 			c.enter(Measuring)
 		}
 	}
@@ -156,7 +149,7 @@ func (c *Chooser) measure(store float64, starved, worth bool) {
 	case steady && worth:
 		c.enter(Trying)
 		c.alone = max(store, (store+last)/2)
-	case steady || c.spent >= maxMeasuring:
+	case steady || c.spent >= longTrial:
 		c.decide(c.sharing, false)
 	}
 }
@@ -173,16 +166,16 @@ func (c *Chooser) try(store, peers float64, fair bool) {
 	case c.fair >= 2:
 		c.most = max(total, c.alone)
 		c.decide(false, true)
-	case c.spent >= maxTrying:
+	case c.spent >= shortHold:
 		c.decide(c.sharing, false)
 	}
 }
 
 func (c *Chooser) decide(share, sure bool) {
 	if sure && share == c.sharing {
-		c.gap = clamp(2*c.gap, firstGap, maxGap)
+		c.gap = clamp(2*c.gap, longTrial, longHold)
 	} else {
-		c.gap = firstGap
+		c.gap = longTrial
 	}
 	if sure {
 		c.age = 0

@@ -16,10 +16,9 @@ const (
 	// A queue at a link delays every operation, and a busy processor only some. So at most promptShare may have been prompt there.
 	promptShare = 0.1
 	// The capacity is the mean rate of at least measuredSteps saturated steps, once no step strays from it by more than
-	// precision of all their bytes, or else after longestMeasurement. A busy processor thus only makes it take longer.
-	measuredSteps      = 3
-	precision          = 0.02
-	longestMeasurement = 3 * time.Second
+	// precision of all their bytes, or else after longTrial. A busy processor thus only makes it take longer.
+	measuredSteps = 3
+	precision     = 0.02
 	// Work that is slower than minCapacity is not what makes clients wait.
 	minCapacity = 2 << 20
 
@@ -30,10 +29,8 @@ const (
 
 	// The rate is lifted every longHold, to see whether the capacity is still the same to within sameShare. One step can
 	// show that. A capacity that has fallen, or whose steps never agreed, is checked after shortHold.
-	shortHold = 10 * time.Second
-	longHold  = time.Minute
 	sameShare = 0.04
-	// A fall below fallenShare of the capacity may be a passing stall, so it has to last for the longest measurement.
+	// A fall below fallenShare of the capacity may be a passing stall, so it has to last for a longTrial.
 	fallenShare = 0.85
 )
 
@@ -100,7 +97,7 @@ func (g *Governor) Tick(s Load) {
 		g.steps = nil
 		return
 	}
-	g.steps = append(g.steps[max(0, len(g.steps)-int(longestMeasurement/GovernorStep)):], s)
+	g.steps = append(g.steps[max(0, len(g.steps)-int(longTrial/GovernorStep)):], s)
 	for i := range len(g.steps) - 1 {
 		found, precise, lasted := measure(g.steps[i:])
 		fell := found < fallenShare*g.capacity
@@ -129,8 +126,8 @@ func (g *Governor) Tick(s Load) {
 	}
 }
 
-// measure returns the rate in steps if the resource was saturated, whether they agree, and whether they cover the
-// longest measurement. The first is left out, because it includes any burst that the resource allows.
+// measure returns the rate in steps if the resource was saturated, whether they agree, and whether they cover a
+// longTrial. The first is left out, because it includes any burst that the resource allows.
 func measure(steps []Load) (rate float64, precise, lasted bool) {
 	var all tally
 	var prompt, late float64
@@ -150,5 +147,5 @@ func measure(steps []Load) (rate float64, precise, lasted bool) {
 	for _, s := range steps[1:] {
 		stray = max(stray, math.Abs(float64(s.Bytes)-all.rate()*s.Time.Seconds()))
 	}
-	return all.rate(), len(steps) > measuredSteps && stray <= precision*all.units, all.time >= longestMeasurement
+	return all.rate(), len(steps) > measuredSteps && stray <= precision*all.units, all.time >= longTrial
 }

@@ -16,6 +16,18 @@ import (
 	"time"
 )
 
+// The controllers learn by trial, and all on the same scales of time.
+const (
+	// Memory is about how long a smoothed rate remembers.
+	Memory = time.Second
+	// shortTrial is how long a change takes to show its effect, and longTrial how long a measurement may take to settle.
+	shortTrial = 2 * time.Second
+	longTrial  = 3 * time.Second
+	// What rests on weak evidence stands for shortHold, and nothing stands untried for longer than longHold.
+	shortHold = 10 * time.Second
+	longHold  = time.Minute
+)
+
 // slack is how much unused time a Meter makes up for. It covers a late timer without causing a burst.
 const slack = 25 * time.Millisecond
 

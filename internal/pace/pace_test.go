@@ -199,10 +199,10 @@ func TestChooserSharesExactlyWhenTheStoreIsTheLimit(t *testing.T) {
 		t.Errorf("copied %.0f and fetched %.0f behind a full store", peers, store)
 	}
 
-	if choose(&c, 20e6, 100e6, 2*maxGap); c.Mode() != Direct {
+	if choose(&c, 20e6, 100e6, 2*longHold); c.Mode() != Direct {
 		t.Errorf("%v once the store has room", c.Mode())
 	}
-	if choose(&c, 20e6, 2e6, 2*maxGap); !c.Sharing() {
+	if choose(&c, 20e6, 2e6, 2*longHold); !c.Sharing() {
 		t.Error("not sharing once the store is full again")
 	}
 
@@ -290,7 +290,7 @@ func TestChooserLeavesPeersThatAreSlowerThanASoundStore(t *testing.T) {
 func TestChooserTriesPeersAgainAfterTheyWereSlow(t *testing.T) {
 	var c Chooser
 	choose(&c, 2e6, 2e6, time.Minute)
-	if choose(&c, 20e6, 2e6, 2*maxGap); !c.Sharing() {
+	if choose(&c, 20e6, 2e6, 2*longHold); !c.Sharing() {
 		t.Error("still not sharing, though the link has had room for two minutes")
 	}
 }

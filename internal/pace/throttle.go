@@ -6,9 +6,8 @@ import (
 )
 
 const (
-	throttleStep   = 100 * time.Millisecond
-	stepAnswers    = 6 // fewer say too little, so a step waits for them
-	throttleMemory = time.Second
+	throttleStep = 100 * time.Millisecond
+	stepAnswers  = 6 // fewer say too little, so a step waits for them
 
 	// Limiting begins when this many of the recent answers, and this share, were refusals.
 	engageCount = 6
@@ -29,15 +28,11 @@ const (
 	// Otherwise only those count that it has served.
 	curedShare = 0.5
 
-	// Errors that do not ask for fewer requests start a limit on trial, at trialShare of the answers. From trialTime
-	// on, the limit ends if the rate has halved and their share has not. The next trial then waits for trialGap.
+	// Errors that do not ask for fewer requests start a limit on trial, at trialShare of the answers. After a
+	// shortTrial, the limit ends if the rate has halved and their share has not. The next trial then waits for longHold.
 	trialShare = 0.25
-	trialTime  = 2 * time.Second
-	trialGap   = time.Minute
 
 	minRequestRate = 2
-	// Limiting ends when it has held nothing back for this long.
-	releaseAfter = 10 * time.Second
 )
 
 // Throttle limits a node's requests to one store to a little more than that store accepts.
@@ -45,6 +40,7 @@ const (
 // An error's code does not prove that the rate caused it: a store may answer 503 for an object that it cannot
 // read, or for everything while it is down. So failures count only as far as the store goes on to serve the
 // requests that it has failed. Nor does a code rule it out, so other errors are paced too, for as long as that helps.
+// Limiting ends when it has held nothing back for shortHold.
 type Throttle struct {
 	rate float64 // requests a second; zero while there is no limit
 
@@ -80,7 +76,7 @@ func (a answers) failures() float64 { return a.refused + a.failed }
 
 // smoothed moves a towards a sample that covers dt.
 func (a answers) smoothed(sample answers, dt time.Duration) answers {
-	smooth := func(mean, sample float64) float64 { return Smooth(mean, sample, dt, throttleMemory) }
+	smooth := func(mean, sample float64) float64 { return Smooth(mean, sample, dt, Memory) }
 	return answers{smooth(a.accepted, sample.accepted), smooth(a.refused, sample.refused), smooth(a.failed, sample.failed), smooth(a.cured, sample.cured)}
 }
 
@@ -108,7 +104,7 @@ func (t *Throttle) Held() { t.held = true }
 // Tick lets dt pass.
 func (t *Throttle) Tick(dt time.Duration) {
 	t.trialWait = max(t.trialWait-dt, 0)
-	if t.elapsed += dt; t.elapsed < throttleStep || t.step.accepted+t.step.failures() < stepAnswers && t.elapsed < throttleMemory {
+	if t.elapsed += dt; t.elapsed < throttleStep || t.step.accepted+t.step.failures() < stepAnswers && t.elapsed < Memory {
 		return
 	}
 	seconds := t.elapsed.Seconds()
@@ -120,7 +116,7 @@ func (t *Throttle) Tick(dt time.Duration) {
 	}
 	t.recent, t.counted = recent, t.counted.smoothed(counted, t.elapsed)
 	if now.accepted > 0 { // in an outage, slower requests would only notice its end later
-		t.failedShare = Smooth(t.failedShare, counted.failures()/(counted.accepted+counted.failures()), t.elapsed, throttleMemory)
+		t.failedShare = Smooth(t.failedShare, counted.failures()/(counted.accepted+counted.failures()), t.elapsed, Memory)
 		t.steer(counted)
 	}
 	t.last, t.elapsed, t.step, t.held = now, 0, answers{}, false
@@ -135,8 +131,8 @@ func (t *Throttle) steer(now answers) {
 		t.adjust(now.accepted, now.refused)
 	default:
 		t.adjust(now.accepted, now.failures())
-		if t.trial.age += t.elapsed; t.trial.age >= trialTime && t.rate < t.trial.rate/2 && t.failedShare > t.trial.failedShare/2 {
-			t.rate, t.trialWait = 0, trialGap
+		if t.trial.age += t.elapsed; t.trial.age >= shortTrial && t.rate < t.trial.rate/2 && t.failedShare > t.trial.failedShare/2 {
+			t.rate, t.trialWait = 0, longHold
 		}
 	}
 	if t.rate == 0 {
@@ -171,7 +167,7 @@ func (t *Throttle) adjust(accepted, refused float64) {
 	}
 	if t.unneeded += t.elapsed; t.held {
 		t.unneeded = 0
-	} else if t.unneeded > releaseAfter {
+	} else if t.unneeded > shortHold {
 		t.rate = 0
 	}
 }

@@ -27,11 +27,10 @@ const (
 	smallestPiece = 32 << 10
 	ordinaryPiece = 512 << 10 // less is only asked for near the end
 
-	// Ticks come every ShortestTick. Once the rate has had settleTime to rise, a slow link gets one
+	// Ticks come every ShortestTick. Once the rate has had a shortTrial to rise, a slow link gets one
 	// for every tickBytes: more would measure single packets, and cost more CPU than the bytes do.
 	ShortestTick = 50 * time.Millisecond
 	longestTick  = 200 * time.Millisecond
-	settleTime   = 2 * time.Second
 	tickBytes    = 32 << 10
 
 	// At speeds that give pieces of fastPiece, the CPU counts, and a file that comes in pieces has to be
@@ -168,7 +167,7 @@ func (w *Window) Tick(dt time.Duration, bytes int64, full bool) {
 
 // NextTick returns how long the next tick should be.
 func (w *Window) NextTick() time.Duration {
-	if w.age < settleTime {
+	if w.age < shortTrial {
 		return ShortestTick
 	}
 	return clamp(time.Duration(tickBytes/max(w.rate, 1)*float64(time.Second)), ShortestTick, longestTick)

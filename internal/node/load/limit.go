@@ -17,7 +17,7 @@ func (shares *limitShares) tick(dt time.Duration, limit pb.JobReport_Limit) {
 		if i == int(limit) {
 			sample = 1
 		}
-		shares[i] = pace.Smooth(shares[i], sample, dt, speedMemory)
+		shares[i] = pace.Smooth(shares[i], sample, dt, pace.Memory)
 	}
 }
 

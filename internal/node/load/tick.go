@@ -15,7 +15,6 @@ const (
 	reportEvery = 200 * time.Millisecond
 	// After forgetAfter with nothing to fetch, the next download starts gently again.
 	forgetAfter = 5 * time.Second
-	speedMemory = time.Second
 
 	// longestStall is the longest timeout that a request gets, and all that fixed tokens give.
 	longestStall = 2 * time.Minute
@@ -67,7 +66,7 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 	}
 	l.window.Tick(dt, store, !l.slack)
 	l.slack = false
-	l.inflow = pace.Smooth(l.inflow, float64(store+peers)/dt.Seconds(), dt, speedMemory)
+	l.inflow = pace.Smooth(l.inflow, float64(store+peers)/dt.Seconds(), dt, pace.Memory)
 	l.Link.Count(store+peers, linkLimits)
 	l.hedge(now)
 }
@@ -75,8 +74,8 @@ func (l *Loader) tick(now time.Time, dt time.Duration) {
 func (l *Loader) tickJob(j *job, dt time.Duration) pace.Sample {
 	store, peers := j.storeBytes.Load(), j.peerBytes.Load()
 	s := pace.Sample{Time: dt, Store: store - j.ticked.store, Peers: peers - j.ticked.peers, Hungry: j.hungry}
-	j.storeSpeed = pace.Smooth(j.storeSpeed, float64(s.Store)/dt.Seconds(), dt, speedMemory)
-	j.copySpeed = pace.Smooth(j.copySpeed, float64(s.Peers)/dt.Seconds(), dt, speedMemory)
+	j.storeSpeed = pace.Smooth(j.storeSpeed, float64(s.Store)/dt.Seconds(), dt, pace.Memory)
+	j.copySpeed = pace.Smooth(j.copySpeed, float64(s.Peers)/dt.Seconds(), dt, pace.Memory)
 	j.ticked.store, j.ticked.peers = store, peers
 
 	j.precedence.tick(dt, j.firsts())

@@ -34,9 +34,8 @@ const (
 
 	// Clients count as present for clientMemory after a request.
 	clientMemory = 30 * time.Second
-	// Idle work waits until no other has run for idleGap, but for at most maxIdleWait at a time.
-	idleGap     = time.Second
-	maxIdleWait = 2 * time.Second
+	// Idle work waits until no other has run for idleGap, but for at most twice that at a time.
+	idleGap = time.Second
 )
 
 // Class says how a piece of background work ranks against clients and other work.
@@ -318,7 +317,7 @@ func (b *Budget) pace(ctx context.Context, n int64, read bool) {
 	}
 	switch {
 	case class == Idle && now.Sub(b.workedAt) < idleGap:
-		wait = maxIdleWait
+		wait = 2 * idleGap
 	case class == Urgent:
 		b.meter, wait = pace.Meter{}, 0 // a debt would otherwise grow without end
 	case wait > 0:
