@@ -9,8 +9,11 @@ import (
 	"time"
 )
 
-// Slice is how many bytes background work may hash, copy or decode before it gives way: about 0.2 ms of a core.
-const Slice = 128 << 10
+// Slice is how many bytes background work may hash, copy or decode before it gives way. That takes about sliceTime.
+const (
+	Slice     = 128 << 10
+	sliceTime = 200 * time.Microsecond
+)
 
 // Compute pays for n bytes that background work has just put through a processor. While the node has clients,
 // it returns once everything else that is ready to run has had its turn. Wait includes it.
@@ -45,7 +48,8 @@ func (t *turns) pay(n int64) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if began := time.Now(); !began.Before(t.freeUntil) {
+	// Free time that is too short for one slice would still let the whole queue through, since passing takes none.
+	if began := time.Now(); t.freeUntil.Sub(began) < sliceTime {
 		_ = t.awaitPoller() // with no descriptors to spare, the work just goes on
 		t.freeUntil = time.Now().Add(time.Since(began) / (leastShare - 1))
 	}
