@@ -55,7 +55,7 @@ Scenarios:` + catalogue.String(),
 	flags.StringVar(&options.Input, "input", "", "JSON Lines `file` of pairs, as for import, for the scenarios under real/")
 	flags.BoolVar(&options.DryRun, "with-dry-run", false, "make a dry run first, and compare its expected time with the real one")
 	flags.BoolVar(&options.Keep, "keep", false, "leave the data and logs behind")
-	flags.StringVar(&options.Profiles, "profile", "", "save CPU and heap profiles of a node and the leading coordinator in this `folder`")
+	flags.StringVar(&options.Profiles, "profile", "", "save profiles and an execution trace of a node and the leading coordinator in this `folder`")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		version.AcceptOlderServers() // for --program
 		scenarios := bench.Find(args[0])
