@@ -13,6 +13,8 @@ import (
 	"github.com/longshore-db/longshore/internal/replication/wire"
 )
 
+// These clusters use the real beat. After a false alarm the members' logs could differ, and reads would rightly wait.
+
 // strand stalls the disks of b and c, and then stops their leader.
 func (c *cluster) strand() (thaw func()) {
 	for _, node := range []string{"b", "c"} {
@@ -31,7 +33,7 @@ func (c *cluster) readRangeAt(ctx context.Context, node string, key byte) error 
 }
 
 func TestFollowersServeReadsWhileNoLeaderCanBeElected(t *testing.T) {
-	c := three(t, 3)
+	c := three(t, 3, realBeat)
 	thaw := c.strand()
 	defer thaw()
 	for _, node := range []string{"b", "c"} {
@@ -85,7 +87,7 @@ func TestFollowersServeReadsBesideAMoveThatHasChangedNoVoter(t *testing.T) {
 // The followers' logs take writes, but their machines do not. b gets stuck in the round in which its log grows,
 // before its disk counts as full.
 func TestAFollowerThatIsStuckApplyingServesReads(t *testing.T) {
-	c := three(t, 3)
+	c := three(t, 3, realBeat)
 	a, b := c.replica("a", 1).handle, c.replica("b", 1).handle
 	for _, node := range []string{"b", "c"} {
 		p := c.process(node)
@@ -138,7 +140,7 @@ func TestOnlyMovesOfVotersChangeQuorums(t *testing.T) {
 
 // The followers are stuck, so they still name a as their leader. It comes back with an entry that they lack.
 func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
-	c := three(t, 3)
+	c := three(t, 3, realBeat)
 	a := c.replica("a", 1).handle
 	c.put(3, "of this term") // a follower that lacks what a quorum has must serve nothing
 	for _, node := range []string{"b", "c"} {
@@ -166,7 +168,8 @@ func TestFollowersServeReadsAfterTheirLeaderRestarts(t *testing.T) {
 }
 
 func TestFollowersServeReadsWhenAWriteIsTheFirstToFindTheirDisksFull(t *testing.T) {
-	c := newCluster(t, 3)
+	t.Parallel()
+	c := newCluster(t, 3, realBeat)
 	c.found(1, allKeys, "abc")
 	c.awaitLeader(1, "a")
 	c.put(1, "first")

@@ -99,7 +99,7 @@ func TestAWriteThatWaitsForTwentySecondsIsStuck(t *testing.T) {
 func TestALeaderThatCannotBeReplacedServesReadsThroughAStall(t *testing.T) {
 	for _, stalled := range []string{"ba", "bc", "bca"} {
 		t.Run(stalled, func(t *testing.T) {
-			c := three(t, 3)
+			c := three(t, 3, realBeat) // a false alarm could depose a
 			g := c.replica("a", 1).handle
 			nodes := strings.Split(stalled, "")
 			var locked []string

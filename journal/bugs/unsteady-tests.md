@@ -101,6 +101,22 @@ Retries follow timers, so a machine that is slower still could use up the 40. Se
 It counted no append, once in a full run beside other load, and in about one run of a hundred on starved cores. The test had two faults of its own. It took a greeting from the other follower for the leader's marker, and stopped counting early.
 And an acknowledgement that was still on its way ended the probing that it had set up, which an injected one showed. The second was guessed first, and mending it alone was not enough. It still demands exactly one append.
 
+## `TestSixtyFourThousandTables`
+
+- **How it showed.** "there are 86 shards, and the plan had 88", once in CI.
+- **Cause.** The plan's first 14 shards hold tiny files. Thirteen have 1 MiB of pairs in 4 to 8 MB of files, and take about 0.5 MB once their nodes have rewritten them.
+  The catalog keeps the planned size until a leader measures the shard, which it does after a write, a restart, or a snapshot that fills its replica. The shard is then small, and merges, as P4 says.
+  Restarting the cluster after the restore took 88 shards to 78, through 86. That run's logs were not kept, so the snapshot is by reading.
+- **Wrong guess.** That a node was absent when the job was planned. Eleven nodes give 84 shards.
+- **Rejected.** Planning by the rewritten size. The planner cannot know how well the files compress together, and shards with twice the files would even out the load less well, only to save a few merges.
+- **Fix.** The test demands that the job makes exactly the plan's shards, that none is added, and that none is small or gone unless it or its left neighbour was rewritten. It passes with the restart put in.
+
+## Tests of reads without a leader
+
+`TestFollowersServeReadsAfterTheirLeaderRestarts` and `TestFollowersServeReadsWhileNoLeaderCanBeElected` each failed once on starved cores. At a beat of 40 ms, false alarms had caused elections,
+so that `b` lacked an entry that `c` had, and rightly served nothing. They and three like them now use the real beat, with the same demands, and passed 8 runs of 8 on those cores.
+Stopping the whole process for 0.3 s about once a second failed none of the tests with the short beat, in four runs: it takes uneven starvation.
+
 ## Fault tests that had been loosened, or that were wrong
 
 | Test | Now |
