@@ -999,7 +999,9 @@ type BackupRequest struct {
 	// Globs for tables to leave out. They need not match any.
 	Exclude []string `protobuf:"bytes,500,rep,name=exclude,proto3" json:"exclude,omitempty"`
 	// Add the point even if the last one is from another cluster, whose tables this one has not restored.
-	TakeOver      bool `protobuf:"varint,493,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	TakeOver bool `protobuf:"varint,493,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	// With `repository`: go on adding a point this often, until the job is cancelled. At least a second.
+	EveryMs       int64 `protobuf:"varint,494,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1120,13 @@ func (x *BackupRequest) GetTakeOver() bool {
 	return false
 }
 
+func (x *BackupRequest) GetEveryMs() int64 {
+	if x != nil {
+		return x.EveryMs
+	}
+	return 0
+}
+
 // MissingTables lists the tables that a partial backup was asked for and does not hold.
 type MissingTables struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1184,7 +1193,7 @@ type Job struct {
 	Url    string `protobuf:"bytes,5,opt,name=url,proto3" json:"url,omitempty"`
 	// For a restore whose backup is at several URLs: all of them, in the order in which they are tried.
 	Locations []string `protobuf:"bytes,140,rep,name=locations,proto3" json:"locations,omitempty"`
-	// For a restore: split, load, settle or done. For a backup: cut, copy, commit or done.
+	// For a restore: split, load, settle or done. For a backup: cut, copy, commit or done, and wait between points.
 	Phase        string `protobuf:"bytes,6,opt,name=phase,proto3" json:"phase,omitempty"`
 	Tables       int64  `protobuf:"varint,7,opt,name=tables,proto3" json:"tables,omitempty"`
 	TablesDone   int64  `protobuf:"varint,8,opt,name=tables_done,json=tablesDone,proto3" json:"tables_done,omitempty"`
@@ -1251,6 +1260,14 @@ type Job struct {
 	Point string `protobuf:"bytes,490,opt,name=point,proto3" json:"point,omitempty"`
 	// For a backup that has added a point: what it stored. Its `bytes` are what a restore reads.
 	AddedBytes int64 `protobuf:"varint,491,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	// For a standing backup: how often it adds a point, and how many it has added. Its `point`, `as_of_unix_ms`, `digest`
+	// and `added_bytes` are those of the newest, as are the last two fields here.
+	EveryMs int64 `protobuf:"varint,492,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	Points  int64 `protobuf:"varint,493,opt,name=points,proto3" json:"points,omitempty"`
+	// The shards that the point had to read.
+	ShardsRead int64 `protobuf:"varint,494,opt,name=shards_read,json=shardsRead,proto3" json:"shards_read,omitempty"`
+	// No write waited longer for the point than this.
+	HeldSeconds float64 `protobuf:"fixed64,495,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	// For a restore: how many replicas hold a table when it opens.
 	ReadyCopies uint32 `protobuf:"varint,480,opt,name=ready_copies,json=readyCopies,proto3" json:"ready_copies,omitempty"`
 	// Its late replicas: members of verified shards that have the log, and have yet to load the data.
@@ -1623,6 +1640,34 @@ func (x *Job) GetPoint() string {
 func (x *Job) GetAddedBytes() int64 {
 	if x != nil {
 		return x.AddedBytes
+	}
+	return 0
+}
+
+func (x *Job) GetEveryMs() int64 {
+	if x != nil {
+		return x.EveryMs
+	}
+	return 0
+}
+
+func (x *Job) GetPoints() int64 {
+	if x != nil {
+		return x.Points
+	}
+	return 0
+}
+
+func (x *Job) GetShardsRead() int64 {
+	if x != nil {
+		return x.ShardsRead
+	}
+	return 0
+}
+
+func (x *Job) GetHeldSeconds() float64 {
+	if x != nil {
+		return x.HeldSeconds
 	}
 	return 0
 }
@@ -4519,7 +4564,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\freplica_skew\x18\x01 \x01(\x01R\vreplicaSkew\x12\x1f\n" +
 	"\vleader_skew\x18\x02 \x01(\x01R\n" +
 	"leaderSkew\x12\x1b\n" +
-	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xc7\x02\n" +
+	"\tbyte_skew\x18\x03 \x01(\x01R\bbyteSkew\"\xe3\x02\n" +
 	"\rBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -4535,10 +4580,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04full\x18\xeb\x03 \x01(\bR\x04full\x12\x1d\n" +
 	"\tplaintext\x18\xec\x03 \x01(\bR\tplaintext\x12\x19\n" +
 	"\aexclude\x18\xf4\x03 \x03(\tR\aexclude\x12\x1c\n" +
-	"\ttake_over\x18\xed\x03 \x01(\bR\btakeOver\";\n" +
+	"\ttake_over\x18\xed\x03 \x01(\bR\btakeOver\x12\x1a\n" +
+	"\bevery_ms\x18\xee\x03 \x01(\x03R\aeveryMs\";\n" +
 	"\rMissingTables\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xfd\r\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xf8\x0e\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -4598,7 +4644,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"pastBounds\x12\x15\n" +
 	"\x05point\x18\xea\x03 \x01(\tR\x05point\x12 \n" +
 	"\vadded_bytes\x18\xeb\x03 \x01(\x03R\n" +
-	"addedBytes\x12\"\n" +
+	"addedBytes\x12\x1a\n" +
+	"\bevery_ms\x18\xec\x03 \x01(\x03R\aeveryMs\x12\x17\n" +
+	"\x06points\x18\xed\x03 \x01(\x03R\x06points\x12 \n" +
+	"\vshards_read\x18\xee\x03 \x01(\x03R\n" +
+	"shardsRead\x12\"\n" +
+	"\fheld_seconds\x18\xef\x03 \x01(\x01R\vheldSeconds\x12\"\n" +
 	"\fready_copies\x18\xe0\x03 \x01(\rR\vreadyCopies\x12$\n" +
 	"\rlate_replicas\x18\xe1\x03 \x01(\x03R\flateReplicas\x12$\n" +
 	"\rready_seconds\x18\xe2\x03 \x01(\x01R\freadySeconds\x12-\n" +

@@ -51,12 +51,18 @@ func readPages[E any](ctx context.Context, b *Backup, pages []*page, parse func(
 		if err != nil {
 			return nil, err
 		}
+		var edits []edit
+		if p := pages[i]; p.edits != nil {
+			if edits, err = p.edits.of(ctx, b, p.position); err != nil {
+				return nil, err
+			}
+		}
 		select {
 		case <-mayParse[i]:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		entries, err := parsePage(stored, pages[i].Entries, parse)
+		entries, err := parsePage(stored, pages[i], edits, parse)
 		if err != nil {
 			return nil, invalid("page %s: %w", pages[i].Name, err)
 		}
@@ -79,8 +85,8 @@ func (b *Backup) fetchPage(ctx context.Context, p *page) ([]byte, error) {
 	return stored, nil
 }
 
-// parsePage decodes exactly count lines. parse must not keep its line.
-func parsePage[E any](stored []byte, count int64, parse func([]byte, *E) error) ([]E, error) {
+// parsePage decodes exactly the page's count of lines. parse must not keep its line.
+func parsePage[E any](stored []byte, p *page, edits []edit, parse func([]byte, *E) error) ([]E, error) {
 	decoder := pageDecoders.Get().(*pageDecoder)
 	if decoder.err != nil {
 		return nil, decoder.err
@@ -92,6 +98,12 @@ func parsePage[E any](stored []byte, count int64, parse func([]byte, *E) error) 
 	} else if err != nil {
 		return nil, fmt.Errorf("decompress: %w", err)
 	}
+	if p.StoredEntries != 0 {
+		if text, err = applyEdits(text, p.StoredEntries, edits); err != nil {
+			return nil, err
+		}
+	}
+	count := p.Entries
 	entries := make([]E, count)
 	n := 0
 	for line := range bytes.Lines(text) {

@@ -48,10 +48,22 @@ func (w *pageWriter) add(line any) error {
 	return w.text.WriteByte('\n')
 }
 
+func (w *pageWriter) addText(line []byte) {
+	w.entries++
+	w.text.Write(line)
+	w.text.WriteByte('\n')
+}
+
+func endsSharedPage(identity []byte) bool { return xxh3.Hash(identity)%sharedPageEntries == 0 }
+
+func (w *pageWriter) atLimit() bool {
+	return w.entries >= fullPageEntries || w.text.Len() >= fullPageSize
+}
+
 // full reports whether the page ends with the entry just added. identity is a part of that which seldom changes.
 func (w *pageWriter) full(identity []byte) bool {
 	if w.shared {
-		return xxh3.Hash(identity)%sharedPageEntries == 0 || w.entries >= fullPageEntries || w.text.Len() >= fullPageSize
+		return endsSharedPage(identity) || w.atLimit()
 	}
 	return w.entries >= min(max(w.flushed/pageGrowth, firstPageEntries), fullPageEntries) || w.text.Len() >= fullPageSize
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -93,40 +94,40 @@ func (b *Backup) Root() []byte { return b.stored }
 // Data returns a reader of the backup's data files.
 func (b *Backup) Data() DataReader { return DataReader{b.src, b.key, b.checkRoot} }
 
-// Extents calls each for everything that the root leads to: first the pages, then the data. It leaves out the
-// pages in seen and what they name, and adds those that it has read. So points that share pages cost little more than one.
+// Extents calls each for everything that the root leads to: the pages, and the data that they name, even in a line that an
+// edit removes. It leaves out the pages in seen and what they name, and adds those that it has read. So points that share
+// pages cost little more than one.
 func (b *Backup) Extents(ctx context.Context, seen map[string]bool, each func(Extent)) error {
-	var unread []*page
-	for i, p := range b.root.pages() {
-		if seen[p.Name] {
-			continue
-		}
-		if each(p.extent()); i < len(b.root.TablePages) {
-			seen[p.Name] = true
-		} else {
-			unread = append(unread, p)
-		}
-	}
-	return readPages(ctx, b, unread, parseFile, func(i int, files []File) error {
-		for _, f := range files {
-			for _, e := range f.Extents() {
-				each(e)
+	unseen := func(pages []*page) (unread []*page) {
+		for _, p := range pages {
+			if !seen[p.Name] {
+				each(p.extent())
+				unread = append(unread, &page{Name: p.Name, Size: p.Size, SHA256: p.SHA256, Entries: cmp.Or(p.StoredEntries, p.Entries)})
 			}
 		}
-		seen[unread[i].Name] = true
-		return nil
-	})
-}
-
-// pages returns the table pages and then the file pages.
-func (r *root) pages() (all []*page) {
-	for i := range r.TablePages {
-		all = append(all, &r.TablePages[i].page)
+		return unread
 	}
-	for i := range r.FilePages {
-		all = append(all, &r.FilePages[i])
+	for _, p := range unseen(append(b.root.tablePages(), pointers(b.root.TableEdits)...)) {
+		seen[p.Name] = true
 	}
-	return all
+	read := func(pages []*page, parse func([]byte, *File) error) error {
+		return readPages(ctx, b, pages, parse, func(i int, files []File) error {
+			for _, f := range files {
+				if f.Name == "" {
+					continue
+				}
+				for _, e := range f.Extents() {
+					each(e)
+				}
+			}
+			seen[pages[i].Name] = true
+			return nil
+		})
+	}
+	if err := read(unseen(pointers(b.root.FilePages)), parseFile); err != nil {
+		return err
+	}
+	return read(unseen(pointers(b.root.FileEdits)), parseInsertedFile)
 }
 
 func (r *root) summary() Summary {

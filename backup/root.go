@@ -5,8 +5,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 const (
@@ -37,6 +39,8 @@ type root struct {
 	Checksum    hexChecksum `json:"checksum"`
 	TablePages  []tablePage `json:"table_pages"`
 	FilePages   []page      `json:"file_pages"`
+	TableEdits  []page      `json:"table_edits,omitempty"`
+	FileEdits   []page      `json:"file_edits,omitempty"`
 	Missing     Missing     `json:"missing_tables,omitzero"`
 	Point       *Point      `json:"point,omitzero"`
 }
@@ -47,6 +51,12 @@ type page struct {
 	Size    int64     `json:"size"`
 	SHA256  hexDigest `json:"sha256"`
 	Entries int64     `json:"entries"`
+	// StoredEntries is set if edits change the page. Entries then counts the result.
+	StoredEntries int64 `json:"stored_entries,omitzero"`
+
+	// For an edited page: the edits of its list, and its position there.
+	edits    *listEdits
+	position int
 
 	// firstFile is the position of the first file that the page lists, or that
 	// its tables own. It is derived from the counts of the pages before.
@@ -113,7 +123,38 @@ func (r *root) link() error {
 	if owned != r.Files || listed != r.Files {
 		return fmt.Errorf("it counts %d files, but its tables own %d and its pages list %d", r.Files, owned, listed)
 	}
-	return nil
+	return errors.Join(r.linkEdits(r.tablePages(), r.TableEdits, names), r.linkEdits(pointers(r.FilePages), r.FileEdits, names))
+}
+
+// encode links the root, and returns it as it is stored.
+func (r *root) encode(key *Key) ([]byte, error) {
+	if err := r.link(); err != nil {
+		return nil, err
+	}
+	data, err := json.Marshal(r, jsontext.WithIndent(" "))
+	if data = seal(append(data, '\n'), key); len(data) > maxRootSize {
+		return nil, fmt.Errorf("%s would pass its limit of %d bytes; write larger files or several backups", RootName, maxRootSize)
+	}
+	return data, err
+}
+
+// pages returns every page that the root names.
+func (r *root) pages() []*page {
+	return slices.Concat(r.tablePages(), pointers(r.TableEdits), pointers(r.FilePages), pointers(r.FileEdits))
+}
+
+func (r *root) tablePages() (pages []*page) {
+	for i := range r.TablePages {
+		pages = append(pages, &r.TablePages[i].page)
+	}
+	return pages
+}
+
+func pointers(pages []page) (all []*page) {
+	for i := range pages {
+		all = append(all, &pages[i])
+	}
+	return all
 }
 
 // check adds the page's name to taken, unless it may repeat, as when a point has a table and its copy.
@@ -128,6 +169,8 @@ func (p *page) check(taken map[string]bool, mayRepeat bool) error {
 		return fmt.Errorf("page %s has %d bytes, outside 1 to %d", p.Name, p.Size, maxPageSize)
 	case p.Entries < 1 || p.Entries > maxPageEntries:
 		return fmt.Errorf("page %s has %d entries, outside 1 to %d", p.Name, p.Entries, maxPageEntries)
+	case p.StoredEntries < 0 || p.StoredEntries > maxPageEntries:
+		return fmt.Errorf("page %s has %d stored entries, outside 1 to %d", p.Name, p.StoredEntries, maxPageEntries)
 	}
 	taken[p.Name] = !mayRepeat
 	return nil

@@ -13,9 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // ErrExists means that a backup is already stored at the destination. It
@@ -291,14 +288,7 @@ func (w *Writer) finishRoot() ([]byte, error) {
 			}
 		}
 	}
-	if err := r.link(); err != nil {
-		return nil, err
-	}
-	data, err := json.Marshal(r, jsontext.WithIndent(" "))
-	if data = seal(append(data, '\n'), w.key); len(data) > maxRootSize {
-		return nil, fmt.Errorf("%s would pass its limit of %d bytes; write larger files or several backups", RootName, maxRootSize)
-	}
-	return data, err
+	return r.encode(w.key)
 }
 
 // Abort stops the Writer's uploads and waits for them. It leaves no backup, and

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ func newBackupCommand(env *environment) *cobra.Command {
 		request = &api.BackupRequest{Token: rand.Uint64()}
 		follow  followFlags
 		repo    string
+		every   time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "backup (--to URL | --repo URL)",
@@ -26,20 +28,25 @@ func newBackupCommand(env *environment) *cobra.Command {
 Every node and coordinator must be able to write to URL. An existing backup is never overwritten.
 
 --to writes a backup that stands alone. --repo adds a recovery point to a repository: the first holds
-everything, and later ones store only what has changed. If the coordinators have a backup key, either is encrypted.`,
+everything, and later ones store only what has changed. If the coordinators have a backup key, either is encrypted.
+
+With --every, the job keeps adding points until it is cancelled. The command returns once it has the first.`,
 		Example: `  longshore backup --to s3://backups/tuesday
   longshore backup --repo s3://backups/main
+  longshore backup --repo s3://backups/main --every 1m
   longshore backup --to ./orders-backup --tables 'orders*' --rate-limit 100MB/s`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.StringVar(&request.Url, "to", "", "`URL` of the new backup")
 	flags.StringVar(&repo, "repo", "", "`URL` of a repository to add a recovery point to; it is made if need be")
+	flags.DurationVar(&every, "every", 0, "with --repo, keep adding a point at this `interval`, such as 1m")
 	flags.BoolVar(&request.Full, "full", false, "with --repo, store everything anew and share nothing with earlier points")
 	flags.BoolVar(&request.TakeOver, "take-over", false, "with --repo, follow another cluster's points although this one has not restored their tables")
 	flags.BoolVar(&request.Plaintext, "plaintext", false, "do not encrypt, although the coordinators have a backup key")
 	command.MarkFlagsMutuallyExclusive("to", "repo")
 	command.MarkFlagsMutuallyExclusive("to", "full")
+	command.MarkFlagsMutuallyExclusive("to", "every")
 	addTablesFlags(command, &request.Tables, "back up only tables")
 	flags.StringArrayVar(&request.Exclude, "exclude", nil, "leave out tables that match this `glob` (repeatable)")
 	flags.Var((*units.RateFlag)(&request.RateLimit), "rate-limit", "most that the whole cluster writes to the store, such as 500MB/s")
@@ -51,6 +58,10 @@ everything, and later ones store only what has changed. If the coordinators have
 		if request.Url, request.Repository = cmp.Or(repo, request.Url), repo != ""; request.Url == "" {
 			return usagef("no destination is named: pass --to URL or --repo URL")
 		}
+		if request.EveryMs = every.Milliseconds(); flags.Changed("every") && every < time.Second {
+			return usagef("--every must be at least 1s")
+		}
+		follow.firstPoint = true
 		if request.Url, err = objstore.NormalizeTyped(request.Url); err != nil {
 			return err
 		}

@@ -23,6 +23,8 @@ type followFlags struct {
 	report string
 	// wait is what to wait for: the whole "job", which is also the default, or only its "tables".
 	wait string
+	// firstPoint says not to wait for the end of a standing backup.
+	firstPoint bool
 }
 
 func (f *followFlags) addReport(command *cobra.Command) {
@@ -43,7 +45,7 @@ func (f *followFlags) addWait(command *cobra.Command) {
 
 // satisfied reports whether the command has nothing more to wait for.
 func (f followFlags) satisfied(job *api.Job) bool {
-	return job.Ended() || f.wait == "tables" && job.TablesDone == job.Tables
+	return job.Ended() || f.wait == "tables" && job.TablesDone == job.Tables || f.firstPoint && job.Points > 0
 }
 
 // check finds a mistyped flag or report path before the job, and not hours later.
@@ -76,7 +78,11 @@ func (env *environment) follow(ctx context.Context, a *admin, job *api.Job, flag
 		return err
 	}
 	if !job.Ended() {
-		env.logf("Every table is ready. The job goes on; follow it with `%s`.", env.jobCommand("wait", job))
+		if job.EveryMs > 0 {
+			env.logf("The job goes on adding a point every %s; end it with `%s`.", interval(job), env.jobCommand("cancel", job))
+		} else {
+			env.logf("Every table is ready. The job goes on; follow it with `%s`.", env.jobCommand("wait", job))
+		}
 		return errors.Join(env.printJob(job), saveReport(flags.report, job))
 	}
 	return errors.Join(env.printJob(job), saveReport(flags.report, job), env.outcome(job))

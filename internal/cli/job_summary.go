@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
@@ -49,6 +50,12 @@ func summarizeJob(job *api.Job) facts {
 	if job.Kind == "backup" && job.Point != "" {
 		f.add("Added", "%s to the repository", units.Size(job.AddedBytes))
 	}
+	if job.EveryMs > 0 {
+		f.add("Schedule", "%s", describeStanding(job, time.Now()))
+	}
+	if job.Points > 0 {
+		f.add("Last cut", "%s read, with writes held for %.0f ms at most", counted(job.ShardsRead, "shard"), 1000*job.HeldSeconds)
+	}
 	summarizePace(&f, job)
 	if t := job.Traffic; t.GetRequests() > 0 {
 		lost := ""
@@ -85,6 +92,21 @@ func summarizeJob(job *api.Job) facts {
 	return f
 }
 
+// describeStanding says how a standing backup keeps up.
+func describeStanding(job *api.Job, now time.Time) string {
+	if job.Points == 0 {
+		return fmt.Sprintf("a point every %s; none yet", interval(job))
+	}
+	return fmt.Sprintf("a point every %s; %s so far, the newest as of %s ago", interval(job), units.Count(job.Points), ageOf(job, now))
+}
+
+func interval(job *api.Job) string { return span(float64(job.EveryMs) / 1000) }
+
+// ageOf returns the age of a backup's data.
+func ageOf(job *api.Job, now time.Time) string {
+	return span(max(0, now.Sub(time.UnixMilli(job.AsOfUnixMs))).Seconds())
+}
+
 func summarizePace(f *facts, job *api.Job) {
 	if len(job.Phases) > 0 {
 		var phases []string
@@ -94,6 +116,7 @@ func summarizePace(f *facts, job *api.Job) {
 		f.add("Phases", "%s", strings.Join(phases, ", "))
 	}
 	switch {
+	case job.EveryMs > 0 && (job.Ended() || job.Phase == "wait"):
 	case !job.Ended():
 		f.add("Rate", "%s", describePace(job))
 		if job.Bottleneck != "" {

@@ -72,6 +72,9 @@ func describeActivity(job *api.Job, outage error) string {
 	if text := stoppage(job, outage); text != "" {
 		return text
 	}
+	if job.Phase == "wait" {
+		return "waits for its next point"
+	}
 	text := printable(cmp.Or(job.Phase, job.State)) + ": " + describePace(job)
 	if job.Bottleneck != "" {
 		text += "; " + printable(job.Bottleneck)

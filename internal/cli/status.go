@@ -67,7 +67,11 @@ func describeStatus(status *api.StatusResponse, now time.Time) string {
 		row("Nodes", describeMembers(status.Nodes, api.RoleNode))
 		row("Data", counted(status.Tables, "table")+" in "+counted(status.Shards, "shard"))
 		for _, job := range status.Jobs {
-			row("Job "+printable(job.Id), job.Kind+", "+strings.TrimSpace(describeProgress(job))+"; "+describeActivity(job, nil))
+			progress := strings.TrimSpace(describeProgress(job))
+			if job.Points > 0 {
+				progress = describeStanding(job, now)
+			}
+			row("Job "+printable(job.Id), job.Kind+", "+progress+"; "+describeActivity(job, nil))
 		}
 		row("Last good backup", describeLastBackup(status.LastBackup, now))
 		_ = columns.Flush() // a Builder cannot fail
@@ -104,6 +108,5 @@ func describeLastBackup(job *api.Job, now time.Time) string {
 	if job == nil {
 		return "none that has every table"
 	}
-	age := max(0, now.Sub(time.UnixMilli(job.AsOfUnixMs)))
-	return fmt.Sprintf("as of %s ago: %s to %s", span(age.Seconds()), counted(job.Tables, "table"), printable(job.Url))
+	return fmt.Sprintf("as of %s ago: %s to %s", ageOf(job, now), counted(job.Tables, "table"), printable(job.Url))
 }

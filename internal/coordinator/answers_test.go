@@ -114,7 +114,7 @@ func TestABackupAndAVerifyWaitForTheNamesOfAnUnfinishedPlan(t *testing.T) {
 			t.Errorf("verifying %q gave %v", patterns, err)
 		}
 		for _, partial := range []bool{false, true} {
-			_, err := backupjob.NewPlan(l.layout(), &api.BackupRequest{Tables: strings.Fields(patterns), AllowPartial: partial})
+			_, err := backupjob.NewPlan(l.layout(), &pb.BackupRecord{Request: &api.BackupRequest{Tables: strings.Fields(patterns), AllowPartial: partial}})
 			if (err != nil) != waits || waits && !strings.Contains(err.Error(), "job stuck") {
 				t.Errorf("backing up %q, with AllowPartial %t, gave %v", patterns, partial, err)
 			}

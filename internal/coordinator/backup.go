@@ -21,6 +21,9 @@ import (
 // cancelTimeout is how long a cancel waits for a root to be written, or for the job's objects to be deleted.
 const cancelTimeout = 15 * time.Second
 
+// longestEvery bounds the interval of a standing backup.
+const longestEvery = 365 * 24 * time.Hour
+
 // Backup implements api.AdminServer. It changes nothing unless the patterns
 // match, and the store can be written and holds no backup.
 func (c *coordinator) Backup(ctx context.Context, r *api.BackupRequest) (*api.Job, error) {
@@ -55,6 +58,9 @@ func checkBackup(r *api.BackupRequest) (err error) {
 	if r.Full && !r.Repository {
 		return errors.New("only a backup to a repository can be anything but full")
 	}
+	if r.EveryMs != 0 && (!r.Repository || r.EveryMs < time.Second.Milliseconds() || r.EveryMs > longestEvery.Milliseconds()) {
+		return errors.New("a standing backup needs a repository, and an interval from 1s to 8760h")
+	}
 	r.Token = tokenOrNew(r.Token)
 	r.Tables = slices.Compact(slices.Sorted(slices.Values(r.Tables)))
 	r.Exclude = slices.Compact(slices.Sorted(slices.Values(r.Exclude)))
@@ -75,11 +81,14 @@ func (l *leader) submitBackup(ctx context.Context, r *api.BackupRequest) (*pb.Jo
 		Id: r.Id, RateLimit: r.RateLimit, SubmittedMs: time.Now().UnixMilli(),
 		Backup: &pb.BackupRecord{Request: r, Folder: backup.NewID(), FolderMade: true, KeyId: key.ID()},
 	}
-	plan, err := backupjob.NewPlan(l.layout(), r)
+	if r.EveryMs > 0 {
+		job.Backup.Standing = &pb.Standing{}
+	}
+	plan, err := backupjob.NewPlan(l.layout(), job.Backup)
 	if backupjob.Refused(err) {
 		return nil, err
 	} else if err == nil {
-		job.Tables, job.Shards = int64(len(plan.Tables)), plan.Shards
+		job.Tables, job.Shards = plan.Tables, plan.Shards
 	}
 	if err := l.withStore(ctx, r.Url, func(store objstore.PatientStore) error { return tryStore(ctx, store, job.Backup, key) }); err != nil {
 		return nil, err
@@ -147,7 +156,7 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 	same := func(job *pb.JobRecord) bool {
 		o := job.Backup.GetRequest()
 		return o.GetUrl() == r.Url && slices.Equal(o.Tables, r.Tables) && slices.Equal(o.Exclude, r.Exclude) && o.AllowPartial == r.AllowPartial &&
-			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext
+			o.Repository == r.Repository && o.Full == r.Full && o.Plaintext == r.Plaintext && o.EveryMs == r.EveryMs
 	}
 	if job := l.view.JobNamed(r.Id); job != nil {
 		if !same(job) {
@@ -162,11 +171,11 @@ func (l *leader) findBackup(r *api.BackupRequest) (*pb.JobRecord, error) {
 	}
 	for _, job := range l.view.RunningBackups() {
 		// A repository's URL is the same for every backup, and a point must hold all writes from before its command.
-		if r.Id == "" && same(job) && (!r.Repository || job.Backup.Phase == pb.BackupRecord_IDLE) {
+		if r.Id == "" && same(job) && (!r.Repository || r.EveryMs > 0 || job.Backup.Phase == pb.BackupRecord_IDLE) {
 			return job, nil
 		}
 	}
-	return nil, l.view.AdmitBackup(r.Url)
+	return nil, l.view.AdmitBackup(r)
 }
 
 func (l *leader) layout() *catalog.Catalog {

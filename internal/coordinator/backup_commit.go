@@ -45,8 +45,13 @@ func (k *rootKeeper) PutNew(_ context.Context, _ string, body io.ReadSeeker) (er
 }
 
 // writeManifest stores the pages of a copied cut, and records its root in the catalog.
-func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) error {
-	step, err := writePages(ctx, store, r.job.Backup, r.work, r.manifestOptions(store))
+func (r *backupRun) writeManifest(ctx context.Context, store objstore.PatientStore) (err error) {
+	var step *pb.StepBackup_Commit
+	if r.work.changes != nil {
+		step, err = r.editPages(ctx, store)
+	} else {
+		step, err = writePages(ctx, store, r.job.Backup, r.work, r.manifestOptions(store))
+	}
 	if err != nil {
 		return err
 	}
@@ -71,11 +76,15 @@ func writePages(ctx context.Context, store repository.Store, record *pb.BackupRe
 	if err != nil {
 		return nil, keeper.blame(err)
 	}
-	sum := b.Summary
+	return commitStep(b, keeper.root, id), nil
+}
+
+func commitStep(b *backup.Backup, root []byte, pages string) *pb.StepBackup_Commit {
+	sum, point := b.Summary, cmp.Or(b.Point, new(backup.Point))
 	return &pb.StepBackup_Commit{
-		Root: keeper.root, Pages: id, Files: sum.Files, Bytes: sum.StoredBytes,
-		Totals: pb.TotalsOf(sum.Totals), Point: point.ID, AddedBytes: cmp.Or(b.Point, point).AddedBytes,
-	}, nil
+		Root: root, Pages: pages, Files: sum.Files, Bytes: sum.StoredBytes,
+		Totals: pb.TotalsOf(sum.Totals), Point: point.ID, AddedBytes: point.AddedBytes,
+	}
 }
 
 // commit writes the root, which makes the backup whole, and deletes what it does not name.
@@ -94,6 +103,9 @@ func (r *backupRun) commit(ctx context.Context, store objstore.PatientStore) err
 		r.Log.Warn("cannot delete a backup's unused objects", "job", r.job.Id, "error", err)
 	} else if err != nil {
 		return err
+	}
+	if r.standing != nil {
+		return r.addPoint()
 	}
 	if err := r.advance(&pb.StepBackup{Step: &pb.StepBackup_Succeed{Succeed: true}}); err != nil || !record.Request.Repository {
 		return err

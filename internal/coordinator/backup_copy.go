@@ -27,7 +27,9 @@ const stalled = time.Second
 type copying struct {
 	held    []*backupjob.Held
 	entries *entrySpool
-	// parent is nil until it has been read, and if there is none. earlier then has its file entries.
+	// changes is set if the cut has only the shards that may have changed.
+	changes *backupjob.TableChanges
+	// earlier has the parent point's file entries, once they have been read. parent is then that point, unless changes is set.
 	parent   *backup.Backup
 	earlier  *entrySpool
 	board    *backupjob.Board
@@ -87,7 +89,9 @@ func (r *backupRun) endWork() {
 
 // copy has the nodes store the cut, and then writes its manifest. If the cut is lost, it gives the attempt up.
 func (r *backupRun) copy(ctx context.Context, store objstore.PatientStore) error {
-	if r.work == nil {
+	if r.work == nil && r.job.Backup.Standing.GetChangesOnly() {
+		return r.abandon("only the coordinator that took it knew what it leaves out")
+	} else if r.work == nil {
 		held, err := r.findCut(ctx)
 		if err != nil {
 			return err

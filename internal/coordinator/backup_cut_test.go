@@ -5,6 +5,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/pb"
 )
 
 func TestACutIsVoidIfItsTablesHaveChanged(t *testing.T) {
@@ -21,7 +22,7 @@ func TestACutIsVoidIfItsTablesHaveChanged(t *testing.T) {
 	} {
 		l := newTestLeader(t)
 		l.mustChange(create, "other", "")
-		plan, err := backupjob.NewPlan(l.layout(), &api.BackupRequest{Tables: []string{"first*"}})
+		plan, err := backupjob.NewPlan(l.layout(), &pb.BackupRecord{Request: &api.BackupRequest{Tables: []string{"first*"}}})
 		if err != nil {
 			t.Fatal(err)
 		}

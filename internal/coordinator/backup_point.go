@@ -14,6 +14,7 @@ import (
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/finalize"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
@@ -55,7 +56,7 @@ func (r *backupRun) prepareAttempt(ctx context.Context, store objstore.PatientSt
 	if err := r.checkTakeOver(ctx, store); err != nil {
 		return "", err
 	}
-	parent, err = r.addition(store, b.Attempt+1).Begin(ctx, time.Now(), b.Request.Full)
+	parent, err = r.addition(store, b.Attempt+1).Begin(ctx, time.Now(), b.Request.Full && !catalog.HasPoints(b))
 	if errors.Is(err, backup.ErrKey) || errors.Is(err, repository.ErrSingle) {
 		return "", fatal{err}
 	}
@@ -79,10 +80,17 @@ func (r *backupRun) clusterID() string {
 // readParent divides the parent point's file entries among the cut's pieces, unless that is done or there is no parent.
 func (r *backupRun) readParent(ctx context.Context, store objstore.PatientStore) error {
 	w, id := r.work, r.job.Backup.Parent
-	if id == "" || w.parent != nil {
+	if id == "" || w.earlier != nil {
 		return nil
 	}
 	earlier := newEntrySpool(r.FS, r.spools(), len(w.held))
+	if w.changes != nil {
+		if err := r.editParent(ctx, store, func(parent *backup.Editor) error { return r.spoolChanged(parent, earlier) }); err != nil {
+			return errors.Join(err, earlier.close())
+		}
+		w.earlier = earlier
+		return nil
+	}
 	parent, err := backup.OpenWithKey(ctx, repository.Held(store, id), r.key())
 	if err == nil {
 		err = r.spoolParent(ctx, parent, earlier)
@@ -171,7 +179,11 @@ func (r *backupRun) manifestOptions(store objstore.PatientStore) backup.Options 
 func (r *backupRun) storeRoot(ctx context.Context, store objstore.PatientStore) (result finalize.Result, err error) {
 	b := r.job.Backup
 	if b.Request.Repository {
-		result, err = r.addition(store, b.Attempt).Commit(ctx, r.job.Point, b.Parent, b.Root)
+		addition := r.addition(store, b.Attempt)
+		if cut := r.standing.present(b); cut != nil {
+			addition.Find = cut.find
+		}
+		result, err = addition.Commit(ctx, r.job.Point, b.Parent, b.Root)
 	} else {
 		result, err = finalize.Root(ctx, store, b.Root, r.key(), backupjob.DataFolder(b))
 	}

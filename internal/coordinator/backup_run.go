@@ -30,8 +30,9 @@ type backupRun struct {
 	// holders is nil until the nodes that hold the job's snapshot are known. Guarded by mu.
 	holders *backupjob.Holders
 
-	job  *pb.JobRecord // a copy, from the start of the step
-	work *copying      // of the present cut, if it is known
+	job      *pb.JobRecord // a copy, from the start of the step
+	work     *copying      // of the present cut, if it is known
+	standing *standing     // nil unless the job adds one point after another
 }
 
 // fatal marks an error that ends the job.
@@ -50,10 +51,12 @@ func (l *leader) startBackups() {
 
 func (r *backupRun) run() {
 	defer r.endWork()
+	defer r.recordChanges()()
 	for failures := 0; r.refresh(); {
 		err := r.step()
 		if f, ok := errors.AsType[fatal](err); ok {
-			r.Log.Warn("a backup has failed", "job", r.job.Id, "error", f)
+			r.Log.Warn("a backup, or its point, has failed", "job", r.job.Id, "error", f)
+			r.forgetPoints()
 			err = r.advance(&pb.StepBackup{Step: &pb.StepBackup_Fail{Fail: sendable(f.Error())}})
 		}
 		if err == nil || r.ctx.Err() != nil || r.overruled() {
@@ -120,6 +123,10 @@ func (r *backupRun) step() error {
 	})
 	if b.Phase != pb.BackupRecord_COPYING {
 		r.endWork()
+	}
+	if wait := r.untilDue(); wait > 0 {
+		r.rest(wait)
+		return nil
 	}
 	return r.withJobStore(ctx, func(store objstore.PatientStore) error {
 		switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/longshore-db/longshore/backup"
 	"github.com/longshore-db/longshore/internal/base/units"
 	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
+	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/pb"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 	"github.com/longshore-db/longshore/internal/storage/repository"
@@ -18,11 +19,11 @@ import (
 // schedule that keeps running against a new cluster would otherwise add the point that restores choose and prunes keep.
 func (r *backupRun) checkTakeOver(ctx context.Context, store objstore.PatientStore) error {
 	request := r.job.Backup.Request
-	if request.TakeOver {
+	if request.TakeOver && !catalog.HasPoints(r.job.Backup) {
 		return nil
 	}
 	ids, err := repository.IDs(ctx, store)
-	if err != nil || r.restoredAny(ids) {
+	if err != nil || r.restoredAny(ids) || len(ids) > 0 && ids[len(ids)-1] == r.job.Backup.Standing.GetNewest().GetId() {
 		return err
 	}
 	for _, id := range slices.Backward(ids) {

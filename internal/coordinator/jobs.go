@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -49,7 +50,7 @@ func (l *leader) describe(job *pb.JobRecord) *api.Job {
 		describe = l.describeBackup
 	}
 	status := describe(job)
-	status.Digest, status.EndedUnixMs, status.Selection = hex.EncodeToString(job.Digest), job.EndedMs, selectionOf(job)
+	status.Digest, status.EndedUnixMs, status.Selection = cmp.Or(status.Digest, hex.EncodeToString(job.Digest)), job.EndedMs, selectionOf(job)
 	status.Prefer, status.Url = job.Prefer, objstore.Typed(status.Url)
 	if job.Point != "" && (job.Backup == nil || job.State == pb.JobRecord_SUCCEEDED) {
 		status.Point, status.AsOfUnixMs = job.Point, repository.TimeOf(job.Point).UnixMilli()

@@ -28,6 +28,8 @@ var (
 	jobSecondsLeftMetric = metric("job_seconds_left", "Expected time until a running job ends, or -1 if it is unknown.", "id")
 	jobReadyLeftMetric   = metric("job_ready_seconds_left", "Expected time until a running restore opens its last table, or -1 if it is unknown.", "id")
 	jobLateMetric        = metric("job_late_replicas", "Replicas of verified shards that a running restore has yet to load.", "id")
+	jobPointMetric       = metric("job_newest_point_timestamp_seconds", "The moment whose data a standing backup's newest point holds.", "id")
+	jobEveryMetric       = metric("job_point_interval_seconds", "How often a standing backup is to add a point.", "id")
 	jobPausedMetric      = metric("job_paused", "1 while a job is paused.", "id")
 )
 
@@ -62,6 +64,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			gauge(jobReadyLeftMetric, int64(job.ReadySecondsLeft), job.Id)
 			gauge(jobLateMetric, job.LateReplicas, job.Id)
 			gauge(jobPausedMetric, flag[job.State == api.JobPaused], job.Id)
+			if job.Points > 0 {
+				gauge(jobPointMetric, job.AsOfUnixMs/1000, job.Id)
+				gauge(jobEveryMetric, job.EveryMs/1000, job.Id)
+			}
 		}
 		informed := l.view.Informed()
 		unlock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/longshore-db/longshore/api"
 	"github.com/longshore-db/longshore/internal/base/parallel"
+	"github.com/longshore-db/longshore/internal/coordinator/backupjob"
 	"github.com/longshore-db/longshore/internal/coordinator/catalog"
 	"github.com/longshore-db/longshore/internal/coordinator/problems"
 	"github.com/longshore-db/longshore/internal/pb"
@@ -81,6 +82,10 @@ func (l *leader) notableJobs() (running, failed []*api.Job, lastBackup *api.Job)
 	slices.Reverse(running)
 	if last := l.view.LastBackup(); last != nil {
 		lastBackup = l.describe(last)
+		if whole := last.Backup.Standing.GetWhole(); whole != nil {
+			backupjob.DescribePoint(lastBackup, whole)
+			lastBackup.Tables = whole.Tables
+		}
 	}
 	return running, failed, lastBackup
 }

@@ -54,6 +54,7 @@ type node struct {
 	link         budget.Budget // of the network link; the engine has the disk's
 	loader       *load.Loader
 	uploads      *upload.Server
+	writes       upload.WriteLog
 	names        *names.Cache
 	outbox       *session.Outbox
 	work         *workers
@@ -92,7 +93,7 @@ func open(ctx context.Context, cfg process.Config) (_ *node, err error) {
 	n.server = rpc.NewServer(cfg.Folder, cfg.Log)
 	n.pool = rpc.NewPool(cfg.Folder, cfg.Dial)
 	n.metrics = newMetrics(n)
-	n.uploads = upload.New(upload.Config{Link: &n.link, Replica: n.replicaToCut, Dial: cfg.Dial})
+	n.uploads = upload.New(upload.Config{Link: &n.link, Replica: n.replicaToCut, Writes: &n.writes, Dial: cfg.Dial})
 	coordinator := rpc.NewLeader(n.pool, cfg.Folder.Coordinators)
 	control := pb.NewControlClient(coordinator)
 	tables := newTables(coordinator)

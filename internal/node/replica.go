@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/longshore-db/longshore/internal/node/shard"
+	"github.com/longshore-db/longshore/internal/node/upload"
 	"github.com/longshore-db/longshore/internal/replication"
 	"github.com/longshore-db/longshore/internal/storage/engine"
 )
@@ -68,6 +69,7 @@ type replica struct {
 	failedCopies failedCopies
 	watches      watches
 	gate         gate
+	noted        upload.Noted
 	// changes rises after anything that may have changed the pairs or the state.
 	changes atomic.Uint64
 }

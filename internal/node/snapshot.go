@@ -157,6 +157,7 @@ func (s *staged) Install(uint64) error {
 			return err
 		}
 	}
+	r.noteWrite(s.state)
 	if err := s.installIn(lease); err != nil {
 		return err
 	}

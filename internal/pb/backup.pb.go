@@ -83,7 +83,7 @@ const (
 	CutRequest_ADD CutRequest_Step = 0
 	// Check that the node leads the shards that it is said to.
 	CutRequest_ARM CutRequest_Step = 1
-	// Hold back their writes, and wait for those under way.
+	// Hold back their writes, and wait for those under way. More shards may be added, and then held by another HOLD.
 	CutRequest_HOLD CutRequest_Step = 2
 	// Commit the mark in each, and check that nothing has changed since the hold.
 	CutRequest_MARK CutRequest_Step = 3
@@ -129,7 +129,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // BackupRecord is the part of a JobRecord that only a backup has.
@@ -163,8 +163,10 @@ type BackupRecord struct {
 	// The id of the key that encrypts the backup, if any.
 	KeyId string `protobuf:"bytes,490,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// The recovery point with which the present cut is compared, if any.
-	Parent        string `protobuf:"bytes,491,opt,name=parent,proto3" json:"parent,omitempty"`
-	AddedBytes    int64  `protobuf:"varint,492,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	Parent     string `protobuf:"bytes,491,opt,name=parent,proto3" json:"parent,omitempty"`
+	AddedBytes int64  `protobuf:"varint,492,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	// Set if the request has `every_ms`.
+	Standing      *Standing `protobuf:"bytes,493,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,217 @@ func (x *BackupRecord) GetAddedBytes() int64 {
 	return 0
 }
 
+func (x *BackupRecord) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+// Standing is the state of a backup that adds one point after another. Each has its own folder.
+type Standing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Points int64                  `protobuf:"varint,1,opt,name=points,proto3" json:"points,omitempty"`
+	Newest *AddedPoint            `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The newest point that had every table of the cluster.
+	Whole *AddedPoint `protobuf:"bytes,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Unix times: when the next point is due, and when the latest try at a cut began.
+	DueMs   int64 `protobuf:"varint,4,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	TriedMs int64 `protobuf:"varint,5,opt,name=tried_ms,json=triedMs,proto3" json:"tried_ms,omitempty"`
+	// The present cut has only the shards that may have changed since its parent.
+	ChangesOnly   bool    `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	HeldSeconds   float64 `protobuf:"fixed64,7,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Standing) GetPoints() int64 {
+	if x != nil {
+		return x.Points
+	}
+	return 0
+}
+
+func (x *Standing) GetNewest() *AddedPoint {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *Standing) GetWhole() *AddedPoint {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+func (x *Standing) GetDueMs() int64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
+func (x *Standing) GetTriedMs() int64 {
+	if x != nil {
+		return x.TriedMs
+	}
+	return 0
+}
+
+func (x *Standing) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
+}
+
+func (x *Standing) GetHeldSeconds() float64 {
+	if x != nil {
+		return x.HeldSeconds
+	}
+	return 0
+}
+
+type AddedPoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Tables        int64                  `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
+	Files         int64                  `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	AddedBytes    int64                  `protobuf:"varint,7,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	ShardsRead    int64                  `protobuf:"varint,8,opt,name=shards_read,json=shardsRead,proto3" json:"shards_read,omitempty"`
+	HeldSeconds   float64                `protobuf:"fixed64,9,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedPoint) Reset() {
+	*x = AddedPoint{}
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedPoint) ProtoMessage() {}
+
+func (x *AddedPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedPoint.ProtoReflect.Descriptor instead.
+func (*AddedPoint) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AddedPoint) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AddedPoint) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *AddedPoint) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *AddedPoint) GetTables() int64 {
+	if x != nil {
+		return x.Tables
+	}
+	return 0
+}
+
+func (x *AddedPoint) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *AddedPoint) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *AddedPoint) GetAddedBytes() int64 {
+	if x != nil {
+		return x.AddedBytes
+	}
+	return 0
+}
+
+func (x *AddedPoint) GetShardsRead() int64 {
+	if x != nil {
+		return x.ShardsRead
+	}
+	return 0
+}
+
+func (x *AddedPoint) GetHeldSeconds() float64 {
+	if x != nil {
+		return x.HeldSeconds
+	}
+	return 0
+}
+
 // StepBackup moves a backup on, if it is still at the given attempt.
 type StepBackup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -340,6 +553,7 @@ type StepBackup struct {
 	//	*StepBackup_Succeed
 	//	*StepBackup_Fail
 	//	*StepBackup_Leave
+	//	*StepBackup_NextFolder
 	Step          isStepBackup_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -347,7 +561,7 @@ type StepBackup struct {
 
 func (x *StepBackup) Reset() {
 	*x = StepBackup{}
-	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +573,7 @@ func (x *StepBackup) String() string {
 func (*StepBackup) ProtoMessage() {}
 
 func (x *StepBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[1]
+	mi := &file_internal_pb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +586,7 @@ func (x *StepBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup.ProtoReflect.Descriptor instead.
 func (*StepBackup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StepBackup) GetJob() uint64 {
@@ -468,6 +682,15 @@ func (x *StepBackup) GetLeave() string {
 	return ""
 }
 
+func (x *StepBackup) GetNextFolder() string {
+	if x != nil {
+		if x, ok := x.Step.(*StepBackup_NextFolder); ok {
+			return x.NextFolder
+		}
+	}
+	return ""
+}
+
 type isStepBackup_Step interface {
 	isStepBackup_Step()
 }
@@ -507,6 +730,11 @@ type StepBackup_Leave struct {
 	Leave string `protobuf:"bytes,10,opt,name=leave,proto3,oneof"`
 }
 
+type StepBackup_NextFolder struct {
+	// Takes the place of `succeed` in a standing backup, and names the next point's folder.
+	NextFolder string `protobuf:"bytes,490,opt,name=next_folder,json=nextFolder,proto3,oneof"`
+}
+
 func (*StepBackup_Begin) isStepBackup_Step() {}
 
 func (*StepBackup_Taken_) isStepBackup_Step() {}
@@ -523,10 +751,12 @@ func (*StepBackup_Fail) isStepBackup_Step() {}
 
 func (*StepBackup_Leave) isStepBackup_Step() {}
 
+func (*StepBackup_NextFolder) isStepBackup_Step() {}
+
 // Piece is the unit of a backup's work: some tables' pairs in one shard.
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 0, in key order.
+	// From 0. In a cut of every shard, they are in key order.
 	Number int64  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Shard  uint64 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Cluster keys.
@@ -542,7 +772,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +784,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[2]
+	mi := &file_internal_pb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +797,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Piece) GetNumber() int64 {
@@ -623,7 +853,7 @@ type PieceTable struct {
 
 func (x *PieceTable) Reset() {
 	*x = PieceTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +865,7 @@ func (x *PieceTable) String() string {
 func (*PieceTable) ProtoMessage() {}
 
 func (x *PieceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[3]
+	mi := &file_internal_pb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +878,7 @@ func (x *PieceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTable.ProtoReflect.Descriptor instead.
 func (*PieceTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PieceTable) GetId() uint64 {
@@ -674,7 +904,7 @@ type CutName struct {
 
 func (x *CutName) Reset() {
 	*x = CutName{}
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +916,7 @@ func (x *CutName) String() string {
 func (*CutName) ProtoMessage() {}
 
 func (x *CutName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[4]
+	mi := &file_internal_pb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +929,7 @@ func (x *CutName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutName.ProtoReflect.Descriptor instead.
 func (*CutName) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CutName) GetCut() uint64 {
@@ -714,16 +944,18 @@ type CutRequest struct {
 	Step  CutRequest_Step        `protobuf:"varint,1,opt,name=step,proto3,enum=longshore.internal.CutRequest_Step" json:"step,omitempty"`
 	Cut   uint64                 `protobuf:"fixed64,2,opt,name=cut,proto3" json:"cut,omitempty"`
 	// A catalog revision that lists the cut.
-	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Piece         *Piece `protobuf:"bytes,4,opt,name=piece,proto3" json:"piece,omitempty"`
-	Lead          bool   `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Piece    *Piece `protobuf:"bytes,4,opt,name=piece,proto3" json:"piece,omitempty"`
+	Lead     bool   `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
+	// With HOLD: also hold back all the node's other writes until MARK, and list what has been written since.
+	Since         *WritePosition `protobuf:"bytes,490,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +967,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[5]
+	mi := &file_internal_pb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +980,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CutRequest) GetStep() CutRequest_Step {
@@ -786,17 +1018,142 @@ func (x *CutRequest) GetLead() bool {
 	return false
 }
 
+func (x *CutRequest) GetSince() *WritePosition {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+// WritePosition is a place in the list of what one run of a node has written.
+type WritePosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each run. Zero is no position.
+	Log           uint64 `protobuf:"fixed64,1,opt,name=log,proto3" json:"log,omitempty"`
+	Entries       uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritePosition) Reset() {
+	*x = WritePosition{}
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritePosition) ProtoMessage() {}
+
+func (x *WritePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritePosition.ProtoReflect.Descriptor instead.
+func (*WritePosition) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WritePosition) GetLog() uint64 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *WritePosition) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+type WrittenSpans struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless this is set, the node cannot tell, and any of its keys may have been written.
+	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The start and end of each span, in turn.
+	Bounds        [][]byte       `protobuf:"bytes,2,rep,name=bounds,proto3" json:"bounds,omitempty"`
+	End           *WritePosition `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrittenSpans) Reset() {
+	*x = WrittenSpans{}
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrittenSpans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrittenSpans) ProtoMessage() {}
+
+func (x *WrittenSpans) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrittenSpans.ProtoReflect.Descriptor instead.
+func (*WrittenSpans) Descriptor() ([]byte, []int) {
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WrittenSpans) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *WrittenSpans) GetBounds() [][]byte {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *WrittenSpans) GetEnd() *WritePosition {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type CutResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From Release: a copy hangs, and may still write an object.
-	Writing       bool `protobuf:"varint,1,opt,name=writing,proto3" json:"writing,omitempty"`
+	Writing bool `protobuf:"varint,1,opt,name=writing,proto3" json:"writing,omitempty"`
+	// From a HOLD with `since`.
+	Written       *WrittenSpans `protobuf:"bytes,490,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1165,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[6]
+	mi := &file_internal_pb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1178,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CutResponse) GetWriting() bool {
@@ -829,6 +1186,13 @@ func (x *CutResponse) GetWriting() bool {
 		return x.Writing
 	}
 	return false
+}
+
+func (x *CutResponse) GetWritten() *WrittenSpans {
+	if x != nil {
+		return x.Written
+	}
+	return nil
 }
 
 type HeldPiece struct {
@@ -841,7 +1205,7 @@ type HeldPiece struct {
 
 func (x *HeldPiece) Reset() {
 	*x = HeldPiece{}
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1217,7 @@ func (x *HeldPiece) String() string {
 func (*HeldPiece) ProtoMessage() {}
 
 func (x *HeldPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[7]
+	mi := &file_internal_pb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1230,7 @@ func (x *HeldPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPiece.ProtoReflect.Descriptor instead.
 func (*HeldPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldPiece) GetPiece() *Piece {
@@ -898,7 +1262,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1274,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[8]
+	mi := &file_internal_pb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1287,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyRequest) GetOrder() *CopyOrder {
@@ -974,7 +1338,7 @@ type CopyOrder struct {
 
 func (x *CopyOrder) Reset() {
 	*x = CopyOrder{}
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1350,7 @@ func (x *CopyOrder) String() string {
 func (*CopyOrder) ProtoMessage() {}
 
 func (x *CopyOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[9]
+	mi := &file_internal_pb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1363,7 @@ func (x *CopyOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOrder.ProtoReflect.Descriptor instead.
 func (*CopyOrder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyOrder) GetCut() uint64 {
@@ -1078,7 +1442,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1454,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[10]
+	mi := &file_internal_pb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1467,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyResponse) GetTraffic() *api.Traffic {
@@ -1160,7 +1524,7 @@ type CopiedTable struct {
 
 func (x *CopiedTable) Reset() {
 	*x = CopiedTable{}
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1536,7 @@ func (x *CopiedTable) String() string {
 func (*CopiedTable) ProtoMessage() {}
 
 func (x *CopiedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[11]
+	mi := &file_internal_pb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1549,7 @@ func (x *CopiedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedTable.ProtoReflect.Descriptor instead.
 func (*CopiedTable) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopiedTable) GetId() uint64 {
@@ -1219,7 +1583,7 @@ type CopiedFile struct {
 
 func (x *CopiedFile) Reset() {
 	*x = CopiedFile{}
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1595,7 @@ func (x *CopiedFile) String() string {
 func (*CopiedFile) ProtoMessage() {}
 
 func (x *CopiedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[12]
+	mi := &file_internal_pb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1608,7 @@ func (x *CopiedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedFile.ProtoReflect.Descriptor instead.
 func (*CopiedFile) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopiedFile) GetFile() *File {
@@ -1278,13 +1642,16 @@ type StepBackup_Taken struct {
 	Excluded      int64    `protobuf:"varint,500,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	ExcludedNames []string `protobuf:"bytes,501,rep,name=excluded_names,json=excludedNames,proto3" json:"excluded_names,omitempty"`
 	Parent        string   `protobuf:"bytes,490,opt,name=parent,proto3" json:"parent,omitempty"`
+	// As in Standing.
+	ChangesOnly   bool    `protobuf:"varint,491,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	HeldSeconds   float64 `protobuf:"fixed64,492,opt,name=held_seconds,json=heldSeconds,proto3" json:"held_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepBackup_Taken) Reset() {
 	*x = StepBackup_Taken{}
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1663,7 @@ func (x *StepBackup_Taken) String() string {
 func (*StepBackup_Taken) ProtoMessage() {}
 
 func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[13]
+	mi := &file_internal_pb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1676,7 @@ func (x *StepBackup_Taken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Taken.ProtoReflect.Descriptor instead.
 func (*StepBackup_Taken) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *StepBackup_Taken) GetTables() int64 {
@@ -1389,6 +1756,20 @@ func (x *StepBackup_Taken) GetParent() string {
 	return ""
 }
 
+func (x *StepBackup_Taken) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
+}
+
+func (x *StepBackup_Taken) GetHeldSeconds() float64 {
+	if x != nil {
+		return x.HeldSeconds
+	}
+	return 0
+}
+
 type StepBackup_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -1405,7 +1786,7 @@ type StepBackup_Commit struct {
 
 func (x *StepBackup_Commit) Reset() {
 	*x = StepBackup_Commit{}
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1798,7 @@ func (x *StepBackup_Commit) String() string {
 func (*StepBackup_Commit) ProtoMessage() {}
 
 func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_backup_proto_msgTypes[14]
+	mi := &file_internal_pb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1811,7 @@ func (x *StepBackup_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepBackup_Commit.ProtoReflect.Descriptor instead.
 func (*StepBackup_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_pb_backup_proto_rawDescGZIP(), []int{1, 1}
+	return file_internal_pb_backup_proto_rawDescGZIP(), []int{3, 1}
 }
 
 func (x *StepBackup_Commit) GetRoot() []byte {
@@ -1493,7 +1874,7 @@ var File_internal_pb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xef\x04\n" +
+	"\x18internal/pb/backup.proto\x12\x12longshore.internal\x1a\x0fapi/admin.proto\x1a\x19internal/pb/cluster.proto\x1a\x17internal/pb/shard.proto\"\xaa\x05\n" +
 	"\fBackupRecord\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.longshore.v1.BackupRequestR\arequest\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12<\n" +
@@ -1515,13 +1896,35 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x06key_id\x18\xea\x03 \x01(\tR\x05keyId\x12\x17\n" +
 	"\x06parent\x18\xeb\x03 \x01(\tR\x06parent\x12 \n" +
 	"\vadded_bytes\x18\xec\x03 \x01(\x03R\n" +
-	"addedBytes\";\n" +
+	"addedBytes\x129\n" +
+	"\bstanding\x18\xed\x03 \x01(\v2\x1c.longshore.internal.StandingR\bstanding\";\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\v\n" +
 	"\aCUTTING\x10\x01\x12\v\n" +
 	"\aCOPYING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"COMMITTING\x10\x03\"\xb5\a\n" +
+	"COMMITTING\x10\x03\"\x88\x02\n" +
+	"\bStanding\x12\x16\n" +
+	"\x06points\x18\x01 \x01(\x03R\x06points\x126\n" +
+	"\x06newest\x18\x02 \x01(\v2\x1e.longshore.internal.AddedPointR\x06newest\x124\n" +
+	"\x05whole\x18\x03 \x01(\v2\x1e.longshore.internal.AddedPointR\x05whole\x12\x15\n" +
+	"\x06due_ms\x18\x04 \x01(\x03R\x05dueMs\x12\x19\n" +
+	"\btried_ms\x18\x05 \x01(\x03R\atriedMs\x12!\n" +
+	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12!\n" +
+	"\fheld_seconds\x18\a \x01(\x01R\vheldSeconds\"\xf6\x01\n" +
+	"\n" +
+	"AddedPoint\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06tables\x18\x04 \x01(\x03R\x06tables\x12\x14\n" +
+	"\x05files\x18\x05 \x01(\x03R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x1f\n" +
+	"\vadded_bytes\x18\a \x01(\x03R\n" +
+	"addedBytes\x12\x1f\n" +
+	"\vshards_read\x18\b \x01(\x03R\n" +
+	"shardsRead\x12!\n" +
+	"\fheld_seconds\x18\t \x01(\x01R\vheldSeconds\"\xa1\b\n" +
 	"\n" +
 	"StepBackup\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1534,7 +1937,9 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\asucceed\x18\b \x01(\bH\x00R\asucceed\x12\x14\n" +
 	"\x04fail\x18\t \x01(\tH\x00R\x04fail\x12\x16\n" +
 	"\x05leave\x18\n" +
-	" \x01(\tH\x00R\x05leave\x1a\xde\x02\n" +
+	" \x01(\tH\x00R\x05leave\x12\"\n" +
+	"\vnext_folder\x18\xea\x03 \x01(\tH\x00R\n" +
+	"nextFolder\x1a\xa6\x03\n" +
 	"\x05Taken\x12\x16\n" +
 	"\x06tables\x18\x01 \x01(\x03R\x06tables\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x03R\x06shards\x12\x16\n" +
@@ -1546,7 +1951,9 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x0ecluster_tables\x18\b \x01(\x03R\rclusterTables\x12\x1b\n" +
 	"\bexcluded\x18\xf4\x03 \x01(\x03R\bexcluded\x12&\n" +
 	"\x0eexcluded_names\x18\xf5\x03 \x03(\tR\rexcludedNames\x12\x17\n" +
-	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x1a\xfc\x01\n" +
+	"\x06parent\x18\xea\x03 \x01(\tR\x06parent\x12\"\n" +
+	"\fchanges_only\x18\xeb\x03 \x01(\bR\vchangesOnly\x12\"\n" +
+	"\fheld_seconds\x18\xec\x03 \x01(\x01R\vheldSeconds\x1a\xfc\x01\n" +
 	"\x06Commit\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\tR\x05pages\x12\x14\n" +
@@ -1570,21 +1977,30 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x1b\n" +
 	"\aCutName\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xe6\x01\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\"\xa0\x02\n" +
 	"\n" +
 	"CutRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.longshore.internal.CutRequest.StepR\x04step\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\x06R\x03cut\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12/\n" +
 	"\x05piece\x18\x04 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x12\x12\n" +
-	"\x04lead\x18\x05 \x01(\bR\x04lead\",\n" +
+	"\x04lead\x18\x05 \x01(\bR\x04lead\x128\n" +
+	"\x05since\x18\xea\x03 \x01(\v2!.longshore.internal.WritePositionR\x05since\",\n" +
 	"\x04Step\x12\a\n" +
 	"\x03ADD\x10\x00\x12\a\n" +
 	"\x03ARM\x10\x01\x12\b\n" +
 	"\x04HOLD\x10\x02\x12\b\n" +
-	"\x04MARK\x10\x03\"'\n" +
+	"\x04MARK\x10\x03\";\n" +
+	"\rWritePosition\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\"w\n" +
+	"\fWrittenSpans\x12\x1a\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x16\n" +
+	"\x06bounds\x18\x02 \x03(\fR\x06bounds\x123\n" +
+	"\x03end\x18\x03 \x01(\v2!.longshore.internal.WritePositionR\x03end\"d\n" +
 	"\vCutResponse\x12\x18\n" +
-	"\awriting\x18\x01 \x01(\bR\awriting\"T\n" +
+	"\awriting\x18\x01 \x01(\bR\awriting\x12;\n" +
+	"\awritten\x18\xea\x03 \x01(\v2 .longshore.internal.WrittenSpansR\awritten\"T\n" +
 	"\tHeldPiece\x12/\n" +
 	"\x05piece\x18\x01 \x01(\v2\x19.longshore.internal.PieceR\x05piece\x12\x16\n" +
 	"\x06copied\x18\x02 \x01(\bR\x06copied\"\xb5\x01\n" +
@@ -1618,9 +2034,10 @@ const file_internal_pb_backup_proto_rawDesc = "" +
 	"\n" +
 	"CopiedFile\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.longshore.internal.FileR\x04file\x122\n" +
-	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals2\xb5\x02\n" +
+	"\x06totals\x18\x02 \x01(\v2\x1a.longshore.internal.TotalsR\x06totals2\x85\x03\n" +
 	"\aBackups\x12J\n" +
-	"\x03Cut\x12\x1e.longshore.internal.CutRequest\x1a\x1f.longshore.internal.CutResponse(\x010\x01\x12F\n" +
+	"\x03Cut\x12\x1e.longshore.internal.CutRequest\x1a\x1f.longshore.internal.CutResponse(\x010\x01\x12N\n" +
+	"\aWritten\x12!.longshore.internal.WritePosition\x1a .longshore.internal.WrittenSpans\x12F\n" +
 	"\x06Pieces\x12\x1b.longshore.internal.CutName\x1a\x1d.longshore.internal.HeldPiece0\x01\x12M\n" +
 	"\x04Copy\x12\x1f.longshore.internal.CopyRequest\x1a .longshore.internal.CopyResponse(\x010\x01\x12G\n" +
 	"\aRelease\x12\x1b.longshore.internal.CutName\x1a\x1f.longshore.internal.CutResponseB/Z-github.com/longshore-db/longshore/internal/pbb\x06proto3"
@@ -1638,62 +2055,74 @@ func file_internal_pb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_pb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_pb_backup_proto_goTypes = []any{
 	(BackupRecord_Phase)(0),   // 0: longshore.internal.BackupRecord.Phase
 	(CutRequest_Step)(0),      // 1: longshore.internal.CutRequest.Step
 	(*BackupRecord)(nil),      // 2: longshore.internal.BackupRecord
-	(*StepBackup)(nil),        // 3: longshore.internal.StepBackup
-	(*Piece)(nil),             // 4: longshore.internal.Piece
-	(*PieceTable)(nil),        // 5: longshore.internal.PieceTable
-	(*CutName)(nil),           // 6: longshore.internal.CutName
-	(*CutRequest)(nil),        // 7: longshore.internal.CutRequest
-	(*CutResponse)(nil),       // 8: longshore.internal.CutResponse
-	(*HeldPiece)(nil),         // 9: longshore.internal.HeldPiece
-	(*CopyRequest)(nil),       // 10: longshore.internal.CopyRequest
-	(*CopyOrder)(nil),         // 11: longshore.internal.CopyOrder
-	(*CopyResponse)(nil),      // 12: longshore.internal.CopyResponse
-	(*CopiedTable)(nil),       // 13: longshore.internal.CopiedTable
-	(*CopiedFile)(nil),        // 14: longshore.internal.CopiedFile
-	(*StepBackup_Taken)(nil),  // 15: longshore.internal.StepBackup.Taken
-	(*StepBackup_Commit)(nil), // 16: longshore.internal.StepBackup.Commit
-	(*api.BackupRequest)(nil), // 17: longshore.v1.BackupRequest
-	(*api.Traffic)(nil),       // 18: longshore.v1.Traffic
-	(*Totals)(nil),            // 19: longshore.internal.Totals
-	(*File)(nil),              // 20: longshore.internal.File
+	(*Standing)(nil),          // 3: longshore.internal.Standing
+	(*AddedPoint)(nil),        // 4: longshore.internal.AddedPoint
+	(*StepBackup)(nil),        // 5: longshore.internal.StepBackup
+	(*Piece)(nil),             // 6: longshore.internal.Piece
+	(*PieceTable)(nil),        // 7: longshore.internal.PieceTable
+	(*CutName)(nil),           // 8: longshore.internal.CutName
+	(*CutRequest)(nil),        // 9: longshore.internal.CutRequest
+	(*WritePosition)(nil),     // 10: longshore.internal.WritePosition
+	(*WrittenSpans)(nil),      // 11: longshore.internal.WrittenSpans
+	(*CutResponse)(nil),       // 12: longshore.internal.CutResponse
+	(*HeldPiece)(nil),         // 13: longshore.internal.HeldPiece
+	(*CopyRequest)(nil),       // 14: longshore.internal.CopyRequest
+	(*CopyOrder)(nil),         // 15: longshore.internal.CopyOrder
+	(*CopyResponse)(nil),      // 16: longshore.internal.CopyResponse
+	(*CopiedTable)(nil),       // 17: longshore.internal.CopiedTable
+	(*CopiedFile)(nil),        // 18: longshore.internal.CopiedFile
+	(*StepBackup_Taken)(nil),  // 19: longshore.internal.StepBackup.Taken
+	(*StepBackup_Commit)(nil), // 20: longshore.internal.StepBackup.Commit
+	(*api.BackupRequest)(nil), // 21: longshore.v1.BackupRequest
+	(*api.Traffic)(nil),       // 22: longshore.v1.Traffic
+	(*Totals)(nil),            // 23: longshore.internal.Totals
+	(*File)(nil),              // 24: longshore.internal.File
 }
 var file_internal_pb_backup_proto_depIdxs = []int32{
-	17, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
+	21, // 0: longshore.internal.BackupRecord.request:type_name -> longshore.v1.BackupRequest
 	0,  // 1: longshore.internal.BackupRecord.phase:type_name -> longshore.internal.BackupRecord.Phase
-	15, // 2: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
-	16, // 3: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
-	5,  // 4: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
-	1,  // 5: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
-	4,  // 6: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
-	4,  // 7: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
-	11, // 8: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
-	13, // 9: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
-	18, // 10: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
-	13, // 11: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
-	19, // 12: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
-	14, // 13: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
-	20, // 14: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
-	19, // 15: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
-	19, // 16: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
-	18, // 17: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
-	7,  // 18: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
-	6,  // 19: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
-	10, // 20: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
-	6,  // 21: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
-	8,  // 22: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
-	9,  // 23: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
-	12, // 24: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
-	8,  // 25: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 2: longshore.internal.BackupRecord.standing:type_name -> longshore.internal.Standing
+	4,  // 3: longshore.internal.Standing.newest:type_name -> longshore.internal.AddedPoint
+	4,  // 4: longshore.internal.Standing.whole:type_name -> longshore.internal.AddedPoint
+	19, // 5: longshore.internal.StepBackup.taken:type_name -> longshore.internal.StepBackup.Taken
+	20, // 6: longshore.internal.StepBackup.commit:type_name -> longshore.internal.StepBackup.Commit
+	7,  // 7: longshore.internal.Piece.tables:type_name -> longshore.internal.PieceTable
+	1,  // 8: longshore.internal.CutRequest.step:type_name -> longshore.internal.CutRequest.Step
+	6,  // 9: longshore.internal.CutRequest.piece:type_name -> longshore.internal.Piece
+	10, // 10: longshore.internal.CutRequest.since:type_name -> longshore.internal.WritePosition
+	10, // 11: longshore.internal.WrittenSpans.end:type_name -> longshore.internal.WritePosition
+	11, // 12: longshore.internal.CutResponse.written:type_name -> longshore.internal.WrittenSpans
+	6,  // 13: longshore.internal.HeldPiece.piece:type_name -> longshore.internal.Piece
+	15, // 14: longshore.internal.CopyRequest.order:type_name -> longshore.internal.CopyOrder
+	17, // 15: longshore.internal.CopyRequest.earlier:type_name -> longshore.internal.CopiedTable
+	22, // 16: longshore.internal.CopyResponse.traffic:type_name -> longshore.v1.Traffic
+	17, // 17: longshore.internal.CopyResponse.tables:type_name -> longshore.internal.CopiedTable
+	23, // 18: longshore.internal.CopiedTable.totals:type_name -> longshore.internal.Totals
+	18, // 19: longshore.internal.CopiedTable.files:type_name -> longshore.internal.CopiedFile
+	24, // 20: longshore.internal.CopiedFile.file:type_name -> longshore.internal.File
+	23, // 21: longshore.internal.CopiedFile.totals:type_name -> longshore.internal.Totals
+	23, // 22: longshore.internal.StepBackup.Commit.totals:type_name -> longshore.internal.Totals
+	22, // 23: longshore.internal.StepBackup.Commit.traffic:type_name -> longshore.v1.Traffic
+	9,  // 24: longshore.internal.Backups.Cut:input_type -> longshore.internal.CutRequest
+	10, // 25: longshore.internal.Backups.Written:input_type -> longshore.internal.WritePosition
+	8,  // 26: longshore.internal.Backups.Pieces:input_type -> longshore.internal.CutName
+	14, // 27: longshore.internal.Backups.Copy:input_type -> longshore.internal.CopyRequest
+	8,  // 28: longshore.internal.Backups.Release:input_type -> longshore.internal.CutName
+	12, // 29: longshore.internal.Backups.Cut:output_type -> longshore.internal.CutResponse
+	11, // 30: longshore.internal.Backups.Written:output_type -> longshore.internal.WrittenSpans
+	13, // 31: longshore.internal.Backups.Pieces:output_type -> longshore.internal.HeldPiece
+	16, // 32: longshore.internal.Backups.Copy:output_type -> longshore.internal.CopyResponse
+	12, // 33: longshore.internal.Backups.Release:output_type -> longshore.internal.CutResponse
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_backup_proto_init() }
@@ -1703,7 +2132,7 @@ func file_internal_pb_backup_proto_init() {
 	}
 	file_internal_pb_cluster_proto_init()
 	file_internal_pb_shard_proto_init()
-	file_internal_pb_backup_proto_msgTypes[1].OneofWrappers = []any{
+	file_internal_pb_backup_proto_msgTypes[3].OneofWrappers = []any{
 		(*StepBackup_Begin)(nil),
 		(*StepBackup_Taken_)(nil),
 		(*StepBackup_Abandon)(nil),
@@ -1712,6 +2141,7 @@ func file_internal_pb_backup_proto_init() {
 		(*StepBackup_Succeed)(nil),
 		(*StepBackup_Fail)(nil),
 		(*StepBackup_Leave)(nil),
+		(*StepBackup_NextFolder)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1719,7 +2149,7 @@ func file_internal_pb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_backup_proto_rawDesc), len(file_internal_pb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

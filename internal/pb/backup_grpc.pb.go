@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Backups_Cut_FullMethodName     = "/longshore.internal.Backups/Cut"
+	Backups_Written_FullMethodName = "/longshore.internal.Backups/Written"
 	Backups_Pieces_FullMethodName  = "/longshore.internal.Backups/Pieces"
 	Backups_Copy_FullMethodName    = "/longshore.internal.Backups/Copy"
 	Backups_Release_FullMethodName = "/longshore.internal.Backups/Release"
@@ -35,6 +36,8 @@ type BackupsClient interface {
 	// Cut takes a node through the steps of one cut, answering each when it is
 	// done. Ending the stream lets held writes go on.
 	Cut(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CutRequest, CutResponse], error)
+	// Written lists the keys that may have been written on the node since an earlier call.
+	Written(ctx context.Context, in *WritePosition, opts ...grpc.CallOption) (*WrittenSpans, error)
 	// Pieces lists what the node has of a cut, for a new leader.
 	Pieces(ctx context.Context, in *CutName, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HeldPiece], error)
 	// Copy writes one piece to the store, or repeats the answer if the node has
@@ -64,6 +67,16 @@ func (c *backupsClient) Cut(ctx context.Context, opts ...grpc.CallOption) (grpc.
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backups_CutClient = grpc.BidiStreamingClient[CutRequest, CutResponse]
+
+func (c *backupsClient) Written(ctx context.Context, in *WritePosition, opts ...grpc.CallOption) (*WrittenSpans, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WrittenSpans)
+	err := c.cc.Invoke(ctx, Backups_Written_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *backupsClient) Pieces(ctx context.Context, in *CutName, opts ...grpc.CallOption) (grpc.ServerStreamingClient[HeldPiece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -117,6 +130,8 @@ type BackupsServer interface {
 	// Cut takes a node through the steps of one cut, answering each when it is
 	// done. Ending the stream lets held writes go on.
 	Cut(grpc.BidiStreamingServer[CutRequest, CutResponse]) error
+	// Written lists the keys that may have been written on the node since an earlier call.
+	Written(context.Context, *WritePosition) (*WrittenSpans, error)
 	// Pieces lists what the node has of a cut, for a new leader.
 	Pieces(*CutName, grpc.ServerStreamingServer[HeldPiece]) error
 	// Copy writes one piece to the store, or repeats the answer if the node has
@@ -136,6 +151,9 @@ type UnimplementedBackupsServer struct{}
 
 func (UnimplementedBackupsServer) Cut(grpc.BidiStreamingServer[CutRequest, CutResponse]) error {
 	return status.Error(codes.Unimplemented, "method Cut not implemented")
+}
+func (UnimplementedBackupsServer) Written(context.Context, *WritePosition) (*WrittenSpans, error) {
+	return nil, status.Error(codes.Unimplemented, "method Written not implemented")
 }
 func (UnimplementedBackupsServer) Pieces(*CutName, grpc.ServerStreamingServer[HeldPiece]) error {
 	return status.Error(codes.Unimplemented, "method Pieces not implemented")
@@ -173,6 +191,24 @@ func _Backups_Cut_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backups_CutServer = grpc.BidiStreamingServer[CutRequest, CutResponse]
+
+func _Backups_Written_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WritePosition)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).Written(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_Written_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).Written(ctx, req.(*WritePosition))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Backups_Pieces_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(CutName)
@@ -217,6 +253,10 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "longshore.internal.Backups",
 	HandlerType: (*BackupsServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Written",
+			Handler:    _Backups_Written_Handler,
+		},
 		{
 			MethodName: "Release",
 			Handler:    _Backups_Release_Handler,

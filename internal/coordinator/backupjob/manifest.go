@@ -21,8 +21,11 @@ func DataFolder(b *pb.BackupRecord) string { return "data/" + b.Folder }
 // MountProof returns the folder that shows a process that a job's share is mounted. A mount point is there
 // without its share, but the job's data folder is not: only an operator's command makes it.
 func MountProof(b *pb.BackupRecord) string {
-	if !b.FolderMade {
+	switch {
+	case !b.FolderMade:
 		return "."
+	case b.Standing != nil: // each of its points has a new folder
+		return "data"
 	}
 	return DataFolder(b)
 }

@@ -47,6 +47,31 @@ func Successors(parent []backup.Table, sameCluster bool, tables []*pb.PieceTable
 	return successors
 }
 
+// FormerNames is [Successors] for the tables that are new since the last point of the same job. It gives each one's
+// name in that point, or "". It calls parent for the point's tables only if one of them has been restored.
+func FormerNames(changes *TableChanges, parent func() []backup.Table) map[uint64]string {
+	names, records := map[uint64]string{}, map[uint64]*pb.TableRecord{}
+	gone := map[uint64]string{}
+	for _, t := range changes.Gone {
+		gone[t.Id] = t.Name
+	}
+	var restored []*pb.PieceTable
+	for _, t := range changes.New {
+		if names[t.Id] = gone[t.Id]; names[t.Id] == "" && t.Keys > 0 {
+			restored, records[t.Id] = append(restored, &pb.PieceTable{Id: t.Id, Name: t.Name}), t
+		}
+	}
+	if len(restored) > 0 {
+		tables := parent()
+		for i, ids := range Successors(tables, true, restored, func(id uint64) *pb.TableRecord { return records[id] }) {
+			for _, id := range ids {
+				names[id] = tables[i].Name
+			}
+		}
+	}
+	return names
+}
+
 // PieceWith returns the piece that holds the whole range of a table's file, or nil if a shard ends within it.
 func PieceWith(held []*Held, table uint64, f *backup.File) *Held {
 	last := keys.Encode(table, f.LastKey)

@@ -3,6 +3,7 @@
 // A backup reads top to bottom:
 //
 //	plan.go      choose the tables, and divide them into pieces by shard
+//	changes.go   choose only the shards that have changed since the last point
 //	board.go     share the pieces among the replicas that pinned them
 //	holders.go   know which nodes the snapshot cannot do without
 //	manifest.go  join the copied pieces into a manifest; name the objects
@@ -16,6 +17,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -43,112 +45,184 @@ var allTables = keys.TablesSpan(0, math.MaxUint64)
 
 // Plan is what one attempt backs up.
 type Plan struct {
-	Tables []*pb.TableRecord // by id
-	// Pieces are in key order, and cover each table exactly once.
+	census
+	// Pieces cover each table exactly once, in key order. If Changes is set, they only cover some shards, in any order.
 	Pieces []*pb.Piece
-	Shards int64
-	Bytes  int64 // an estimate, made by Place
+	// Changes is set if the plan leaves out the shards that are as they were at the last point.
+	Changes *TableChanges
+	Shards  int64
+	Bytes   int64 // an estimate, made by Place
+
+	layout   *catalog.Catalog // that it was made from
+	included func(name string) bool
+	match    func(name string) bool
+	added    map[uint64]bool // shards
+	shares   []float64       // each piece's part of its shard's size
+}
+
+// A census sorts a cluster's tables by what a backup does with them.
+type census struct {
+	// Tables counts those that it holds, and NotSelected those that match no pattern.
+	Tables, NotSelected int64
 	// NotRestored lists the tables that match, and have no data to back up yet.
 	NotRestored backup.Missing
-	// NotSelected counts the tables that match no pattern.
-	NotSelected int64
 	// Excluded lists the others that the request leaves out.
 	Excluded backup.Missing
 
-	layout *catalog.Catalog // that it was made from
-	match  func(name string) bool
-	shares []float64 // each piece's part of its shard's size
+	notRestored, excluded map[uint64]string // all their names, by id
 }
 
 // NewPlan plans a backup of the ready tables that match any of the request's patterns,
 // or of all if there is none. Unless the error is Refused, it is worth trying again.
-func NewPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, error) {
-	patterns := r.Tables
-	globs, err := layout.Globs(patterns)
+func NewPlan(layout *catalog.Catalog, b *pb.BackupRecord) (*Plan, error) {
+	p, globs, err := emptyPlan(layout, b.Request)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNothing, err)
+		return nil, err
+	}
+	var tables []*pb.TableRecord
+	var names []string
+	for t := range layout.TablesIn(allTables) {
+		if err := p.checkNamed(t); err != nil {
+			return nil, err
+		}
+		if p.count(t, 1); p.selects(t) {
+			tables, names = append(tables, t), append(names, t.Name)
+		}
+	}
+	if err := globs.CheckMatched(slices.Values(slices.AppendSeq(names, maps.Values(p.excluded)))); err != nil && !catalog.HasPoints(b) {
+		return nil, fmt.Errorf("%w: %w that is ready; `longshore tables` lists them", ErrNothing, err)
+	}
+	p.listLeftOut()
+	if err := p.checkSelection(b); err != nil {
+		return nil, err
+	}
+	for _, t := range tables {
+		if err := p.addTable(t); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func emptyPlan(layout *catalog.Catalog, r *api.BackupRequest) (*Plan, backup.Globs, error) {
+	globs, err := layout.Globs(r.Tables)
+	if err != nil {
+		return nil, globs, fmt.Errorf("%w: %w", ErrNothing, err)
 	}
 	exclude, err := layout.Globs(r.Exclude)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNothing, err)
+		return nil, globs, fmt.Errorf("%w: %w", ErrNothing, err)
 	}
-	// Even a partial backup must know what it lacks.
-	if err := layout.CheckListed(globs); err != nil {
-		return nil, err
-	}
-	included := func(name string) bool { return len(patterns) == 0 || globs.Match(name) }
-	match := func(name string) bool { return name != "" && included(name) && !exclude.Match(name) }
-	p := &Plan{layout: layout, match: match}
-	var names, notRestored, excluded []string
-	for t := range layout.TablesIn(allTables) {
-		switch {
-		case t.Staged: // the table that it is to replace is backed up
-		case t.State == pb.TableRecord_RENAMING && (match(t.Name) || match(t.NewName)):
-			return nil, fmt.Errorf("table %q is being renamed", t.Name)
-		case t.Shown() == pb.TableRecord_READY && match(t.Name):
-			p.Tables, names = append(p.Tables, t), append(names, t.Name)
-		case (t.Shown() == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && match(t.Name):
-			notRestored = append(notRestored, t.Name)
-		case t.State == pb.TableRecord_CREATING || t.State == pb.TableRecord_DROPPING:
-		case included(t.Name):
-			excluded = append(excluded, t.Name)
-		default:
-			p.NotSelected++
-		}
-	}
-	if err := globs.CheckMatched(slices.Values(slices.Concat(names, excluded))); err != nil {
-		return nil, fmt.Errorf("%w: %w that is ready; `longshore tables` lists them", ErrNothing, err)
-	}
-	slices.Sort(excluded)
-	for _, name := range excluded {
-		p.Excluded.Add(name)
-	}
-	if len(names) == 0 && len(excluded) > 0 {
-		return nil, fmt.Errorf("%w: --exclude leaves no table that is ready", ErrNothing)
-	}
-	if len(names) == 0 {
-		return nil, fmt.Errorf("%w: the cluster has no table that is ready", ErrNothing)
-	}
-	slices.Sort(notRestored)
-	for _, name := range notRestored {
-		p.NotRestored.Add(name)
-	}
-	if len(notRestored) > 0 && !r.AllowPartial {
-		return nil, fmt.Errorf("%w: it would lack %v whose restore has failed or not finished; "+
-			"finish the restore, select other --tables, or pass --allow-partial", ErrPartial, p.NotRestored)
-	}
-	return p, p.divide(layout)
+	p := &Plan{layout: layout, added: map[uint64]bool{}, census: census{notRestored: map[uint64]string{}, excluded: map[uint64]string{}}}
+	p.included = func(name string) bool { return len(r.Tables) == 0 || globs.Match(name) }
+	p.match = func(name string) bool { return name != "" && p.included(name) && !exclude.Match(name) }
+	return p, globs, layout.CheckListed(globs) // even a partial backup must know what it lacks
 }
 
-func (p *Plan) divide(layout *catalog.Catalog) error {
-	var shard *pb.Shard
-	var piece *pb.Piece
-	var whole float64
-	for _, t := range p.Tables {
-		rest := keys.TableSpan(t.Id)
-		for s := range layout.ShardsIn(rest) {
-			if !s.Span().Contains(rest.Start) {
-				break
-			}
-			span := s.Span().Intersect(rest)
-			if s != shard {
-				shard, piece, whole = s, nil, shardWeight(layout, s)
-				p.Shards++
-			}
-			if piece == nil || len(piece.Tables) == pieceTables {
-				piece = &pb.Piece{Number: int64(len(p.Pieces)), Shard: s.Id, Start: span.Start}
-				p.Pieces, p.shares = append(p.Pieces, piece), append(p.shares, 0)
-			}
-			p.shares[piece.Number] += weight(t) / whole
-			piece.End, piece.Tables = span.End, append(piece.Tables, &pb.PieceTable{Id: t.Id, Name: t.Name})
-			rest.Start = span.End
-		}
-		if string(rest.Start) != string(rest.End) {
-			return fmt.Errorf("part of table %q is in no shard", t.Name)
-		}
+// selects reports whether the backup holds a table. t may be nil. For a staged one, it holds the table that is to be replaced.
+func (p *Plan) selects(t *pb.TableRecord) bool {
+	return t != nil && !t.Staged && t.Shown() == pb.TableRecord_READY && p.match(t.Name)
+}
+
+// checkNamed fails if a table, which may be nil, is between two names.
+func (p *Plan) checkNamed(t *pb.TableRecord) error {
+	if t != nil && !t.Staged && t.State == pb.TableRecord_RENAMING && (p.match(t.Name) || p.match(t.NewName)) {
+		return fmt.Errorf("table %q is being renamed", t.Name)
 	}
 	return nil
 }
+
+// count adds a table, which may be nil, to the census. A sign of -1 takes it out.
+func (p *Plan) count(t *pb.TableRecord, sign int64) {
+	list := func(names map[uint64]string) {
+		if names[t.Id] = t.Name; sign < 0 {
+			delete(names, t.Id)
+		}
+	}
+	switch {
+	case t == nil || t.Staged:
+	case p.selects(t):
+		p.Tables += sign
+	case (t.Shown() == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED) && p.match(t.Name):
+		list(p.notRestored)
+	case t.State == pb.TableRecord_CREATING || t.State == pb.TableRecord_DROPPING:
+	case p.included(t.Name):
+		list(p.excluded)
+	default:
+		p.NotSelected += sign
+	}
+}
+
+func (c *census) listLeftOut() {
+	list := func(names map[uint64]string) (missing backup.Missing) {
+		for _, name := range slices.Sorted(maps.Values(names)) {
+			missing.Add(name)
+		}
+		return missing
+	}
+	c.NotRestored, c.Excluded = list(c.notRestored), list(c.excluded)
+}
+
+// checkSelection fails if the job may not store what the census has found. A standing backup that has
+// begun goes on with partial points, or one restore would leave the other tables' writes unprotected.
+func (c *census) checkSelection(b *pb.BackupRecord) error {
+	switch {
+	case c.Tables == 0 && c.Excluded.Count > 0:
+		return fmt.Errorf("%w: --exclude leaves no table that is ready", ErrNothing)
+	case c.Tables == 0 && c.NotSelected > 0:
+		return fmt.Errorf("%w: --tables matches no table that is ready", ErrNothing)
+	case c.Tables == 0:
+		return fmt.Errorf("%w: the cluster has no table that is ready", ErrNothing)
+	case c.NotRestored.Count > 0 && !b.Request.AllowPartial && !catalog.HasPoints(b):
+		return fmt.Errorf("%w: it would lack %v whose restore has failed or not finished; "+
+			"finish the restore, select other --tables, or pass --allow-partial", ErrPartial, c.NotRestored)
+	}
+	return nil
+}
+
+// addTable adds all the shards of a table.
+func (p *Plan) addTable(t *pb.TableRecord) error {
+	rest := keys.TableSpan(t.Id)
+	for s := range p.layout.ShardsIn(rest) {
+		if !s.Span().Contains(rest.Start) {
+			break
+		}
+		p.AddShard(s)
+		rest.Start = s.Span().Intersect(rest).End
+	}
+	if string(rest.Start) != string(rest.End) {
+		return fmt.Errorf("part of table %q is in no shard", t.Name)
+	}
+	return nil
+}
+
+// AddShard adds pieces for the selected tables in a shard of the plan's layout, unless it has them.
+func (p *Plan) AddShard(s *pb.Shard) {
+	if p.added[s.Id] {
+		return
+	}
+	p.added[s.Id] = true
+	var piece *pb.Piece
+	whole := shardWeight(p.layout, s)
+	for t := range p.layout.TablesIn(s.Span()) {
+		if !p.selects(t) || !s.Span().Overlaps(keys.TableSpan(t.Id)) {
+			continue
+		}
+		span := s.Span().Intersect(keys.TableSpan(t.Id))
+		if piece == nil {
+			p.Shards++
+		}
+		if piece == nil || len(piece.Tables) == pieceTables {
+			piece = &pb.Piece{Number: int64(len(p.Pieces)), Shard: s.Id, Start: span.Start}
+			p.Pieces, p.shares = append(p.Pieces, piece), append(p.shares, 0)
+		}
+		p.shares[piece.Number] += weight(t) / whole
+		piece.End, piece.Tables = span.End, append(piece.Tables, &pb.PieceTable{Id: t.Id, Name: t.Name})
+	}
+}
+
+// Forget frees what [Plan.Next] does not need.
+func (p *Plan) Forget() { p.Pieces, p.Changes, p.added, p.shares = nil, nil, nil, nil }
 
 // weight guesses a table's share of a shard from its size when it was restored.
 func weight(t *pb.TableRecord) float64 { return float64(t.StoredBytes + 1) }
@@ -163,18 +237,29 @@ func shardWeight(layout *catalog.Catalog, s *pb.Shard) (all float64) {
 // Stands fails if a table that matches has been made, dropped or renamed since the plan
 // was. Given a layout from after the marks, it proves that none was at the cut.
 func (p *Plan) Stands(layout *catalog.Catalog) error {
-	for _, t := range p.Tables {
-		if now := layout.Table(t.Id); now.GetState() != pb.TableRecord_READY || now.GetVersion() != t.Version {
-			return fmt.Errorf("table %q was dropped or renamed", t.Name)
+	for _, from := range []*catalog.Catalog{p.layout, layout} {
+		for t := range from.TablesIn(allTables) {
+			if err := p.tableStands(p.layout.Table(t.Id), layout.Table(t.Id)); err != nil {
+				return err
+			}
 		}
 	}
-	for t := range layout.TablesIn(allTables) {
-		was := p.layout.Table(t.Id) // one that was still being restored is already in NotRestored
-		isNew := was.GetName() != t.Name || was.GetState() == pb.TableRecord_CREATING || was.GetStaged()
-		exists := t.State == pb.TableRecord_READY || t.State == pb.TableRecord_RESTORING || t.State == pb.TableRecord_FAILED
-		if isNew && exists && !t.Staged && p.match(t.Name) {
-			return fmt.Errorf("table %q is new", t.Name)
-		}
+	return nil
+}
+
+// tableStands compares a table's records, of which either may be nil.
+func (p *Plan) tableStands(was, now *pb.TableRecord) error {
+	if was == now {
+		return nil
+	}
+	if p.selects(was) && (now == nil || now.State != pb.TableRecord_READY || now.Version != was.Version) {
+		return fmt.Errorf("table %q was dropped or renamed", was.Name)
+	}
+	// One that was still being restored is already in NotRestored.
+	isNew := was.GetName() != now.GetName() || was.GetState() == pb.TableRecord_CREATING || was.GetStaged()
+	exists := now != nil && (now.State == pb.TableRecord_READY || now.State == pb.TableRecord_RESTORING || now.State == pb.TableRecord_FAILED)
+	if isNew && exists && !now.Staged && p.match(now.Name) {
+		return fmt.Errorf("table %q is new", now.Name)
 	}
 	return nil
 }
@@ -187,11 +272,11 @@ type Held struct {
 	CopiedBy string
 }
 
-// Place returns who is to pin each piece, or why no cut can be taken now. It calls yield now and then, and
+// Place returns who is to pin each piece from the given one on, or why no cut can be taken now. It calls yield now and then, and
 // the view may change during that call: it may anyway before the pieces are pinned.
-func (p *Plan) Place(v *health.View, yield func() error) ([]*Held, error) {
-	held := make([]*Held, len(p.Pieces))
-	for i, piece := range p.Pieces {
+func (p *Plan) Place(v *health.View, from int, yield func() error) ([]*Held, error) {
+	held := make([]*Held, len(p.Pieces)-from)
+	for i, piece := range p.Pieces[from:] {
 		if (i+1)%health.PieceShards == 0 {
 			if err := yield(); err != nil {
 				return nil, err
@@ -212,7 +297,7 @@ func (p *Plan) Place(v *health.View, yield func() error) ([]*Held, error) {
 			}
 		}
 		stored, _ := v.Sizes(s)
-		piece.Bytes = int64(p.shares[i] * float64(stored))
+		piece.Bytes = int64(p.shares[piece.Number] * float64(stored))
 		p.Bytes += piece.Bytes
 	}
 	return held, nil

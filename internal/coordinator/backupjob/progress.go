@@ -2,6 +2,7 @@ package backupjob
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"time"
@@ -40,15 +41,20 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 	if b.NotRestored > 0 {
 		p.BackupLacks = &api.MissingTables{Count: b.NotRestored, Names: b.NotRestoredNames}
 	}
-	p.Phases = pb.Phases([]string{"cut", "copy", "commit"}, []int64{job.SubmittedMs, job.PlannedMs, job.LoadedMs}, end)
+	p.Phases = pb.Phases([]string{"cut", "copy", "commit"}, []int64{cmp.Or(b.Standing.GetTriedMs(), job.SubmittedMs), job.PlannedMs, job.LoadedMs}, end)
 	if job.LoadedMs != 0 {
 		p.TablesDone, p.ShardsDone, p.BytesDone = job.Tables, job.Shards, job.Bytes
+	}
+	if job.State == pb.JobRecord_RUNNING {
+		p.Phase, p.SecondsLeft, p.Bottleneck = p.Phases[len(p.Phases)-1].Name, -1, notes.Bottleneck
+	}
+	if b.Standing != nil {
+		describeStanding(p, b)
 	}
 	if job.State != pb.JobRecord_RUNNING {
 		p.Reason = endReason(job, notes)
 		return p
 	}
-	p.Phase, p.SecondsLeft, p.Bottleneck = p.Phases[len(p.Phases)-1].Name, -1, notes.Bottleneck
 	if b.Phase == pb.BackupRecord_COPYING && notes.BytesDone+notes.BytesLeft > 0 {
 		p.TablesDone, p.ShardsDone, p.Files = notes.Tables, notes.Shards, notes.Files
 		p.Bytes, p.BytesDone, p.Rate = notes.BytesDone+notes.BytesLeft, notes.BytesDone, notes.Rate
@@ -61,12 +67,31 @@ func Progress(job *pb.JobRecord, notes Notes, now time.Time) *api.Job {
 		p.State, p.Reason = api.JobPaused, fmt.Sprintf("paused by an operator; `longshore job resume %s` goes on", job.Id)
 	case notes.Trouble != "":
 		p.State, p.Reason = api.JobPaused, notes.Trouble
+	case catalog.HasPoints(b) && b.Failure != "":
+		p.State, p.Reason = api.JobPaused, "its last try at a point failed, and it will try again: "+b.Failure
 	case p.Bottleneck == "" && job.RateLimit > 0 && !notes.Unlimited && b.Phase == pb.BackupRecord_COPYING:
 		p.Bottleneck = "held to the job's rate limit"
 	case p.Bottleneck == "" && b.Restarts > 0:
 		p.Bottleneck = "an earlier cut was lost, so the backup started again"
 	}
 	return p
+}
+
+func describeStanding(p *api.Job, b *pb.BackupRecord) {
+	p.EveryMs, p.Points = b.Request.EveryMs, b.Standing.Points
+	DescribePoint(p, b.Standing.Newest)
+	if newest := b.Standing.Newest; newest != nil && b.Phase == pb.BackupRecord_IDLE {
+		p.Tables, p.Files, p.Bytes, p.Phases = newest.Tables, newest.Files, newest.Bytes, nil
+		if p.TablesDone, p.ShardsDone, p.BytesDone = p.Tables, p.Shards, p.Bytes; p.Phase != "done" {
+			p.Phase = "wait"
+		}
+	}
+}
+
+// DescribePoint has a standing backup's description name one of its points, which may be nil.
+func DescribePoint(p *api.Job, point *pb.AddedPoint) {
+	p.Point, p.AsOfUnixMs, p.Digest = point.GetId(), point.GetTimeMs(), hex.EncodeToString(point.GetDigest())
+	p.AddedBytes, p.ShardsRead, p.HeldSeconds = point.GetAddedBytes(), point.GetShardsRead(), point.GetHeldSeconds()
 }
 
 func endReason(job *pb.JobRecord, notes Notes) string {

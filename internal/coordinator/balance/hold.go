@@ -21,7 +21,12 @@ func (b *Balancer) Holding(v *health.View) bool {
 
 // tickHold notes whether a backup waits, and takes up the splits that have waited long enough.
 func (b *Balancer) tickHold(v *health.View) {
-	waits := func(job *pb.JobRecord) bool { return !job.Held && job.Backup.Phase <= pb.BackupRecord_CUTTING }
+	waits := func(job *pb.JobRecord) bool {
+		if s := job.Backup.Standing; s != nil { // not between its points, nor while its store is away
+			return !job.Held && job.Backup.Phase == pb.BackupRecord_CUTTING && v.Now.Sub(time.UnixMilli(s.TriedMs)) < holdPeriod
+		}
+		return !job.Held && job.Backup.Phase <= pb.BackupRecord_CUTTING
+	}
 	if !slices.ContainsFunc(v.RunningBackups(), waits) {
 		b.cutWanted = time.Time{}
 	} else if b.cutWanted.IsZero() {

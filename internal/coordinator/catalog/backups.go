@@ -24,13 +24,17 @@ func (c *Catalog) RunningBackups() []*pb.JobRecord {
 	return slices.DeleteFunc(c.Backups(), func(job *pb.JobRecord) bool { return job.State != pb.JobRecord_RUNNING })
 }
 
-// AdmitBackup says why no backup to url may start or resume now, or is nil.
-func (c *Catalog) AdmitBackup(url string) error {
+// AdmitBackup says why a backup may not start or resume now, or is nil. A repository takes one standing backup and one other.
+func (c *Catalog) AdmitBackup(request *api.BackupRequest) error {
 	running := c.RunningBackups()
 	for _, job := range running {
-		if r := job.Backup.Request; r.Url == url && r.Repository {
+		switch r := job.Backup.Request; {
+		case r.Url != request.Url || r.Repository && request.Repository && (r.EveryMs > 0) != (request.EveryMs > 0):
+		case r.EveryMs > 0:
+			return fmt.Errorf("job %s keeps adding points there; choose another URL, or end it with `longshore job cancel %[1]s`", job.Id)
+		case r.Repository:
 			return fmt.Errorf("job %s is adding a point there, which may lack the latest writes; add another once `longshore job wait %[1]s` has returned", job.Id)
-		} else if r.Url == url {
+		default:
 			return fmt.Errorf("job %s is writing a backup there; choose another URL, or cancel it", job.Id)
 		}
 	}
@@ -74,7 +78,7 @@ func (c *Catalog) openBackup(job *pb.JobRecord) error {
 	if c.jobByID[job.Id] != nil {
 		return fmt.Errorf("opening a backup: %w", ErrStale)
 	}
-	if err := c.AdmitBackup(job.Backup.Request.Url); err != nil {
+	if err := c.AdmitBackup(job.Backup.Request); err != nil {
 		return err
 	}
 	c.header.LastJob++
@@ -95,9 +99,14 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 	switch step := cmd.Step.(type) {
 	case *pb.StepBackup_Begin:
 		b.Phase, b.Attempt, b.Cut = pb.BackupRecord_CUTTING, b.Attempt+1, step.Begin
+		if b.Standing != nil {
+			b.Standing.TriedMs, job.Outcome = c.now, nil
+		}
 	case *pb.StepBackup_Taken_:
 		b.Phase, b.Pieces, b.Written, b.Left = pb.BackupRecord_COPYING, step.Taken.Pieces, true, ""
-		b.Parent = step.Taken.Parent
+		if b.Parent = step.Taken.Parent; b.Standing != nil {
+			b.Standing.ChangesOnly, b.Standing.HeldSeconds = step.Taken.ChangesOnly, step.Taken.HeldSeconds
+		}
 		b.NotRestored, b.NotRestoredNames = step.Taken.NotRestored, step.Taken.NotRestoredNames
 		job.Selection = &api.Selection{
 			Tables: b.Request.Tables, BackupTables: step.Taken.ClusterTables, NotSelected: step.Taken.NotSelected,
@@ -122,11 +131,16 @@ func (c *Catalog) stepBackup(cmd *pb.StepBackup) error {
 		digest := sha256.Sum256(b.Root)
 		job.Digest, b.Phase, b.Root = digest[:], pb.BackupRecord_IDLE, nil
 		c.end(job, pb.JobRecord_SUCCEEDED)
+	case *pb.StepBackup_NextFolder:
+		c.addPoint(job, step.NextFolder)
 	case *pb.StepBackup_Fail:
 		b.Failure = step.Fail
-		countHeldAttempt(b)
-		c.dropCut(job)
-		c.end(job, pb.JobRecord_FAILED)
+		if countHeldAttempt(b); HasPoints(b) {
+			c.awaitNextPoint(job, c.now)
+		} else {
+			c.dropCut(job)
+			c.end(job, pb.JobRecord_FAILED)
+		}
 	}
 	c.indexBackup(job)
 	return nil
@@ -146,7 +160,9 @@ func mayStep(job *pb.JobRecord, cmd *pb.StepBackup) bool {
 	case *pb.StepBackup_Leave:
 		return !running
 	case *pb.StepBackup_Succeed:
-		return phase == pb.BackupRecord_COMMITTING
+		return phase == pb.BackupRecord_COMMITTING && job.Backup.Standing == nil
+	case *pb.StepBackup_NextFolder:
+		return phase == pb.BackupRecord_COMMITTING && job.Backup.Standing != nil
 	}
 	return running
 }

@@ -86,6 +86,7 @@ type Catalog struct {
 
 	watcher      Watcher
 	tableWatcher func(name string)
+	recorders    []*Changes
 	now          int64 // the time of the batch being applied
 }
 

@@ -6,12 +6,17 @@ import (
 	"github.com/longshore-db/longshore/internal/pb"
 )
 
-// LastBackup returns, of the backups that succeeded with every table that the cluster had, the one
+// LastBackup returns, of the backups that have stored every table that the cluster had, the one
 // with the newest data, or nil. Its record is never forgotten.
 func (c *Catalog) LastBackup() (last *pb.JobRecord) {
+	var newest int64
 	for _, job := range c.Jobs() {
-		if job.State == pb.JobRecord_SUCCEEDED && selectedAll(job) && job.Backup.NotRestored == 0 && job.PlannedMs >= last.GetPlannedMs() {
-			last = job
+		at, whole := job.PlannedMs, job.State == pb.JobRecord_SUCCEEDED && selectedAll(job) && job.Backup.NotRestored == 0
+		if point := job.Backup.GetStanding().GetWhole(); point != nil {
+			at, whole = point.TimeMs, true
+		}
+		if whole && at >= newest {
+			last, newest = job, at
 		}
 	}
 	return last
@@ -29,7 +34,7 @@ func selectedAll(job *pb.JobRecord) bool {
 // Supersedes reports whether a backup has succeeded with all that an earlier one was asked for, so that the
 // earlier one's failure no longer matters.
 func Supersedes(later, earlier *pb.JobRecord) bool {
-	if later.Backup == nil || earlier.Backup == nil || later.State != pb.JobRecord_SUCCEEDED {
+	if later.Backup == nil || earlier.Backup == nil || later.State != pb.JobRecord_SUCCEEDED && !HasPoints(later.Backup) {
 		return false
 	}
 	had, wanted := later.Backup.Request, earlier.Backup.Request

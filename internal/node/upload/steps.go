@@ -31,9 +31,12 @@ type led struct {
 // steps is the state of one Cut call.
 type steps struct {
 	mark    uint64
-	next    pb.CutRequest_Step
+	last    pb.CutRequest_Step
 	leads   []*led
-	release func()
+	held    int             // of leads
+	holding context.Context // from the first hold on
+	release func()          // ends that
+	open    func()          // lets the writes to other shards go on, if they are held
 }
 
 // Cut implements pb.BackupsServer.
@@ -43,7 +46,7 @@ type steps struct {
 // is committed after it. So if nothing changed between the two, the pairs at the
 // mark are the shard's pairs at that moment, and so are every other shard's.
 func (s *Server) Cut(stream grpc.BidiStreamingServer[pb.CutRequest, pb.CutResponse]) error {
-	t := &steps{next: pb.CutRequest_ARM, release: func() {}}
+	t := &steps{release: func() {}}
 	defer func() { t.release() }()
 	for {
 		request, err := stream.Recv()
@@ -52,10 +55,11 @@ func (s *Server) Cut(stream grpc.BidiStreamingServer[pb.CutRequest, pb.CutRespon
 		} else if err != nil {
 			return err
 		}
+		var response *pb.CutResponse
 		if request.Step == pb.CutRequest_ADD {
 			err = s.add(t, request)
-		} else if err = t.take(stream.Context(), request.Step); err == nil {
-			err = stream.Send(&pb.CutResponse{})
+		} else if response, err = s.take(stream.Context(), t, request); err == nil {
+			err = stream.Send(response)
 		}
 		if err != nil {
 			return api.Errorf(api.Reason_REASON_UNAVAILABLE, "%v", err)
@@ -94,17 +98,28 @@ func (s *Server) add(t *steps, request *pb.CutRequest) error {
 	return nil
 }
 
-// take does a step in every led shard at once. None is ever repeated, so a mark has one place in a log.
-func (t *steps) take(ctx context.Context, step pb.CutRequest_Step) error {
-	if step != t.next {
-		return fmt.Errorf("step %v is out of turn", step)
+// take does a step in every led shard at once. None is ever repeated in a shard, so a mark has one place in a log.
+func (s *Server) take(ctx context.Context, t *steps, request *pb.CutRequest) (*pb.CutResponse, error) {
+	step, leads, response := request.Step, t.leads, &pb.CutResponse{}
+	if step != t.last+1 && (step != t.last || step != pb.CutRequest_HOLD) {
+		return nil, fmt.Errorf("step %v is out of turn", step)
 	}
-	t.next++
-	if step == pb.CutRequest_HOLD {
-		ctx, t.release = context.WithTimeout(ctx, longestHold)
+	switch t.last = step; {
+	case step == pb.CutRequest_HOLD:
+		if t.holding == nil {
+			t.holding, t.release = context.WithTimeout(ctx, longestHold)
+		}
+		ctx, leads, t.held = t.holding, leads[t.held:], len(leads)
+		if request.Since != nil && t.open == nil {
+			t.open = s.config.Writes.hold(ctx)
+		}
+	case step == pb.CutRequest_MARK && t.held < len(leads):
+		return nil, errors.New("a shard has not been held")
+	case step == pb.CutRequest_MARK && t.open != nil:
+		t.open()
 	}
 	var group errgroup.Group
-	for _, l := range t.leads {
+	for _, l := range leads {
 		group.Go(func() error {
 			if err := l.take(ctx, step, t.mark); err != nil {
 				return fmt.Errorf("shard %d: %w", l.shard, err)
@@ -112,7 +127,11 @@ func (t *steps) take(ctx context.Context, step pb.CutRequest_Step) error {
 			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if request.Since != nil {
+		response.Written = s.config.Writes.since(request.Since, false)
+	}
+	return response, err
 }
 
 func (l *led) take(ctx context.Context, step pb.CutRequest_Step, mark uint64) (err error) {

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"context"
-	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -112,9 +111,11 @@ func TestASlowMarkHoldsNoOtherShardAndOutlastsItsHold(t *testing.T) {
 			}
 			time.Sleep(10 * longestHold)
 		}}
-		cut := &steps{next: hold, leads: []*led{{Replica: quick}, {Replica: slow}}}
-		if err := errors.Join(cut.take(t.Context(), hold), cut.take(t.Context(), mark)); err != nil {
-			t.Error(err)
+		cut := &steps{last: arm, leads: []*led{{Replica: quick}, {Replica: slow}}}
+		for _, step := range []pb.CutRequest_Step{hold, mark} {
+			if _, err := New(Config{}).take(t.Context(), cut, &pb.CutRequest{Step: step}); err != nil {
+				t.Error(err)
+			}
 		}
 	})
 }

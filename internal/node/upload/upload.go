@@ -1,7 +1,8 @@
 // Package upload is a node's part in a backup. It pins its replicas' pairs at a
 // cut (steps.go), and writes pieces of them to the store as sorted files
 // (copy.go, files.go) at a pace that the job's limit, the node's budgets
-// for background work and its link (window.go) allow.
+// for background work and its link (window.go) allow. For a standing backup, it
+// also lists which keys have been written (written.go).
 //
 // Nothing here is durable. A node that restarts has lost its part of every cut,
 // and says so; the other replicas still have theirs.
@@ -48,6 +49,8 @@ type Config struct {
 	Link *budget.Budget
 	// Replica returns the local replica of a shard, or nil.
 	Replica func(shard uint64) Replica
+	// Writes is told of the node's writes.
+	Writes *WriteLog
 	// Dial opens connections to stores.
 	Dial rpc.DialFunc
 }

@@ -57,8 +57,18 @@ fails founding -DONE_NODE_SUFFICES
 fails founding -DACTS_FIRST
 fails founding -DUPGRADE -DHALF_SUFFICES
 fails founding -DUPGRADE -DACTS_FIRST
+holds changed_cut -DWRITES=1
+fails changed_cut -DWRITES=1 -DRESTART_VOUCHES
+fails changed_cut -DWRITES=1 -DABSENT_VOUCHES
+fails changed_cut -DWRITES=1 -DIGNORES_RECORDS
+fails changed_cut -DWRITES=1 -DIGNORES_LATE_MEMBER
+fails changed_cut -DWRITES=1 -DNO_LAST_ROUND
+fails changed_cut -DWRITES=1 -DFORGETS_AT_ASK
+fails changed_cut -DWRITES=1 -DFORGETS_AT_COMMIT
 '
 large='
+holds changed_cut -DFAULTS=2
+holds changed_cut -DWRITES=1 -DFAULTS=4
 holds keepers -DKEEPERS=6 -DLEADERS=2
 holds keepers -DCHANGE
 holds twins

@@ -29,6 +29,9 @@ import (
 // ErrIncomplete means that the store says it lacks an object that the root names. Trying again will not help.
 var ErrIncomplete = errors.New("the backup is incomplete")
 
+// sizesAtOnce is how many objects are looked for at once.
+const sizesAtOnce = 32
+
 // A Store receives a backup. [objstore.PatientStore] is one.
 type Store interface {
 	backup.Store
@@ -62,14 +65,18 @@ func Root(ctx context.Context, store Store, root []byte, key *backup.Key, folder
 	if _, err := b.Tables(ctx, backup.Selection{}); err != nil {
 		return result, err
 	}
+	return result, readBack(ctx, store, root, key)
+}
+
+func readBack(ctx context.Context, store Store, root []byte, key *backup.Key) error {
 	stored, err := open(ctx, store, key)
 	if err != nil {
-		return result, fmt.Errorf("read the root back: %w", err)
+		return fmt.Errorf("read the root back: %w", err)
 	}
 	if stored == nil || stored.Digest != sha256.Sum256(root) {
-		return result, backup.ErrExists
+		return backup.ErrExists
 	}
-	return result, nil
+	return nil
 }
 
 // open returns the stored backup, or nil if the store has a valid root that a writer with this key cannot have written.
@@ -113,25 +120,27 @@ func Check(ctx context.Context, store Store, b *backup.Backup, folder string) (s
 
 // findUnlisted asks the store for the size of each of the tables' files that the listing did not show.
 func findUnlisted(ctx context.Context, store Store, b *backup.Backup, tables []backup.Table, files *fileSet) error {
-	const atOnce = 32
 	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(atOnce)
+	asking.SetLimit(sizesAtOnce)
 	err := b.Files(ctx, tables, func(_ int, f backup.File) error {
 		for _, e := range f.Extents() {
 			if files.Listed(e.Name) {
 				continue
 			}
-			asking.Go(func() error {
-				size, err := store.Size(ctx, e.Name)
-				if absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && !e.Fits(size) {
-					return incomplete(e.Name)
-				}
-				return err
-			})
+			asking.Go(func() error { return find(ctx, store, e) })
 		}
 		return ctx.Err()
 	})
 	return cmp.Or(asking.Wait(), err)
+}
+
+// find asks the store for the size of an extent's object.
+func find(ctx context.Context, store Store, e backup.Extent) error {
+	size, err := store.Size(ctx, e.Name)
+	if absent(err) || errors.Is(err, objstore.ErrOutOfRange) || err == nil && !e.Fits(size) {
+		return incomplete(e.Name)
+	}
+	return err
 }
 
 // absent reports whether the store is there, and says that it lacks an object.

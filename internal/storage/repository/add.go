@@ -17,6 +17,8 @@ type Addition struct {
 	// Folder is the job's, from [backup.NewID]. Its writers' ids are FOLDER/ATTEMPT/ID, each with a new ID.
 	Folder  string
 	Attempt uint64
+	// Find, if set, is all that [Addition.Commit] looks for in the store: see [backup.Editor.Commit].
+	Find []backup.Extent
 }
 
 func (a Addition) hold() Hold { return Hold{Kind: BackupHold, Owner: a.Folder, Attempt: a.Attempt} }
@@ -68,7 +70,11 @@ func (a Addition) Commit(ctx context.Context, id, parent string, root []byte) (f
 		}
 		return fmt.Errorf("%w: its hold %s was released, so a prune may have deleted its files", finalize.ErrIncomplete, hold)
 	}
-	return finalize.Root(ctx, guarded{At(a.Store, id), stillHeld}, root, a.Key, "data/"+a.Folder)
+	store := guarded{At(a.Store, id), stillHeld}
+	if a.Find != nil {
+		return finalize.Result{}, finalize.EditedRoot(ctx, store, root, a.Key, "data/"+a.Folder, a.Find)
+	}
+	return finalize.Root(ctx, store, root, a.Key, "data/"+a.Folder)
 }
 
 // Release deletes the holds of this attempt and earlier ones. Call it only once their roots are stored, or never can be.

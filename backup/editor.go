@@ -1,0 +1,334 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Each point has its caller find 1/auditShare of the earlier files in the store, and at least auditFiles.
+const (
+	auditShare = 1440
+	auditFiles = 64
+)
+
+// An Editor writes one recovery point after another, each as changes to the last. Its work follows the entries that
+// change: a point names the last one's pages, and stores edits to them. It keeps the entries in a spool, and
+// 32 bytes for each in memory. It must not be used after an error, nor concurrently.
+type Editor struct {
+	last          *Backup
+	key           *Key
+	spool         lineSpool
+	loaded        int64 // the spool's size at first
+	tables, files editList
+	sum           Summary
+	touched       map[*Table]bool
+	added         []Extent // of the entries added since the last point
+	audited       struct{ leaf, index int }
+}
+
+// Edit reads all of a recovery point's manifest into an empty spool. key is the point's.
+func Edit(ctx context.Context, b *Backup, key *Key, spool Spool) (*Editor, error) {
+	e := &Editor{last: b, key: key, spool: lineSpool{file: spool}, sum: b.Summary, touched: map[*Table]bool{}}
+	tables, err := b.Tables(ctx, Selection{})
+	if err != nil {
+		return nil, err
+	}
+	addTable, addFile := e.tables.load(b.root.tablePages()), e.files.load(pointers(b.root.FilePages))
+	for i := range tables {
+		l, err := e.spool.add(&tables[i], textOf(tables[i].line()), []byte(tables[i].Name))
+		if err != nil {
+			return nil, err
+		}
+		addTable(l)
+	}
+	err = b.Files(ctx, tables, func(table int, f File) error {
+		l, err := e.spool.add(&tables[table], textOf(f.line()), f.SHA256[:])
+		addFile(l)
+		return err
+	})
+	e.loaded = e.spool.written
+	return e, err
+}
+
+// Last returns the point that the Editor has read, or written last.
+func (e *Editor) Last() *Backup { return e.last }
+
+// Bloated reports whether the spool has grown so much that a new Editor is worth its cost.
+func (e *Editor) Bloated() bool { return e.spool.written > 4*e.loaded+256<<20 }
+
+// Tables returns the present tables, by name. Their FirstFile means nothing.
+func (e *Editor) Tables() (tables []Table) {
+	for _, f := range e.tables.leaves {
+		for _, l := range f.lines {
+			tables = append(tables, *l.table)
+		}
+	}
+	return tables
+}
+
+// table returns a table, or nil, and its place in the list.
+func (e *Editor) table(name string) (*Table, *cursor) {
+	c := e.tables.seek(func(l line) bool { return l.table.Name >= name })
+	if l := c.line(); l != nil && l.table.Name == name {
+		return l.table, c
+	}
+	return nil, c
+}
+
+func (e *Editor) file(l line) (f File, err error) {
+	text, err := e.spool.text(l)
+	if err == nil {
+		err = parseFile(text, &f)
+	}
+	return f, err
+}
+
+// seekFile returns the place of a table's first file that ends at or after start.
+func (e *Editor) seekFile(table string, start []byte) (_ *cursor, err error) {
+	c := e.files.seek(func(l line) bool {
+		if l.table.Name != table || len(start) == 0 || err != nil {
+			return l.table.Name >= table
+		}
+		var f File
+		f, err = e.file(l)
+		return bytes.Compare(f.LastKey, start) >= 0
+	})
+	return c, err
+}
+
+// fileAt returns the file at c, or nil unless it is of the table and begins before end.
+func (e *Editor) fileAt(c *cursor, table string, end []byte) (*File, error) {
+	l := c.line()
+	if l == nil || l.table.Name != table {
+		return nil, nil
+	}
+	f, err := e.file(*l)
+	if err != nil || len(end) > 0 && bytes.Compare(f.FirstKey, end) >= 0 {
+		return nil, err
+	}
+	return &f, nil
+}
+
+// Files returns a table's files that have keys from start up to end. An empty bound is the table's edge.
+func (e *Editor) Files(table string, start, end []byte) (files []File, _ error) {
+	c, err := e.seekFile(table, start)
+	for ; err == nil; c.index++ {
+		var f *File
+		if f, err = e.fileAt(c, table, end); f == nil {
+			break
+		}
+		files = append(files, *f)
+	}
+	return files, err
+}
+
+// AddTable adds an empty table, whose id in its cluster is sourceID.
+func (e *Editor) AddTable(name string, sourceID uint64) error {
+	old, c := e.table(name)
+	if old != nil {
+		return fmt.Errorf("table %q is listed twice", name)
+	}
+	t := &Table{Name: name, SourceID: sourceID}
+	c.insert(line{table: t})
+	e.touched[t] = true
+	e.sum.Tables++
+	return nil
+}
+
+// DropTable removes a table and its files.
+func (e *Editor) DropTable(name string) error {
+	t, c := e.table(name)
+	if t == nil {
+		return fmt.Errorf("the point has no table %q", name)
+	}
+	_, _, err := e.Replace(name, t.SourceID, nil, nil, nil, Totals{})
+	c.remove()
+	c.close()
+	delete(e.touched, t)
+	e.sum.Tables--
+	return err
+}
+
+// Replace puts files in the place of those that [Editor.Files] returns. They must lie within the range, and add up to
+// totals, which are counted from their source. It returns the first and last key of the files that were there. If those
+// lie outside the range, the caller must replace the ranges that they reach into as well.
+func (e *Editor) Replace(table string, sourceID uint64, start, end []byte, files []File, totals Totals) (first, last []byte, _ error) {
+	t, _ := e.table(table)
+	if t == nil || t.SourceID != sourceID {
+		return nil, nil, fmt.Errorf("the point has no table %q with the id %d", table, sourceID)
+	}
+	if err := checkRange(files, start, end, totals); err != nil {
+		return nil, nil, fmt.Errorf("table %q: %w", table, err)
+	}
+	c, err := e.seekFile(table, start)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer c.close()
+	for {
+		old, err := e.fileAt(c, table, end)
+		if err != nil || old == nil && len(files) == 0 {
+			return first, last, err
+		}
+		if old == nil || len(files) > 0 && bytes.Compare(files[0].FirstKey, old.FirstKey) < 0 {
+			if err := e.insertFile(c, t, &files[0]); err != nil {
+				return nil, nil, err
+			}
+			files = files[1:]
+			continue
+		}
+		if last = old.LastKey; first == nil {
+			first = old.FirstKey
+		}
+		if len(files) > 0 && bytes.Equal(textOf(old.line()), textOf(files[0].line())) {
+			c.index, files = c.index+1, files[1:]
+		} else {
+			c.remove()
+			e.count(t, old, -1)
+		}
+	}
+}
+
+// checkRange checks files that are to be all of a table's within a range.
+func checkRange(files []File, start, end []byte, totals Totals) error {
+	var run fileRun
+	for i := range files {
+		f := &files[i]
+		if err := errors.Join(f.check(), run.add(f)); err != nil {
+			return err
+		}
+		if bytes.Compare(f.FirstKey, start) < 0 || len(end) > 0 && bytes.Compare(f.LastKey, end) >= 0 {
+			return fmt.Errorf("file %s lies outside its range", f.Name)
+		}
+	}
+	if run.Totals != totals {
+		return fmt.Errorf("a range has %s, but its files add up to %s", totals.describe(), run.Totals.describe())
+	}
+	return nil
+}
+
+func (e *Editor) insertFile(c *cursor, t *Table, f *File) error {
+	l, err := e.spool.add(t, textOf(f.line()), f.SHA256[:])
+	c.insert(l)
+	e.count(t, f, 1)
+	e.added = append(e.added, f.Extents()...)
+	return err
+}
+
+// count adds a file to the sums, or with a sign of -1 takes it out.
+func (e *Editor) count(t *Table, f *File, sign int64) {
+	totals := Totals{uint64(sign) * f.Keys, uint64(sign) * f.Bytes, uint64(sign) * f.Checksum}
+	t.Add(totals)
+	e.sum.Add(totals)
+	t.Files, t.StoredBytes = t.Files+sign, t.StoredBytes+sign*f.StoredBytes()
+	e.sum.Files, e.sum.StoredBytes = e.sum.Files+sign, e.sum.StoredBytes+sign*f.StoredBytes()
+	e.touched[t] = true
+}
+
+// Commit stores the pages of the next point under id, as a [Writer] would, and returns the point without storing its root.
+// It also returns what the caller should first find in the store: all that is new, and some of the rest in turn.
+func (e *Editor) Commit(ctx context.Context, store Store, id string, point Point, missing Missing) (_ *Backup, find []Extent, _ error) {
+	if err := e.writeTouched(); err != nil {
+		return nil, nil, err
+	}
+	uploads := newPageUploads(ctx, store, Options{Key: e.key, Parent: e.last})
+	defer uploads.stop()
+	tableEdits, err := e.tables.store(&e.spool, uploads, "pages/"+id+"/tables")
+	if err != nil {
+		return nil, nil, err
+	}
+	fileEdits, err := e.files.store(&e.spool, uploads, "pages/"+id+"/files")
+	if err == nil {
+		err = uploads.wait()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if e.sum.Tables == 0 {
+		return nil, nil, errors.New("the point has no table")
+	}
+	r := e.root(tableEdits, fileEdits)
+	r.Point, r.Missing, point.AddedBytes = &point, missing, 0
+	folder, _, _ := strings.Cut(id, "/")
+	for _, p := range r.pages() {
+		if uploads.parent[p.SHA256] == "" {
+			find = append(find, p.extent())
+		}
+	}
+	find = append(find, slices.DeleteFunc(e.added, func(x Extent) bool { return !strings.HasPrefix(x.Name, "data/"+folder+"/") })...)
+	for _, x := range find {
+		point.AddedBytes += x.Size
+	}
+	data, err := r.encode(e.key)
+	if err != nil {
+		return nil, nil, err
+	}
+	e.last, e.added = r.opened(store, data, e.key), nil
+	old, err := e.audit()
+	return e.last, append(append(find, old...), r.pages()[0].extent()), err
+}
+
+// writeTouched gives new lines to the tables whose totals have changed.
+func (e *Editor) writeTouched() error {
+	defer clear(e.touched)
+	for t := range e.touched {
+		l, err := e.spool.add(t, textOf(t.line()), []byte(t.Name))
+		if err := errors.Join(err, t.check()); err != nil {
+			return err
+		}
+		_, c := e.table(t.Name)
+		*c.line(), c.leaves[c.leaf].edited = l, true
+	}
+	return nil
+}
+
+func (e *Editor) root(tableEdits, fileEdits []*page) *root {
+	r := &root{
+		Format: formatName, Version: Version, Tables: e.sum.Tables, Files: e.sum.Files, StoredBytes: e.sum.StoredBytes,
+		Keys: e.sum.Keys, Bytes: e.sum.Bytes, Checksum: hexChecksum(e.sum.Checksum),
+	}
+	for _, f := range e.tables.leaves {
+		r.TablePages = append(r.TablePages, tablePage{f.reference(), f.lines[0].table.Name, f.lines[len(f.lines)-1].table.Name, f.ownedFiles()})
+	}
+	for _, f := range e.files.leaves {
+		r.FilePages = append(r.FilePages, f.reference())
+	}
+	for _, p := range tableEdits {
+		r.TableEdits = append(r.TableEdits, *p)
+	}
+	for _, p := range fileEdits {
+		r.FileEdits = append(r.FileEdits, *p)
+	}
+	return r
+}
+
+func (f *leaf) ownedFiles() (files int64) {
+	for _, l := range f.lines {
+		files += l.table.Files
+	}
+	return files
+}
+
+// audit returns the extents of the next few files, with their pages and those of their tables.
+func (e *Editor) audit() (extents []Extent, _ error) {
+	c := &cursor{editList: &e.files, leaf: e.audited.leaf, index: e.audited.index}
+	for range min(e.sum.Files, max(auditFiles, e.sum.Files/auditShare+1)) {
+		if c.line() == nil {
+			c.leaf, c.index = 0, 0
+		}
+		l := c.line()
+		f, err := e.file(*l)
+		if err != nil {
+			return nil, err
+		}
+		_, table := e.table(l.table.Name)
+		extents = append(append(extents, f.Extents()...), c.leaves[c.leaf].stored.extent(), table.leaves[table.leaf].stored.extent())
+		c.index++
+	}
+	e.audited.leaf, e.audited.index = c.leaf, c.index
+	return extents, nil
+}

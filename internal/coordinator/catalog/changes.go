@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/longshore-db/longshore/internal/base/keys"
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// Changes lists the shards and tables whose records have been added, changed or removed.
+type Changes struct {
+	Shards map[uint64]ShardChange
+	Tables map[uint64]struct{}
+}
+
+// ShardChange covers all that a shard's record has said meanwhile.
+type ShardChange struct {
+	Span  keys.Span
+	Nodes []string
+}
+
+// NewChanges returns an empty list.
+func NewChanges() *Changes {
+	return &Changes{Shards: map[uint64]ShardChange{}, Tables: map[uint64]struct{}{}}
+}
+
+// Add adds other's changes.
+func (c *Changes) Add(other *Changes) {
+	maps.Copy(c.Tables, other.Tables)
+	for id, change := range other.Shards {
+		c.addShard(id, change)
+	}
+}
+
+func (c *Changes) addShard(id uint64, more ShardChange) {
+	change, found := c.Shards[id]
+	if !found || bytes.Compare(more.Span.Start, change.Span.Start) < 0 {
+		change.Span.Start = more.Span.Start
+	}
+	if bytes.Compare(more.Span.End, change.Span.End) > 0 {
+		change.Span.End = more.Span.End
+	}
+	for _, node := range more.Nodes {
+		if !slices.Contains(change.Nodes, node) {
+			change.Nodes = append(change.Nodes, node)
+		}
+	}
+	c.Shards[id] = change
+}
+
+// noteShard takes a record that is added or removed, or nil.
+func (c *Changes) noteShard(s *pb.Shard) {
+	if s == nil {
+		return
+	}
+	change := ShardChange{Span: s.Span()}
+	for _, r := range s.Members() {
+		change.Nodes = append(change.Nodes, r.Node)
+	}
+	c.addShard(s.Id, change)
+}
+
+// Take returns the changes, and leaves c empty.
+func (c *Changes) Take() *Changes {
+	taken := *c
+	*c = *NewChanges()
+	return &taken
+}
+
+// Record adds all later changes to a list, until stop is called. Using the list needs the same lock as changing the catalog.
+func (c *Catalog) Record() (_ *Changes, stop func()) {
+	changes := NewChanges()
+	c.recorders = append(c.recorders, changes)
+	return changes, func() { c.recorders = slices.DeleteFunc(c.recorders, func(o *Changes) bool { return o == changes }) }
+}

@@ -1,0 +1,33 @@
+package catalog
+
+import (
+	"crypto/sha256"
+
+	"github.com/longshore-db/longshore/internal/pb"
+)
+
+// A standing backup takes the steps of any other for each of its points, and then returns to IDLE.
+
+// HasPoints reports whether a standing backup has added its first point. From then on it outlasts every failure.
+func HasPoints(b *pb.BackupRecord) bool { return b.Standing.GetPoints() > 0 }
+
+// addPoint records the point whose root is stored, and whose holds are released.
+func (c *Catalog) addPoint(job *pb.JobRecord, nextFolder string) {
+	b, s, digest := job.Backup, job.Backup.Standing, sha256.Sum256(job.Backup.Root)
+	s.Points, s.Newest = s.Points+1, &pb.AddedPoint{
+		Id: job.Point, TimeMs: job.PlannedMs, Digest: digest[:], Tables: job.Tables, Files: job.Files, Bytes: job.Bytes,
+		AddedBytes: b.AddedBytes, ShardsRead: job.Shards, HeldSeconds: s.HeldSeconds,
+	}
+	if selectedAll(job) && b.NotRestored == 0 {
+		s.Whole = s.Newest
+	}
+	b.Folder, b.Written, b.Failure, b.Restarts = nextFolder, false, "", 0
+	c.awaitNextPoint(job, job.PlannedMs)
+}
+
+// awaitNextPoint makes a point due at the first multiple of the job's interval after a time.
+func (c *Catalog) awaitNextPoint(job *pb.JobRecord, afterMs int64) {
+	every := job.Backup.Request.EveryMs
+	job.Backup.Standing.DueMs = afterMs - afterMs%every + every
+	c.dropCut(job)
+}

@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/longshore-db/longshore/internal/lab/emulator"
+)
+
+const standingJob = "standing"
+
+var standingSeed = flag.Uint64("standing-seed", 0, "the seed of the test of a standing backup")
+
+// awaitPoint waits until the standing job has added a point of the present data, and remembers the model for it.
+func (h *history) awaitPoint() {
+	h.Helper()
+	type standing struct {
+		Points int    `json:"points"`
+		Point  string `json:"point"`
+	}
+	var first, now *standing
+	h.eventually(func() error {
+		if c := h.start("job", "show", standingJob, "--json"); c.status() == 0 {
+			if now = new(decodeOne[standing](c)); first == nil {
+				first = now
+			}
+		}
+		// The next point's cut may have been taken already.
+		return unless(now != nil && now.Points > first.Points+1, "the job is at %+v", now)
+	})
+	h.points[now.Point] = contents{}
+	for name, pairs := range h.now {
+		h.points[now.Point][name] = maps.Clone(pairs)
+	}
+}
+
+// Points are added all the time, so tables change and faults strike during every step of one. A change that some
+// point has missed would be missing from all later ones.
+func TestEveryKeptPointOfAStandingBackupRestoresExactly(t *testing.T) {
+	const nodes = 4
+	h := newHistory(newOperator(t), *standingSeed, nodes)
+	h.useKey(nodes)
+	h.run("backup", "--repo", h.repo.url, "--every", "1s", "--id", standingJob)
+	node := func() string { return fmt.Sprint("node-", 1+h.IntN(nodes)) }
+	restart := func(names ...string) { h.kill(names...); h.up(nodes) }
+	// Each fault follows writes that no point has yet.
+	unseen := func(fault func()) func() {
+		return func() {
+			h.run("job", "pause", standingJob)
+			h.writeUnevenly()
+			fault()
+			h.run("job", "resume", standingJob)
+		}
+	}
+	faults := []func(){
+		func() { restart(node()) },
+		func() { restart(h.leadingCoordinator()) },
+		unseen(func() { restart("node-1", "node-2", "node-3", "node-4") }),
+		func() { h.kill(node()); h.awaitPoint(); h.up(nodes) },
+		func() { h.store.SetFaults(emulator.Faults{Errors: 0.03, Cuts: 0.03, Flips: 0.03}) },
+		func() { h.run("backups", "prune", h.repo.url, "--keep-within", "1h") },
+	}
+	for round, fault := range h.Perm(len(faults)) {
+		h.changeTables(round)
+		h.writeUnevenly()
+		faults[fault]()
+		h.awaitPoint()
+	}
+	h.store.SetFaults(emulator.Faults{})
+	h.run("job", "cancel", standingJob)
+
+	// The model is known only for some points. Giving up the rest shows that each stands by itself.
+	for _, p := range h.list() {
+		if h.points[p.ID] == nil {
+			h.must(os.Remove(h.repo.path("points/" + p.ID + ".json")))
+		}
+	}
+	h.run("backups", "prune", h.repo.url, "--keep-within", "1h")
+	copied := filepath.Join(h.work, "copy")
+	h.run("backups", "copy", h.repo.url, copied)
+	kept := h.list()
+	if len(kept) != len(h.points) {
+		t.Errorf("%d of %d points are left", len(kept), len(h.points))
+	}
+	for i, p := range kept {
+		h.run("inspect", copied, "--point", p.ID, "--check")
+		h.checkRestore(p.ID, []string{h.repo.url, copied}[i%2], "--as-of", p.Time)
+	}
+}
