@@ -98,16 +98,25 @@ func (b *Backup) Data() DataReader { return DataReader{b.src, b.key, b.checkRoot
 // edit removes. It leaves out the pages in seen and what they name, and adds those that it has read. So points that share
 // pages cost little more than one.
 func (b *Backup) Extents(ctx context.Context, seen map[string]bool, each func(Extent)) error {
-	unseen := func(pages []*page) (unread []*page) {
-		for _, p := range pages {
-			if !seen[p.Name] {
-				each(p.extent())
-				unread = append(unread, &page{Name: p.Name, Size: p.Size, SHA256: p.SHA256, Entries: cmp.Or(p.StoredEntries, p.Entries)})
+	return ExtentsOf(ctx, []*Backup{b}, seen, each)
+}
+
+// ExtentsOf is [Backup.Extents] for one or more points of a repository, whose pages it reads many at once.
+func ExtentsOf(ctx context.Context, points []*Backup, seen map[string]bool, each func(Extent)) error {
+	b, listed := points[0], map[string]bool{}
+	unseen := func(pagesOf func(*root) []*page) (unread []*page) {
+		for _, point := range points {
+			for _, p := range pagesOf(point.root) {
+				if !seen[p.Name] && !listed[p.Name] {
+					each(p.extent())
+					listed[p.Name] = true
+					unread = append(unread, &page{Name: p.Name, Size: p.Size, SHA256: p.SHA256, Entries: cmp.Or(p.StoredEntries, p.Entries)})
+				}
 			}
 		}
 		return unread
 	}
-	for _, p := range unseen(append(b.root.tablePages(), pointers(b.root.TableEdits)...)) {
+	for _, p := range unseen(func(r *root) []*page { return append(r.tablePages(), pointers(r.TableEdits)...) }) {
 		seen[p.Name] = true
 	}
 	read := func(pages []*page, parse func([]byte, *File) error) error {
@@ -124,10 +133,10 @@ func (b *Backup) Extents(ctx context.Context, seen map[string]bool, each func(Ex
 			return nil
 		})
 	}
-	if err := read(unseen(pointers(b.root.FilePages)), parseFile); err != nil {
+	if err := read(unseen(func(r *root) []*page { return pointers(r.FilePages) }), parseFile); err != nil {
 		return err
 	}
-	return read(unseen(pointers(b.root.FileEdits)), parseInsertedFile)
+	return read(unseen(func(r *root) []*page { return pointers(r.FileEdits) }), parseInsertedFile)
 }
 
 func (r *root) summary() Summary {

@@ -22,7 +22,7 @@ Before you change an area, read its page. Each rule links to the [bug reports](b
 - [The baseline](restore/baseline.md)
 - [The backup format](restore/backup-format.md)
 - [Recovery points: files with changes on top](restore/recovery-points.md)
-- [A recovery point every minute](restore/a-point-every-minute.md), which is not built
+- [A recovery point every minute](restore/a-point-every-minute.md)
 - [Split keys](restore/split-keys.md)
 - [Two-phase splitting](restore/two-phase-split.md)
 - [Placement](restore/placement.md)

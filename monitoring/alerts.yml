@@ -53,6 +53,13 @@ groups:
         annotations:
           summary: No backup of all the tables has data from the last two days.
 
+      - alert: LongshoreRecoveryPointIsLate
+        expr: time() - max by (id) (longshore_job_newest_point_timestamp_seconds) > 2 * max by (id) (longshore_job_point_interval_seconds) + 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standing backup {{ $labels.id }} has fallen behind. Run `longshore job show {{ $labels.id }}`."
+
       - alert: LongshoreCertificateExpires
         expr: longshore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -10,6 +10,8 @@ tests:
       - {series: 'longshore_cluster_problems{instance="c2",kind="job_failed",needs_operator="true"}', values: _x6 0+0x9}
       - {series: 'longshore_cluster_problems{instance="c2",kind="shard_short_of_copy",needs_operator="false"}', values: _x6 7+0x9}
       - {series: 'longshore_cluster_last_backup_timestamp_seconds{instance="c2"}', values: _x6 60+0x9}
+      - {series: 'longshore_job_newest_point_timestamp_seconds{instance="c2",id="b"}', values: _x6 300+60x9}
+      - {series: 'longshore_job_point_interval_seconds{instance="c2",id="b"}', values: _x6 60+0x9}
       - {series: 'longshore_certificate_expiry_timestamp_seconds{instance="c1"}', values: 31536000+0x15}
       - {series: 'up{job="longshore",instance="c1"}', values: 1+0x15}
     promql_expr_test:
@@ -51,6 +53,8 @@ tests:
       - {series: 'longshore_cluster_problems{instance="c1",kind="node_away",needs_operator="true"}', values: 2+0x130}
       - {series: 'longshore_cluster_problems{instance="c1",kind="shard_short_of_copy",needs_operator="false"}', values: 9+0x130}
       - {series: 'longshore_cluster_last_backup_timestamp_seconds{instance="c1"}', values: -200000+0x130}
+      - {series: 'longshore_job_newest_point_timestamp_seconds{instance="c1",id="b"}', values: 0+0x130}
+      - {series: 'longshore_job_point_interval_seconds{instance="c1",id="b"}', values: 60+0x130}
       - {series: 'longshore_certificate_expiry_timestamp_seconds{instance="c1"}', values: 86400+0x130}
     promql_expr_test:
       - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
@@ -61,4 +65,5 @@ tests:
           - {labels: '{alertname="LongshoreNeedsOperator",kind="node_away"}', value: 1}
           - {labels: '{alertname="LongshoreRepairIsSlow",kind="shard_short_of_copy"}', value: 1}
           - {labels: '{alertname="LongshoreBackupIsOld"}', value: 1}
+          - {labels: '{alertname="LongshoreRecoveryPointIsLate"}', value: 1}
           - {labels: '{alertname="LongshoreCertificateExpires"}', value: 1}

@@ -66,6 +66,23 @@ func TestNewRepositories(t *testing.T) {
 			delete(pairs, fmt.Sprintf("key%04d", 599*round%600))
 			pairs[fmt.Sprintf("key%04d", random.IntN(600))], pairs[fmt.Sprint("last", round)] = "", "new"
 		}
+		// Among many tables, a change to one is stored as edits.
+		many := repositorytest.Tables{"orders": pairs}
+		for i := range 60 {
+			many[fmt.Sprint("t", i)] = map[string]string{"key": fmt.Sprint(i)}
+		}
+		id := value(repositorytest.Add(t.Context(), store, key, many, 1<<20))
+		spool := value(os.Create(filepath.Join(t.TempDir(), "spool")))
+		editor := value(backup.Edit(t.Context(), value(repository.Open(t.Context(), store, key, id)), key, spool))
+		for _, table := range []string{"t9", "t25"} {
+			saved[name][id], many = many, maps.Clone(many)
+			many[table] = map[string]string{"edited": table}
+			id = value(repositorytest.AddEdited(t.Context(), store, key, many, 1<<20, editor))
+		}
+		if saved[name][id] = many; len(value(filepath.Glob(filepath.Join(dir, name, "pages/*/*/*/*-edits-*")))) < 2 {
+			t.Errorf("%s has no edits", name)
+		}
+		value(0, spool.Close())
 	}
 	var encoded bytes.Buffer
 	value(0, errors.Join(gob.NewEncoder(&encoded).Encode(saved), os.WriteFile(filepath.Join(dir, contentsFile), encoded.Bytes(), 0o600)))
@@ -128,6 +145,8 @@ func readAsDocumented(t *testing.T, dir fs.FS, keyFile, id string) repositorytes
 		Sealed     []byte   `json:"sealed_base64"`
 		TablePages []extent `json:"table_pages"`
 		FilePages  []extent `json:"file_pages"`
+		TableEdits []extent `json:"table_edits"`
+		FileEdits  []extent `json:"file_edits"`
 	}
 	secret := value(hex.DecodeString(strings.TrimPrefix(keyFile, "LONGSHORE-BACKUP-KEY-")))
 	derive := func(key []byte, text string) []byte { return value(hkdf.Expand(sha256.New, key, text, 32)) }
@@ -145,17 +164,37 @@ func readAsDocumented(t *testing.T, dir fs.FS, keyFile, id string) repositorytes
 		}
 		return data
 	}
-	entries := func(pages []extent) (all []extent) {
-		for _, page := range pages {
+	entries := func(pages, editPages []extent) (all []extent) {
+		type place struct{ Page, Line int }
+		inserted, removed := map[place][]extent{}, map[place]bool{}
+		for _, page := range editPages {
 			for line := range bytes.Lines(value(zstd.DecodeTo(nil, read(page)))) {
-				all = append(all, extent{})
-				value(0, json.Unmarshal(line, &all[len(all)-1]))
+				var edit struct {
+					place
+					Entry *extent
+				}
+				if value(0, json.Unmarshal(line, &edit)); edit.Entry == nil {
+					removed[edit.place] = true
+				} else {
+					inserted[edit.place] = append(inserted[edit.place], *edit.Entry)
+				}
 			}
+		}
+		for i, page := range pages {
+			at := place{Page: i}
+			for line := range bytes.Lines(value(zstd.DecodeTo(nil, read(page)))) {
+				if all = append(all, inserted[at]...); !removed[at] {
+					all = append(all, extent{})
+					value(0, json.Unmarshal(line, &all[len(all)-1]))
+				}
+				at.Line++
+			}
+			all = append(all, inserted[at]...)
 		}
 		return all
 	}
-	tables, files := repositorytest.Tables{}, entries(root.FilePages)
-	for _, table := range entries(root.TablePages) {
+	tables, files := repositorytest.Tables{}, entries(root.FilePages, root.FileEdits)
+	for _, table := range entries(root.TablePages, root.TableEdits) {
 		pairs := map[string]string{}
 		for _, f := range files[:table.Files] {
 			value(backup.ScanFile(t.Context(), bytes.NewReader(read(f)), f.Size, func(k, v []byte) { pairs[string(k)] = string(v) }))

@@ -55,6 +55,7 @@ func addPoints(add adder, even, storeBound Scenario) {
 	s := with(Scenario{Nodes: 3, Cores: 8, ShareCores: true, Data: even.Data, Store: even.Store, Work: Backup}, (*run).addLayer)
 	add("layers/backup", "a point after 1% of the keys of even have changed", s,
 		atMost(addedOverChanged, 1.2), atMost(storeCopies, 0.1), atMost(fullPointCPUPerGB, 3))
+	addStanding(add)
 	s = with(uncapped, (*run).restoreEncrypted)
 	s.Encrypted = true
 	add("encrypted", "large files with no caps, encrypted and plain in turn", s, atMost(secondsOverPlain, 1.05), atMost(cpuOverPlain, 1.05))

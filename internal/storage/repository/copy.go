@@ -128,6 +128,11 @@ func (c *copier) copyPoints(ctx context.Context, own Hold) error {
 func (c *copier) copyPoint(ctx context.Context, b *backup.Backup, own Hold, present bool) error {
 	if err := c.copyObjects(ctx, b); err != nil {
 		clear(c.seen)
+		if errors.Is(err, finalize.ErrIncomplete) { // without the hold, a prune may have deleted what was just stored
+			if stands, err := own.Stands(ctx, c.to); err != nil || !stands {
+				return cmp.Or(err, errHoldLost)
+			}
+		}
 		if _, gone := c.from.Size(ctx, rootName(b.Point.ID)); absent(gone) { // it was pruned meanwhile
 			return nil
 		} else if gone != nil {

@@ -14,11 +14,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/longshore-db/longshore/backup"
+	"github.com/longshore-db/longshore/internal/base/parallel"
 	"github.com/longshore-db/longshore/internal/storage/objstore"
 )
 
 const (
-	parallelSweeps = 8
+	parallelSweeps = 32
+	// markedAtOnce is how many points have their pages read together.
+	markedAtOnce = 128
 	// releaseTimeout bounds an interrupted command's try at releasing its hold.
 	releaseTimeout = 10 * time.Second
 )
@@ -173,12 +176,32 @@ func (m *marker) markListed(ctx context.Context, ids []string, holds []Hold) err
 			}
 		}
 	}
-	for _, id := range ids {
+	unread := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return m.ignored[rootName(id)] || m.read[rootName(id)] })
+	for batch := range slices.Chunk(unread, markedAtOnce) {
+		m.markTogether(ctx, batch)
+	}
+	for _, id := range unread { // those of a batch that failed, to find the one at fault
 		if err := m.markRoot(ctx, rootName(id), false); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// markTogether is [marker.markRoot] for many points. If any cannot be read, none counts as read.
+func (m *marker) markTogether(ctx context.Context, ids []string) {
+	var points []*backup.Backup
+	err := parallel.Ordered(ctx, len(ids), parallelReads,
+		func(ctx context.Context, i int) (*backup.Backup, error) { return Open(ctx, m.store, m.key, ids[i]) },
+		func(_ int, b *backup.Backup) error {
+			points = append(points, b)
+			return nil
+		})
+	if err == nil && backup.ExtentsOf(ctx, points, m.read, func(e backup.Extent) { delete(m.garbage, e.Name) }) == nil {
+		for _, id := range ids {
+			m.read[rootName(id)] = true
+		}
+	}
 }
 
 func (m *marker) markRoot(ctx context.Context, name string, isHold bool) error {

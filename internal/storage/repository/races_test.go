@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -118,3 +119,22 @@ func race(t *testing.T, seed uint64) {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+// Another copy's success releases this one's hold, and a prune may then delete what it has just stored.
+func TestACopyThatLosesItsHoldAndAnObjectStartsAgain(t *testing.T) {
+	ctx, key, original, copied := t.Context(), backup.NewKey(), newStore(), newStore()
+	must(add(ctx, original, key, 0))
+	var once sync.Once
+	must(repository.Copy(ctx, original, copied.with(func(verb, name string) error {
+		if verb == "get" && strings.HasPrefix(name, "data/") {
+			once.Do(func() {
+				copied.memory.Remove(name)
+				copied.memory.Remove("holds/" + must(repository.Holds(ctx, copied))[0].String())
+			})
+		}
+		return nil
+	}), key))
+	if held := versions(t, copied, key); len(held) != 1 {
+		t.Errorf("the copy has the versions %v", held)
+	}
+}

@@ -21,6 +21,15 @@ type Tables = map[string]map[string]string
 
 // Add takes the steps of a backup job, and returns the id of the new point.
 func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64) (string, error) {
+	return add(ctx, store, key, tables, fileSize, nil)
+}
+
+// AddEdited is [Add] as a standing backup does it, with edits to the pages of a parent that has the same tables.
+func AddEdited(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, parent *backup.Editor) (string, error) {
+	return add(ctx, store, key, tables, fileSize, parent)
+}
+
+func add(ctx context.Context, store repository.Store, key *backup.Key, tables Tables, fileSize int64, editor *backup.Editor) (string, error) {
 	a := repository.Addition{Store: store, Key: key, Folder: backup.NewID(), Attempt: 1}
 	if err := repository.Create(ctx, store, key); err != nil {
 		return "", err
@@ -55,6 +64,18 @@ func Add(ctx context.Context, store repository.Store, key *backup.Key, tables Ta
 	}
 	if err := data.Write(ctx, work); err != nil {
 		return "", err
+	}
+	if editor != nil {
+		for i, t := range work {
+			if _, _, err := editor.Replace(names[i], 0, nil, nil, t.Files, t.Totals); err != nil {
+				return "", err
+			}
+		}
+		b, find, err := editor.Commit(ctx, store, id, *point, backup.Missing{})
+		if a.Find = find; err == nil {
+			_, err = a.Commit(ctx, point.ID, parentID, b.Root())
+		}
+		return point.ID, errors.Join(err, a.Release(ctx))
 	}
 	for i, t := range work {
 		_ = manifest.AddTable(names[i], t.Totals, t.Files) // Commit returns any error
