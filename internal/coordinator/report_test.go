@@ -138,7 +138,7 @@ func (l testLeader) checkShown(when string, job *pb.JobRecord, listed string, lo
 		if _, err := newVerification(layout, []string{name}); (err == nil) != ready {
 			l.t.Errorf("%s, verifying %s gives %v", when, name, err)
 		}
-		if _, err := backupjob.NewPlan(layout, &api.BackupRequest{Tables: []string{name}}); (err == nil) != ready {
+		if _, err := backupjob.NewPlan(layout, &pb.BackupRecord{Request: &api.BackupRequest{Tables: []string{name}}}); (err == nil) != ready {
 			l.t.Errorf("%s, backing %s up gives %v", when, name, err)
 		}
 		request := &api.ChangeTableRequest{Action: rename, Name: name, NewName: "other", Token: l.catalog.Revision()}
