@@ -112,6 +112,7 @@ func TestTheAlertRules(t *testing.T) {
 	// The rules and the manual must name what a cluster really exports.
 	o.restored(3, oneFile)
 	o.run("backup", "--to", "saved")
+	o.run("backup", "--repo", "points", "--every", "1h")
 	metrics := o.clusterMetrics()
 	rules, err := os.ReadFile("../../monitoring/alerts.yml")
 	o.must(err)
