@@ -65,7 +65,7 @@ func TestEveryKeptPointOfAStandingBackupRestoresExactly(t *testing.T) {
 		func() { h.run("backups", "prune", h.repo.url, "--keep-within", "1h") },
 	}
 	for round, fault := range h.Perm(len(faults)) {
-		h.changeTables(round)
+		h.changeTables([]int{3, 0, 1, 2, 4, 1}[round]) // the split comes first, as a new table's shard raises its neighbour's size limit
 		h.writeUnevenly()
 		faults[fault]()
 		h.awaitPoint()
